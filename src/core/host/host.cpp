@@ -27,31 +27,10 @@ std::vector<Address> encoders_of(const LecturePlan& plan) {
   return encoders;
 }
 
-std::vector<Address> neighbours_in(const LecturePlan& plan, RelayId self) {
-  std::vector<RelayId> ids(plan.relays.size());
-  std::ranges::transform(plan.relays, ids.begin(), &PlannedRelay::id);
-  std::vector<Address> neighbours;
-  for (const RelayId id : pick_neighbours(self, ids))
-    neighbours.push_back(std::ranges::find(plan.relays, id, &PlannedRelay::id)->address);
-  return neighbours;
-}
-
 // Its relays book equal parts of the class.
-std::uint32_t booked_here(const LecturePlan& plan) {
-  const auto relays = static_cast<std::uint32_t>(plan.relays.size());
+std::uint32_t booked_here(const LecturePlan& plan, std::size_t listed) {
+  const auto relays = static_cast<std::uint32_t>(plan.relays.empty() ? listed : plan.relays.size());
   return relays == 0 ? 0 : plan.booked_seats / relays + (plan.booked_seats % relays == 0 ? 0 : 1);
-}
-
-// What only ever rises.
-void add_totals(RelayStatus& sum, const RelayStatus& more) {
-  sum.failed_parents += more.failed_parents;
-  sum.stream_bytes += more.stream_bytes;
-  sum.redirects += more.redirects;
-  sum.sent_bytes += more.sent_bytes;
-  sum.repair_bytes += more.repair_bytes;
-  sum.dropped_connections += more.dropped_connections;
-  sum.own.refusals += more.own.refusals;
-  sum.own.freezes += more.own.freezes;
 }
 
 // Every lecture reports the same room as free, so that is not added.
@@ -67,6 +46,17 @@ void add_lecture(RelayStatus& sum, const RelayStatus& more) {
 }
 
 }  // namespace
+
+void add_totals(RelayStatus& sum, const RelayStatus& more) {
+  sum.failed_parents += more.failed_parents;
+  sum.stream_bytes += more.stream_bytes;
+  sum.redirects += more.redirects;
+  sum.sent_bytes += more.sent_bytes;
+  sum.repair_bytes += more.repair_bytes;
+  sum.dropped_connections += more.dropped_connections;
+  sum.own.refusals += more.own.refusals;
+  sum.own.freezes += more.own.freezes;
+}
 
 // A lecture's relay on this host.
 class Host::Attachment final : private RelayHost {
@@ -115,6 +105,18 @@ bool Host::is_planned_here(const LecturePlan& plan) const {
   return names(plan, config_.relay.id);
 }
 
+std::vector<Address> Host::neighbours_in(const LecturePlan& plan) const {
+  std::vector<RelayId> ids;
+  for (const PlannedRelay& relay : plan.relays) {
+    if (relay.address != Address{}) ids.push_back(relay.id);
+  }
+  if (ids.empty()) return listed_relays_;
+  std::vector<Address> neighbours;
+  for (const RelayId id : pick_neighbours(config_.relay.id, ids))
+    neighbours.push_back(std::ranges::find(plan.relays, id, &PlannedRelay::id)->address);
+  return neighbours;
+}
+
 bool Host::is_superseded(LectureId id) const {
   const auto later = lectures_.upper_bound(id);
   return later != lectures_.end() && are_of_one_stream(later->first, id);
@@ -122,10 +124,10 @@ bool Host::is_superseded(LectureId id) const {
 
 void Host::follow(Instant now, const LecturePlan& plan) {
   if (is_superseded(plan.id)) return;
-  const auto [place, is_new] = lectures_.try_emplace(plan.id);
+  const auto place = lectures_.try_emplace(plan.id).first;
   Lecture& lecture = place->second;
-  if (lecture.ends_at != kNever || (!is_new && !plan.is_newer_than(lecture.plan))) return;
-  const bool moves_encoders = plan.encoders != lecture.plan.encoders && !plan.encoders.empty();
+  if (lecture.ends_at != kNever || lecture.plan.is_newer_than(plan)) return;
+  const bool moves_encoders = plan.encoders != lecture.plan.encoders;
   lecture.plan = plan;
   if (lecture.attachment && moves_encoders &&
       plan.encoders.size() == lecture.attachment->relay().encoders().size())
@@ -140,8 +142,8 @@ void Host::apply_plan(Instant now, Lecture& lecture) {
   if (!lecture.attachment && is_planned_here(plan) && !drain_.has_begun()) attach(now, lecture);
   if (!lecture.attachment) return;
   Relay& relay = wake(*lecture.attachment);
-  relay.set_booked_seats(booked_here(plan));
-  relay.set_listed_relays(plan.relays.empty() ? listed_relays_ : neighbours_in(plan, config_.relay.id));
+  relay.set_booked_seats(booked_here(plan, config_.relay.listed.size()));
+  relay.set_listed_relays(neighbours_in(plan));
   if (!is_planned_here(plan) && !lecture.attachment->drain.has_begun()) {
     lecture.attachment->drain.begin(now, config_.drain_timeout);
     relay.drain(now);
@@ -168,8 +170,17 @@ RelayConfig Host::config_for(const LecturePlan& plan) {
   config_.relay.seed = random_.next();
   config.stream = plan.stream;
   config.lecture = plan.id;
-  if (!plan.encoders.empty()) config.encoders = encoders_of(plan);
+  config.encoders = encoders_of(plan);
   for (const auto& [address, generation] : plan.encoders) config.appointed.push_back({generation, address});
+  // An encoder that moved during the stream's last lecture stays moved.
+  const auto own = lectures_.find(plan.id);
+  const Relay* last = own != lectures_.begin() && are_of_one_stream(std::prev(own)->first, plan.id)
+                          ? relay(std::prev(own)->first)
+                          : nullptr;
+  const std::vector<wire::Appointment> before = last == nullptr ? config.appointed : last->appointed();
+  for (std::size_t slot = 0; slot < std::min(before.size(), config.appointed.size()); ++slot) {
+    if (before[slot].generation > config.appointed[slot].generation) config.appointed[slot] = before[slot];
+  }
   std::erase_if(config.listed, [&](const ListedContact& listed) { return !names(plan, listed.id); });
   return config;
 }
@@ -264,6 +275,14 @@ wire::Refusal Host::refusal_for(LectureId id) {
   if (is_superseded(id) || (found != lectures_.end() && found->second.ends_at != kNever))
     return {RefusalReason::kEnded};
   if (found == lectures_.end()) return {RefusalReason::kUnknownStream, kRetryAfter};
+  wire::Refusal refusal{RefusalReason::kElsewhere, kRetryAfter};
+  refusal.offers = carriers_of(id);
+  return refusal;
+}
+
+std::vector<wire::Offer> Host::carriers_of(LectureId id) {
+  const auto found = lectures_.find(id);
+  if (found == lectures_.end()) return {};
   std::vector<ListedContact> carriers = config_.relay.listed;
   std::erase_if(carriers, [&](const ListedContact& each) {
     return each.id == config_.relay.id || !names(found->second.plan, each.id);
@@ -272,11 +291,11 @@ wire::Refusal Host::refusal_for(LectureId id) {
     std::swap(carriers[at], carriers[random_.below(at + 1)]);
   std::ranges::stable_partition(carriers,
                                 [&](const ListedContact& each) { return each.site == config_.relay.site; });
-  wire::Refusal refusal{RefusalReason::kElsewhere, kRetryAfter};
+  std::vector<wire::Offer> offers;
   for (const auto& [relay, site, contact] :
        std::span(carriers).first(std::min(carriers.size(), wire::kMaxOffers)))
-    refusal.offers.push_back({relay, 1, contact, locate(site, {})});
-  return refusal;
+    offers.push_back({relay, 1, contact, locate(site, {})});
+  return offers;
 }
 
 Instant Host::poll(Instant now) {
@@ -320,18 +339,9 @@ void Host::share_link(Instant now) {
   });
 }
 
-void Host::set_encoders(const std::vector<Address>& named) {
-  config_.relay.encoders = named;
-  wake_all([&](Relay& relay, const LecturePlan& plan) {
-    if (plan.encoders.empty()) relay.set_encoders(named);
-  });
-}
-
 void Host::set_listed_relays(std::vector<Address> relays) {
   listed_relays_ = std::move(relays);
-  wake_all([&](Relay& relay, const LecturePlan& plan) {
-    if (plan.relays.empty()) relay.set_listed_relays(listed_relays_);
-  });
+  wake_all([&](Relay& relay, const LecturePlan& plan) { relay.set_listed_relays(neighbours_in(plan)); });
 }
 
 void Host::set_cpu_budget(CpuBudget budget) {
@@ -361,12 +371,9 @@ RelayStatus Host::status(Instant now) const {
     if (lecture.attachment) each.push_back(lecture.attachment->relay().status(now));
   }
   if (each.empty()) each.push_back({.drained = true});
-  const auto fullest = std::ranges::max_element(
-      each, {}, [](const RelayStatus& one) { return one.own.members + one.own.guests; });
-  RelayStatus sum = *fullest;
-  for (const RelayStatus& other : each) {
-    if (&other != &*fullest) add_lecture(sum, other);
-  }
+  std::ranges::stable_partition(each, &RelayStatus::attached);
+  RelayStatus sum = each.front();
+  for (const RelayStatus& other : std::span(each).subspan(1)) add_lecture(sum, other);
   add_totals(sum, detached_);
   sum.draining = drain_.has_begun();
   sum.drained = sum.drained && sum.draining;

@@ -13,10 +13,13 @@
 namespace holdfast::inline core {
 
 struct HostConfig {
-  // For every lecture, with the whole host's limits. A plan gives the stream, and may give the encoders.
+  // For every lecture, with the whole host's limits. A plan gives the stream and the encoders.
   RelayConfig relay;
   Duration drain_timeout = kDefaultDrainTimeout;
 };
+
+// Adds the figures that only ever rise.
+void add_totals(RelayStatus& sum, const RelayStatus& more);
 
 // A relay host with no I/O, which is one relay in the tree of each lecture that it carries. They share its
 // seats, its link and its drain. Give it any number of inputs, then call poll(). It belongs to one thread.
@@ -29,7 +32,7 @@ class Host {
   ~Host();
 
   // Attaches the lecture if the plan names this host, and hands its viewers over if it no longer does. It
-  // ends any earlier lecture of the same stream. A plan that is not the newest is ignored.
+  // ends any earlier lecture of the same stream. A plan that is older than the one that it has is ignored.
   void follow(Instant now, const LecturePlan& plan);
   void end(Instant now, LectureId id);
 
@@ -41,8 +44,7 @@ class Host {
   // Does all that is due, and returns when to call it again if no input comes first.
   Instant poll(Instant now);
 
-  // As Relay's, for every lecture. The first two are for those whose plans name no servers.
-  void set_encoders(const std::vector<Address>& named);
+  // As Relay's, for every lecture. The first is for those whose plans give no relay's address.
   void set_listed_relays(std::vector<Address> relays);
   void set_cpu_budget(CpuBudget budget);
   void set_contact(const std::string& contact);
@@ -52,9 +54,11 @@ class Host {
   void begin_drain(Instant now);
   [[nodiscard]] const Drain& drain() const { return drain_; }
 
-  // Its counts are sums over all lectures, and the rest is of the fullest.
+  // Its counts are sums over all lectures, and the rest is of the first that has its encoder.
   [[nodiscard]] RelayStatus status(Instant now) const;
   [[nodiscard]] std::vector<LectureId> carried() const;
+  // A few other relays that carry it, those of this site first.
+  [[nodiscard]] std::vector<wire::Offer> carriers_of(LectureId id);
   // Null unless it carries that lecture.
   [[nodiscard]] const Relay* relay(LectureId id) const;
 
@@ -70,6 +74,7 @@ class Host {
   };
 
   [[nodiscard]] bool is_planned_here(const LecturePlan& plan) const;
+  [[nodiscard]] std::vector<Address> neighbours_in(const LecturePlan& plan) const;
   [[nodiscard]] bool is_superseded(LectureId id) const;
   [[nodiscard]] RelayConfig config_for(const LecturePlan& plan);
   void apply_plan(Instant now, Lecture& lecture);

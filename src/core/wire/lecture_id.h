@@ -22,6 +22,10 @@ constexpr std::uint32_t number_of(LectureId id) {
   return static_cast<std::uint32_t>(raw(id));
 }
 
+constexpr LectureId first_of_its_stream(LectureId id) {
+  return LectureId{raw(id) - number_of(id) + 1};
+}
+
 constexpr bool are_of_one_stream(LectureId one, LectureId other) {
   return raw(one) >> kLectureNumberBits == raw(other) >> kLectureNumberBits;
 }

@@ -101,6 +101,13 @@ std::string sign_ticket(const Ticket& ticket, std::string_view signing_key) {
   return Jwt::sign(claims, signing_key);
 }
 
+std::optional<std::string> claimed_stream(std::string_view text) {
+  const std::optional<Jwt> jwt = text.size() > kMaxTicketBytes ? std::nullopt : Jwt::parse(text);
+  if (!jwt) return std::nullopt;
+  const auto claim = jwt->claims().find("stream");
+  return claim != jwt->claims().end() && claim->is_string() ? claim->get<std::string>() : "";
+}
+
 Keyring::Keyring(AccessSettings settings, const std::string& fleet_secret) : settings_(std::move(settings)) {
   // Only a fleet on loopback lacks the one secret that no rotation of ticket keys touches.
   const auto derive_from = [this](const std::vector<std::string>& secrets) {

@@ -47,6 +47,10 @@ struct Ticket {
 
 std::string sign_ticket(const Ticket& ticket, std::string_view signing_key);
 
+// What a ticket claims, before anything is verified: empty if it names no stream, and nothing if it is no
+// ticket.
+std::optional<std::string> claimed_stream(std::string_view text);
+
 struct VerifiedTicket {
   Ticket ticket;
   // Signs this ticket's passes, so that retiring a key ends them along with its links, and no others.

@@ -97,6 +97,10 @@ void require_fit(const RelaySettings& settings) {
   for (const std::string& encoder : settings.encoders) {
     require_credential("fleet.encoder", encoder, "fleet.secret", has_secret);
   }
+  for (const StreamSettings& stream : settings.other_streams) {
+    for (const std::string& encoder : stream.encoders)
+      require_credential("streams." + stream.name + ".encoder", encoder, "fleet.secret", has_secret);
+  }
   require_credential("relay.admin_listen", server.admin_listen, "fleet.admin_token",
                      !server.admin_token.empty());
 

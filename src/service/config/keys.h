@@ -66,5 +66,8 @@ std::vector<Key> bind_keys(Settings& settings);
 std::vector<Key> bind_fleet_keys(Settings& settings);
 std::vector<Key> bind_encoder_keys(EncoderSettings& encoder);
 std::vector<Key> bind_relay_keys(RelaySettings& relay);
+// Those of [streams.NAME]. Its stream shares nothing that clear_stream() takes out.
+std::vector<Key> bind_stream_keys(Settings& settings);
+void clear_stream(Settings& settings);
 
 }  // namespace holdfast::inline service

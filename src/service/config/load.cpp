@@ -20,6 +20,7 @@ namespace holdfast::inline service {
 namespace {
 
 constexpr std::size_t kMaxFileBytes = std::size_t{1} << 20;
+constexpr std::size_t kMaxStreams = 256;
 
 // Puts `where` in front of what `apply` throws.
 template <typename Apply>
@@ -95,16 +96,18 @@ class ConfigFile {
           throw std::invalid_argument(fmt::format("must be a section, as in [{}]", section));
       });
     }
-    relays_ = list_servers("relay", 0, UINT32_MAX - 1);
-    encoders_ = list_servers("encoder", 1, 2);
+    relays_ = list_servers(root_, "relay", 0, UINT32_MAX - 1);
+    encoders_ = list_servers(root_, "encoder", 1, 2);
+    list_streams();
   }
 
   [[nodiscard]] const Servers& relays() const { return relays_; }
+  [[nodiscard]] const std::map<std::string, const toml::table*>& streams() const { return streams_; }
 
   void apply(const std::vector<Key>& keys, const Reader& reader) const {
     for (const std::string_view section : kSections) {
       const toml::table* table = root_[section].as_table();
-      if (table != nullptr && section != "relays" && section != "encoders")
+      if (table != nullptr && section != "relays" && section != "encoders" && section != "streams")
         apply(keys, *table, section, section);
     }
     if (reader.relay && relays_.contains(*reader.relay)) {
@@ -115,9 +118,29 @@ class ConfigFile {
     }
   }
 
+  // In place of all that the rest of the file says of a stream and its encoders.
+  void apply_stream(Settings& settings, const std::string& name, const Reader& reader) const {
+    clear_stream(settings);
+    const toml::table& table = *streams_.at(name);
+    const std::string title = "streams." + name;
+    apply(bind_stream_keys(settings), table, "streams", title);
+    const Servers encoders = list_servers(table, "encoder", 1, 2);
+    if (const auto own = encoders.find(reader.encoder.value_or(1)); own != encoders.end())
+      apply(bind_keys(settings), *own->second, "encoder", fmt::format("{}.encoders.{}", title, own->first));
+    if (settings.relay.encoders.empty())
+      throw std::invalid_argument(
+          fmt::format("{}: [{}] needs encoder, where relays reach its encoders", path_.string(), title));
+    for (const std::uint32_t relay : settings.relay.carriers) {
+      if (!relays_.contains(relay))
+        throw std::invalid_argument(
+            fmt::format("{0}: {1}.relays names relay {2}, which has no [relays.{2}] section", path_.string(),
+                        title, relay));
+    }
+  }
+
  private:
-  static constexpr std::array<std::string_view, 7> kSections{"fleet",    "access", "control", "encoder",
-                                                             "encoders", "relay",  "relays"};
+  static constexpr std::array<std::string_view, 8> kSections{"fleet",    "access", "control", "encoder",
+                                                             "encoders", "relay",  "relays",  "streams"};
 
   [[nodiscard]] std::string read() const {
     std::ifstream stream(path_, std::ios::binary);
@@ -145,9 +168,25 @@ class ConfigFile {
         may_be_secret(key.str()) ? "this name (not shown, since it may be a secret)" : one_line(name));
   }
 
-  [[nodiscard]] Servers list_servers(std::string_view role, std::uint32_t least, std::uint32_t most) const {
+  void list_streams() {
+    const toml::table* sections = root_["streams"].as_table();
+    if (sections == nullptr) return;
+    for (const auto& [name, node] : *sections) {
+      at(where(name, fmt::format("streams.{}", name.str())), [&, text = name.str(), table = node.as_table()] {
+        if (table == nullptr) throw std::invalid_argument("must be a section, as in [streams.algebra]");
+        if (streams_.size() == kMaxStreams)
+          throw std::invalid_argument(fmt::format("is more than {} streams", kMaxStreams));
+        std::string checked;
+        Key{.field = &checked, .form = Form::kName}.set(text);
+        streams_[checked] = table;
+      });
+    }
+  }
+
+  [[nodiscard]] Servers list_servers(const toml::table& parent, std::string_view role, std::uint32_t least,
+                                     std::uint32_t most) const {
     Servers servers;
-    const toml::table* sections = root_[fmt::format("{}s", role)].as_table();
+    const toml::table* sections = parent[fmt::format("{}s", role)].as_table();
     if (sections == nullptr) return servers;
     for (const auto& [name, node] : *sections) {
       std::uint32_t id = 0;
@@ -165,6 +204,7 @@ class ConfigFile {
   void apply(const std::vector<Key>& keys, const toml::table& table, std::string_view section,
              std::string_view title) const {
     for (const auto& [name, node] : table) {
+      if (section == "streams" && name.str() == "encoders" && node.is_table()) continue;
       at(where(name, fmt::format("{}.{}", title, name.str())),
          [&, key = name.str(), &value = node] { assign(find_key(keys, section, key), value); });
     }
@@ -223,6 +263,7 @@ class ConfigFile {
   toml::table root_;
   Servers relays_;
   Servers encoders_;
+  std::map<std::string, const toml::table*> streams_;
 };
 
 void apply_overrides(const std::vector<Key>& keys, const Sources& sources) {
@@ -256,6 +297,11 @@ Settings merge(const ConfigFile& file, const Sources& sources, const Reader& rea
   settings.encoder.max_mbps = 0;  // until it is set, or chosen to suit the fleet
   file.apply(keys, reader);
   apply_overrides(keys, sources);
+  if (const std::string stream = settings.relay.server.stream; file.streams().contains(stream)) {
+    file.apply_stream(settings, stream, reader);
+    apply_overrides(keys, sources);
+  }
+  settings.relay.class_size = settings.class_size;
   if (settings.relay.server.state_dir.empty()) settings.relay.server.state_dir = default_state_dir(sources);
   settings.relay.id = reader.relay;
   settings.relay.page_url = settings.url;
@@ -267,6 +313,30 @@ Settings merge(const ConfigFile& file, const Sources& sources, const Reader& rea
   shared.admin_listen = settings.control.server.admin_listen;
   settings.control.server = shared;
   return settings;
+}
+
+std::vector<StreamSettings> read_streams(const ConfigFile& file) {
+  std::vector<StreamSettings> streams;
+  for (const auto& [name, table] : file.streams()) {
+    Settings settings;
+    for (const std::uint32_t encoder : {1, 2}) file.apply_stream(settings, name, {.encoder = encoder});
+    const RelaySettings& relay = settings.relay;
+    streams.push_back(
+        {name, relay.encoders, relay.carriers, settings.class_size, relay.access.caption_token});
+  }
+  return streams;
+}
+
+// Zero if any class's size is not known.
+std::uint32_t students_in_all(const RelaySettings& relay) {
+  std::uint64_t students = relay.class_size;
+  for (const StreamSettings& other : relay.other_streams)
+    students = students == 0 || other.class_size == 0 ? 0 : students + other.class_size;
+  return static_cast<std::uint32_t>(std::min<std::uint64_t>(students, UINT32_MAX));
+}
+
+bool carries(const RelaySettings& stream, const RelaySettings& relay) {
+  return stream.carriers.empty() || std::ranges::count(stream.carriers, relay.id) > 0;
 }
 
 std::vector<RelaySettings> merge_relays(const ConfigFile& file, const Sources& sources) {
@@ -302,17 +372,21 @@ Settings load_settings(const Sources& sources) {
   }
   for (const RelaySettings& relay : relays) {
     if (relay.id == settings.relay.id) settings.relay.is_listed = true;
-    settings.encoder.relays.push_back(
-        {relay.id.value_or(0), relay.site, relay.advertise, !relay.input.empty()});
+    if (carries(settings.relay, relay))
+      settings.encoder.relays.push_back(
+          {relay.id.value_or(0), relay.site, relay.advertise, !relay.input.empty()});
     // No file has the pins of a relay's own certificate, but WebSocket needs none.
     if (relay.advertise.empty() || relay.max_viewers == 0) continue;
     const HostPort place =
         parse_advertised(relay.advertise, parse_host_port(relay.listen).value().port).value();
     settings.relay.reachable.push_back({relay.id.value_or(0), relay.site, format_host_port(place)});
   }
+  settings.relay.other_streams = read_streams(file);
+  std::erase_if(settings.relay.other_streams,
+                [&](const StreamSettings& each) { return each.name == settings.relay.server.stream; });
   if (settings.encoder.max_mbps == 0)
-    settings.encoder.max_mbps =
-        default_cap_mbps(settings.class_size, relays.empty() ? std::vector{settings.relay} : relays);
+    settings.encoder.max_mbps = default_cap_mbps(students_in_all(settings.relay),
+                                                 relays.empty() ? std::vector{settings.relay} : relays);
   settings.relay.neighbours = neighbours_of(settings.relay, relays);
   if (settings.encoder.voters.empty()) settings.encoder.voters = spread_voters(settings.encoder.relays);
   return settings;
@@ -321,6 +395,8 @@ Settings load_settings(const Sources& sources) {
 ControlSettings load_control_settings(const Sources& sources) {
   Settings settings = load_settings(sources);
   settings.control.encoders[settings.relay.server.stream] = settings.relay.encoders;
+  for (const StreamSettings& other : settings.relay.other_streams)
+    settings.control.encoders[other.name] = other.encoders;
   return settings.control;
 }
 
@@ -335,7 +411,9 @@ std::vector<EncoderSettings> load_listed_encoders(const Sources& sources) {
 }
 
 std::vector<RelaySettings> load_listed_relays(const Sources& sources) {
-  return merge_relays(ConfigFile(sources.file), sources);
+  std::vector<RelaySettings> relays = merge_relays(ConfigFile(sources.file), sources);
+  std::erase_if(relays, [](const RelaySettings& relay) { return !carries(relay, relay); });
+  return relays;
 }
 
 }  // namespace holdfast::inline service

@@ -77,7 +77,7 @@ EncoderServer::EncoderServer(const EncoderSettings& settings, ServerClock& clock
       replaced_(basics_.loop(), replaced_hosts(settings), AddressBook::Start::kOnlyOnce,
                 [this] { encoder_.set_replaced(replaced_.addresses().front()); }),
       encoder_(basics_.clock().now(), core_config(settings, peer_, replaced_), *source_, lecture_,
-               basics_.recorder()),
+               basics_.recorder_following([this] { return lecture_.plan().id; })),
       heartbeats_(monotonic_now(), draw_seed(), settings.server.stream, settings.encoders.size() > 1,
                   lecture_),
       captions_(std::in_place, draw_seed(), lecture_),

@@ -4,36 +4,31 @@
 
 namespace holdfast::inline service {
 
-CaptionPort::CaptionPort(const ServerClock& clock, CaptionDesk& desk, std::optional<Relay>& relay,
+CaptionPort::CaptionPort(const ServerClock& clock, CaptionDesk& desk, Relay& relay, ServerPort& fleet,
                          RelayHost& host)
-    : clock_(clock), desk_(desk), relay_(relay), host_(host) {
-  begin_lecture();
-}
-
-void CaptionPort::begin_lecture() {
+    : clock_(clock), desk_(desk), relay_(relay), fleet_(fleet), host_(host), captions_(draw_seed(), *this) {
   desk_.take_lines(monotonic_now(), [](std::uint64_t /*line*/, Duration /*age*/) { return true; });
-  captions_.emplace(draw_seed(), static_cast<RelayCaptions::Host&>(*this));
 }
 
 Instant CaptionPort::poll(Instant machine_now) {
   const Instant now = clock_.from_machine(machine_now);
-  for (const wire::CaptionLine& line : captions_->log().take_news(now)) desk_.on_came_back(line.id);
+  for (const wire::CaptionLine& line : captions_.log().take_news(now)) desk_.on_came_back(line.id);
   const auto is_overtaken = [&](std::uint64_t line, Duration age) {
-    return captions_->log().is_overtaken(now, line, age);
+    return captions_.log().is_overtaken(now, line, age);
   };
   for (wire::CaptionLine& line : desk_.take_lines(machine_now, std::ref(is_overtaken))) {
-    const auto [epoch, source_now] = relay_->source_time(now);
+    const auto [epoch, source_now] = relay_.source_time(now);
     line.epoch = wire::epoch_tag(epoch);
     line.posted = source_now - line.age;
     // It may have been posted at another relay first.
-    captions_->log().has(line.id) ? desk_.on_came_back(line.id) : captions_->post(now, line);
+    captions_.log().has(line.id) ? desk_.on_came_back(line.id) : captions_.post(now, line);
   }
-  return captions_->poll(now);
+  return captions_.poll(now);
 }
 
 std::vector<Figure> CaptionPort::figures() {
   return {{"relay_caption_lines_total", "Lines of captions that have reached it from the encoders",
-           static_cast<double>(captions_->log().end())},
+           static_cast<double>(captions_.log().end())},
           {"relay_caption_refusals_total", "Posts of captions that it has refused",
            static_cast<double>(desk_.refusals())}};
 }

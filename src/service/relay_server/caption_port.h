@@ -8,38 +8,37 @@
 
 namespace holdfast::inline service {
 
-// Connects a relay's captions to its desk, its core and its sockets. It belongs to the loop's thread.
+// Connects one lecture's captions to its desk, its core and its sockets. It belongs to the loop's thread.
 class CaptionPort final : private RelayCaptions::Host {
  public:
-  // `relay` and `host` are first used once the loop runs.
-  CaptionPort(const ServerClock& clock, CaptionDesk& desk, std::optional<Relay>& relay, RelayHost& host);
+  // Lines that the desk still holds were posted to the last lecture, and are dropped.
+  CaptionPort(const ServerClock& clock, CaptionDesk& desk, Relay& relay, ServerPort& fleet, RelayHost& host);
 
-  [[nodiscard]] RelayCaptions& captions() { return *captions_; }
-  // Forgets every line of the last.
-  void begin_lecture();
+  [[nodiscard]] RelayCaptions& captions() { return captions_; }
   // Returns when to call it again, on the server's clock.
   Instant poll(Instant machine_now);
   [[nodiscard]] std::vector<Figure> figures();
 
  private:
   void send_to_server(const Address& to, ByteView head, ByteView body) override {
-    host_.send_to_server(to, head, body);
+    fleet_.send_to_server(to, head, body);
   }
   void send_upward(const Address& to, ByteView message) override {
-    relay_->send_upward(clock_.now(), to, message);
+    relay_.send_upward(clock_.now(), to, message);
   }
   void send_to_viewer(ConnectionId connection, ByteView message) override {
     host_.send_to_viewer(connection, message, {});
   }
-  std::vector<Address> encoders() override { return relay_->encoders(); }
-  std::vector<Address> children() override { return relay_->children(); }
-  std::vector<ConnectionId> seats() override { return relay_->seats(); }
+  std::vector<Address> encoders() override { return relay_.encoders(); }
+  std::vector<Address> children() override { return relay_.children(); }
+  std::vector<ConnectionId> seats() override { return relay_.seats(); }
 
   const ServerClock& clock_;
   CaptionDesk& desk_;
-  std::optional<Relay>& relay_;
+  Relay& relay_;
+  ServerPort& fleet_;
   RelayHost& host_;
-  std::optional<RelayCaptions> captions_;
+  RelayCaptions captions_;
 };
 
 }  // namespace holdfast::inline service

@@ -5,13 +5,11 @@
 #include <algorithm>
 #include <stdexcept>
 
-#include "core/fleet/envelope.h"
-#include "service/server/input_log.h"
+#include "core/wire/lecture_id.h"
 #include "service/server/log.h"
 #include "transport/net/contact.h"
 #include "transport/net/link_speed.h"
 #include "transport/net/places.h"
-#include "transport/srt/srt_log.h"
 
 namespace holdfast::inline service {
 namespace {
@@ -19,16 +17,17 @@ namespace {
 // Drawn ids stay clear of those that people choose.
 constexpr std::uint32_t kFirstDrawnId = 100'000'000;
 constexpr std::uint32_t kDrawnIds = 900'000'000;
-// An empty relay stays this long, so that the encoders and `holdfast drain` can tell its end from a crash.
-constexpr Duration kFarewell = 750ms;
 constexpr double kWirePerMessageByte = 1.06;
 constexpr double kLeastDownloadShare = 0.05;
 constexpr double kLeastDownloadMbps = 1;
 constexpr Duration kHungAfter = 2s;
 
-Address fleet_address(const RelaySettings& settings, std::vector<Address> encoders) {
+Address fleet_address(const RelaySettings& settings, const std::deque<ServedStream>& streams) {
+  std::vector<Address> encoders;
+  for (const ServedStream& stream : streams)
+    std::ranges::copy(stream.encoders(), std::back_inserter(encoders));
   std::erase(encoders, Address{});
-  // The socket must reach the harder of the two.
+  // The socket must reach the hardest of them.
   const Address farthest = std::ranges::max(encoders, {}, [](const Address& encoder) {
     return std::pair(!is_ipv4(encoder), !is_loopback(encoder));
   });
@@ -55,20 +54,6 @@ std::vector<ListedContact> listed_contacts(const RelaySettings& settings) {
   return listed;
 }
 
-std::unique_ptr<SrtSplitter> open_splitter(const RelaySettings& settings, const AddressBook& encoders) {
-  if (settings.input.empty()) return nullptr;
-  std::vector<CopyTarget> targets;
-  for (const auto& [input, passphrase] : settings.encoder_inputs) {
-    const HostPort encoder = parse_host_port(settings.encoders.at(targets.size())).value();
-    targets.push_back({encoder.host, input, passphrase});
-  }
-  route_srt_log(log_input);
-  auto splitter = SrtSplitter::open(settings.input, targets, log_input);
-  if (!splitter) throw std::runtime_error("relay.input: " + splitter.error());
-  (*splitter)->set_hosts(encoders.addresses());
-  return *std::move(splitter);
-}
-
 }  // namespace
 
 RelayServer::RelayServer(const RelaySettings& settings, ServerClock& clock, Reread reread)
@@ -77,23 +62,19 @@ RelayServer::RelayServer(const RelaySettings& settings, ServerClock& clock, Rere
       egress_mbps_(settings.egress_mbps > 0 ? settings.egress_mbps : default_egress_mbps()),
       basics_(settings.server, clock, {NodeRole::kRelay, id_}, [this](int signal) { on_signal(signal); }),
       certificate_(settings, basics_.loop(), basics_.clock().wall(), [this] { use_new_certificate(); }),
-      router_(settings, basics_.clock(), [this] { basics_.loop().wake(); }),
-      encoders_(basics_.loop(), settings.encoders, AddressBook::Start::kWithOneFound,
-                [this] { relay_->set_encoders(encoders_.addresses()); }),
+      streams_(open_streams(settings)),
       neighbours_(basics_.loop(), settings.neighbours, AddressBook::Start::kOnlyOnce,
-                  [this] { relay_->set_listed_relays(neighbours_.addresses()); }),
-      fleet_(basics_.loop(), fleet_address(settings, encoders_.addresses()), settings.server.fleet_secret,
-             [this](const Address& from, ByteView datagram) { on_datagram(from, datagram); }),
-      lecture_(basics_.loop(), settings.server,
-               "relay-" + (settings.id ? std::to_string(*settings.id) : settings.listen), fleet_,
-               lecture_hooks()),
-      caption_port_(basics_.clock(), router_.desk(), relay_, *this),
-      ports_(basics_.loop(), basics_.clock(), settings, certificate_.current(), router_, relay_,
-             caption_port_),
+                  [this] { host_->set_listed_relays(neighbours_.addresses()); }),
+      fleet_(basics_.loop(), fleet_address(settings, streams_), settings.server.fleet_secret,
+             [this](const Address& from, ByteView datagram) {
+               stream_of(LectureDatagram::open(datagram).value_or(LectureDatagram{}).lecture)
+                   .on_datagram(from, datagram);
+             }),
+      ports_(std::in_place, basics_.loop(), basics_.clock(), settings, certificate_.current(), switchboard_,
+             static_cast<ViewerPorts::Listener&>(*this)),
       advertised_(advertised_place(settings, viewer_port())),
       log_(basics_.clock().now(), id_, fmt::to_string(fmt::join(settings.encoders, ", "))),
       gauge_({.at = monotonic_now()}, settings.threads),
-      splitter_(open_splitter(settings, encoders_)),
       key_reader_(basics_.loop(), std::nullopt, read_keys(std::move(reread), settings.server.fleet_secret)),
       admin_(settings.server, relay_admin(settings.server, admin_hooks())) {
   if (contact().size() > kMaxContactBytes) {
@@ -103,67 +84,54 @@ RelayServer::RelayServer(const RelaySettings& settings, ServerClock& clock, Rere
   const auto unix_time = [this] {
     return std::chrono::floor<Duration>(basics_.clock().wall().time_since_epoch());
   };
-  core_config_ = {.id = id_,
-                  .stream = settings.server.stream,
-                  .site = settings.site,
-                  .listed = listed_contacts(settings),
-                  .max_viewers = settings.max_viewers.value_or(WebTransportLimits().max_sessions),
-                  .egress_mbps = egress_mbps_,
-                  .fleet_secret = settings.server.fleet_secret,
-                  .unix_time = unix_time};
-  begin_lecture();
-  heartbeats_.emplace(
-      monotonic_now(), draw_seed(), settings.server.stream, id_, settings.site, contact(), lecture_,
-      [this](const Address& to, ByteView message) {
-        relay_->send_upward(basics_.clock().now(), to, message);
-      },
-      basics_.recorder());
-  heartbeats_->set_listed(settings.is_listed);
-  heartbeats_->set_copies_source(!settings.input.empty());
-  encoders_.follow(fleet_.local_address());
+  const RelayConfig config{.seed = draw_seed(),
+                           .id = id_,
+                           .site = settings.site,
+                           .contact = contact(),
+                           .listed = listed_contacts(settings),
+                           .max_viewers = settings.max_viewers.value_or(WebTransportLimits().max_sessions),
+                           .egress_mbps = egress_mbps_,
+                           .fleet_secret = settings.server.fleet_secret,
+                           .unix_time = unix_time};
+  host_.emplace(HostConfig{config, drain_timeout_}, static_cast<HostDriver&>(*this));
+  host_->set_cpu_budget({.seats = gauge_.seats(), .seats_for_now = gauge_.seats_for_now()});
+  host_->set_listed_relays(neighbours_.addresses());
+  for (ServedStream& stream : streams_) stream.start(contact(), fleet_.local_address());
+  publish(host_->status(basics_.clock().now()));
   neighbours_.follow(fleet_.local_address());
 }
 
-void RelayServer::on_datagram(const Address& from, ByteView datagram) {
-  const auto [message, is_foreign] = lecture_.sort(from, datagram);
-  if (message.empty() || heartbeats_->on_datagram(monotonic_now(), from, message) || is_foreign) return;
-  const Instant now = basics_.clock().now();
-  if (!take_full_holders(message) && !caption_port_.captions().on_server_message(now, from, message))
-    relay_->on_server_message(now, from, message);
+// Only the first stream's encoder must have an address at once, since it shows which of its own the relay
+// needs.
+std::deque<ServedStream> RelayServer::open_streams(const RelaySettings& settings) {
+  std::deque<ServedStream> streams;
+  for (const RelaySettings& own : settings.by_stream()) {
+    ServedStream& stream = streams.emplace_back(
+        own, ServedStream::Server{id_, basics_, *this, host_, ports_},
+        streams.empty() ? AddressBook::Start::kWithOneFound : AddressBook::Start::kAtOnce);
+    switchboard_.add(stream.name(), stream.router());
+    by_first_lecture_[first_lecture_of(stream.name())] = &stream;
+  }
+  return streams;
 }
 
-LectureKeeper::Hooks RelayServer::lecture_hooks() {
-  return {.send = [this](const Address& to,
-                         ByteView message) { relay_->send_upward(basics_.clock().now(), to, message); },
-          .dependants = [this] { return relay_->children(); },
-          .on_ended = [this] { begin_lecture(); }};
+ServedStream& RelayServer::stream_of(LectureId lecture) {
+  const auto found = by_first_lecture_.find(first_of_its_stream(lecture));
+  return found == by_first_lecture_.end() ? streams_.front() : *found->second;
 }
 
-void RelayServer::begin_lecture() {
-  const Instant now = basics_.clock().now();
-  router_.set_lecture(lecture_.plan().id);
-  ports_.expel_all();
-  if (relay_) at_last_end_ = status_at(now);
-  caption_port_.begin_lecture();
-  core_config_.seed = draw_seed();
-  core_config_.lecture = lecture_.plan().id;
-  core_config_.contact = contact();
-  core_config_.encoders = encoders_.addresses();
-  if (relay_) core_config_.appointed = relay_->appointed();
-  relay_.emplace(now, core_config_, static_cast<RelayHost&>(*this), basics_.recorder());
-  relay_->set_cpu_budget({.seats = gauge_.seats(), .seats_for_now = gauge_.seats_for_now()});
-  relay_->set_listed_relays(neighbours_.addresses());
-  if (drain_deadline_ != kNever) relay_->drain(now);
-  publish(status_at(now));
+void RelayServer::on_viewer_opened(Instant now, LectureId lecture, ConnectionId connection, Carrier carrier) {
+  host_->on_viewer_opened(now, lecture, connection, carrier);
 }
 
-RelayStatus RelayServer::status_at(Instant now) const {
-  RelayStatus status = relay_->status(now);
-  status.sent_bytes += at_last_end_.sent_bytes;
-  status.failed_parents += at_last_end_.failed_parents;
-  status.own.freezes += at_last_end_.own.freezes;
-  status.own.refusals += at_last_end_.own.refusals;
-  return status;
+void RelayServer::on_viewer_message(Instant now, ConnectionId connection, ByteView message) {
+  if (wire::is_one_of<wire::Feedback>(message) ||
+      !stream_of(ports_->lecture_of(connection)).take_viewer_message(now, connection, message))
+    host_->on_viewer_message(now, connection, message);
+}
+
+void RelayServer::on_viewer_closed(Instant now, ConnectionId connection) {
+  host_->on_viewer_closed(now, connection);
 }
 
 std::string RelayServer::contact() const {
@@ -181,35 +149,38 @@ void RelayServer::run() {
   Instant housekeeping = kLongAgo;
   basics_.loop().run([&](Instant machine_now) {
     const Instant now = clock.from_machine(machine_now);
-    const Instant next_wake = heartbeats_->on_wake(machine_now);
+    Instant due = kNever;
+    for (ServedStream& stream : streams_) due = std::min(due, stream.poll(machine_now));
     if (now >= housekeeping) {
       housekeeping = now + kHousekeepingPeriod;
       keep_house(now);
     }
-    const Instant due =
-        clock.to_machine(std::min({relay_->poll(now), caption_port_.poll(machine_now), housekeeping}));
+    due = std::min(due, clock.to_machine(std::min(host_->poll(now), housekeeping)));
+    if (host_->drain().is_over()) stop_after_drain(now);
     fleet_.flush();
-    return std::min({due, next_wake, ports_.flush(machine_now)});
+    return std::min(due, ports_->flush(machine_now));
   });
-  for (const Visit& visit : relay_->open_visits(clock.now())) log_.visit_ended(visit);
+  for (const LectureId lecture : host_->carried()) {
+    for (const Visit& visit : host_->relay(lecture)->open_visits(clock.now())) log_.visit_ended(visit);
+  }
   log_event(LogLevel::kInfo, "relay stopped", {{"relay", raw(id_)}});
 }
 
 void RelayServer::send_to_server(const Address& to, ByteView head, ByteView body) {
-  lecture_.send_to_server(to, head, body);
+  fleet_.send_to_server(to, head, body);
 }
 
 void RelayServer::send_to_viewer(ConnectionId connection, ByteView head, ByteView body) {
-  ports_.send(connection, head, body);
+  ports_->send(connection, head, body);
 }
 
 void RelayServer::close_viewer(ConnectionId connection) {
-  ports_.close(connection);
+  ports_->close(connection);
 }
 
 void RelayServer::visit_ended(const Visit& visit) {
   log_.visit_ended(visit);
-  if (visit.end == VisitEnd::kSilent) heartbeats_->note_silent_visit();
+  stream_of(ports_->lecture_of(visit.connection)).on_visit_ended(visit);
 }
 
 RelayHooks RelayServer::admin_hooks() {
@@ -218,7 +189,7 @@ RelayHooks RelayServer::admin_hooks() {
           .figures = [this] { return published_.get().figures; },
           .drain = [this] { basics_.loop().post([this] { drain(); }); },
           .drain_left = [this] { return published_.get().drain_left; },
-          .verifier = &router_.verifier(),
+          .verifier = &streams_.front().router().verifier(),
           .is_hung = [this] { return monotonic_now() - published_.get().at > kHungAfter; },
           .has_lapsed_certificate = [this] { return certificate_.has_lapsed(); }};
 }
@@ -236,9 +207,10 @@ void RelayServer::on_signal(int signal) {
 
 SideThread::Job RelayServer::read_keys(Reread reread, std::string fleet_secret) {
   return [this, reread = std::move(reread), secret = std::move(fleet_secret)](bool /*is_asked*/) {
-    tl::expected<Keyring, std::string> keys = tl::unexpected<std::string>("");
+    tl::expected<Keyrings, std::string> keys;
     try {
-      keys = Keyring(reread().access, secret);
+      for (const RelaySettings& each : reread().by_stream())
+        keys->emplace(each.server.stream, Keyring(each.access, secret));
     } catch (const std::exception& error) {
       keys = tl::unexpected<std::string>(error.what());
     }
@@ -246,54 +218,53 @@ SideThread::Job RelayServer::read_keys(Reread reread, std::string fleet_secret) 
   };
 }
 
-void RelayServer::use_new_keys(const tl::expected<Keyring, std::string>& keys) try {
+void RelayServer::use_new_keys(const tl::expected<Keyrings, std::string>& keys) try {
   if (!keys) throw std::runtime_error(keys.error());
-  router_.verifier().reload(*keys);
-  router_.desk().reload(keys->settings());
+  for (const ServedStream& stream : streams_) {
+    if (!keys->contains(stream.name()))
+      throw std::runtime_error("the config no longer has the stream " + stream.name());
+  }
+  for (ServedStream& stream : streams_) stream.use_keys(keys->at(stream.name()));
   log_event(LogLevel::kInfo, "ticket keys reloaded");
 } catch (const std::runtime_error& error) {
   log_event(LogLevel::kError, "ticket keys not reloaded", {{"cause", error.what()}});
 }
 
 void RelayServer::use_new_certificate() {
-  ports_.set_certificate(certificate_.current());
-  relay_->set_contact(contact());
+  ports_->set_certificate(certificate_.current());
+  host_->set_contact(contact());
   log_event(LogLevel::kInfo, "certificate renewed", {{"relay", raw(id_)}, {"contact", contact()}});
 }
 
 void RelayServer::drain() {
-  if (drain_deadline_ == kNever) {
-    const Instant now = basics_.clock().now();
-    drain_deadline_ = now + drain_timeout_;
-    relay_->drain(now);
-    const RelayStatus status = status_at(now);
-    log_event(LogLevel::kInfo, "draining",
-              {{"relay", raw(id_)}, {"viewers", status.own.members + status.own.guests}});
-    publish(status);
-  }
+  if (host_->drain().has_begun()) return;
+  const Instant now = basics_.clock().now();
+  host_->begin_drain(now);
+  const RelayStatus status = host_->status(now);
+  log_event(LogLevel::kInfo, "draining",
+            {{"relay", raw(id_)}, {"viewers", status.own.members + status.own.guests}});
+  publish(status);
 }
 
-void RelayServer::stop_if_drained(Instant now, const RelayStatus& status) {
-  const std::uint32_t viewers = status.own.members + status.own.guests + status.only_counted;
-  drained_at_ = status.drained ? std::min(drained_at_, now) : kNever;
-  if (status.drained && now >= std::min(drained_at_ + kFarewell, drain_deadline_)) {
-    log_event(
-        LogLevel::kInfo, "drained",
-        {{"relay", raw(id_)}, {"seconds", to_seconds(drained_at_ - (drain_deadline_ - drain_timeout_))}});
-    basics_.loop().stop();
-  } else if (now >= drain_deadline_) {
+void RelayServer::stop_after_drain(Instant now) {
+  if (host_->drain().state() == Drain::State::kDone) {
+    log_event(LogLevel::kInfo, "drained",
+              {{"relay", raw(id_)}, {"seconds", to_seconds(host_->drain().took())}});
+  } else {
+    const RelayStatus status = host_->status(now);
+    const std::uint32_t viewers = status.own.members + status.own.guests + status.only_counted;
     log_event(LogLevel::kWarn, "drain timed out",
               {{"relay", raw(id_)}, {"viewers", viewers}, {"child_relays", status.children}});
-    basics_.loop().stop();
   }
+  basics_.loop().stop();
 }
 
 void RelayServer::measure_cpu(Instant now, const RelayStatus& status) {
   const CpuSample sample{.at = monotonic_now(),
-                         .idle = ports_.idle_time(),
-                         .http_cpu = ports_.websocket_cpu_time(),
+                         .idle = ports_->idle_time(),
+                         .http_cpu = ports_->websocket_cpu_time(),
                          .sent_bytes = status.sent_bytes,
-                         .handshakes = ports_.endpoint().counters().handshakes,
+                         .handshakes = ports_->endpoint().counters().handshakes,
                          .viewers = status.own.members + status.own.guests,
                          .stream_cap_mbps = status.stream_cap_mbps};
   gauge_.add(sample);
@@ -301,11 +272,11 @@ void RelayServer::measure_cpu(Instant now, const RelayStatus& status) {
                   sample.viewers > status.capacity.seats);
   // The player's files need no ticket, so they get half of what the stream leaves of the link.
   const double spare_mbps = egress_mbps_ - gauge_.sent_mbps() * kWirePerMessageByte;
-  ports_.limit_downloads(std::max({spare_mbps / 2, egress_mbps_ * kLeastDownloadShare, kLeastDownloadMbps}));
-  relay_->set_cpu_budget({.seats = gauge_.seats(),
-                          .deepest_level = dropper_.deepest_level(),
-                          .busy = gauge_.busy(),
-                          .seats_for_now = gauge_.seats_for_now()});
+  ports_->limit_downloads(std::max({spare_mbps / 2, egress_mbps_ * kLeastDownloadShare, kLeastDownloadMbps}));
+  host_->set_cpu_budget({.seats = gauge_.seats(),
+                         .deepest_level = dropper_.deepest_level(),
+                         .busy = gauge_.busy(),
+                         .seats_for_now = gauge_.seats_for_now()});
   log_event(LogLevel::kDebug, "cpu",
             {{"seats", gauge_.seats()},
              {"viewers", sample.viewers},
@@ -315,46 +286,19 @@ void RelayServer::measure_cpu(Instant now, const RelayStatus& status) {
              {"handshakes", sample.handshakes}});
 }
 
-void RelayServer::tell_of_holders(Instant now) {
-  const auto list = holders_.next_list(now, id_, router_.verifier().limit(), ports_.personal_seats());
-  for (const Address& encoder : relay_->encoders()) {
-    if (list && encoder != Address{}) relay_->send_upward(now, encoder, wire::write(*list).view());
-  }
-  router_.verifier().bar(holders_.barred(now));
-}
-
-bool RelayServer::take_full_holders(ByteView datagram) {
-  const std::optional<Envelope> envelope = Envelope::open(datagram);
-  return envelope && wire::dispatch<FullHolders>(envelope->message, [this](const FullHolders& full) {
-           const Instant now = basics_.clock().now();
-           const std::vector<ConnectionId> surplus = holders_.take(now, full, ports_.personal_seats());
-           router_.verifier().bar(holders_.barred(now));
-           for (const ConnectionId connection : surplus) ports_.expel(connection);
-         });
-}
-
 void RelayServer::keep_house(Instant now) {
-  tell_of_holders(now);
-  lecture_.remind(relay_->encoders());
-  RelayStatus status = status_at(now);
+  RelayStatus status = host_->status(now);
   measure_cpu(now, status);
   certificate_.advance(basics_.clock().wall());
-  relay_->set_reachable(!certificate_.has_lapsed());
-  heartbeats_->set_certificate_lapsed(certificate_.has_lapsed());
+  host_->set_reachable(!certificate_.has_lapsed());
   log_.observe(now, status);
-  heartbeats_->on_turn(monotonic_now(), status, relay_->encoders());
-  if (splitter_) splitter_->set_hosts(relay_->encoders(), relay_->successors(now));
-  stop_if_drained(now, status);
+  const std::string own_contact = contact();
+  for (ServedStream& stream : streams_) stream.keep_house(now, own_contact, certificate_.has_lapsed());
   publish(std::move(status));
 }
 
 void RelayServer::publish(RelayStatus status) {
-  std::vector<std::string> contacts = status.other_relays;
-  contacts.insert(contacts.begin(), contact());
-  router_.set_contacts(std::move(contacts));
-  router_.set_source(status.source);
-
-  const WebTransportCounters quic = ports_.endpoint().counters();
+  const WebTransportCounters quic = ports_->endpoint().counters();
   std::vector<Figure> figures = log_.figures();
   figures.insert(
       figures.end(),
@@ -373,10 +317,19 @@ void RelayServer::publish(RelayStatus status) {
        {"relay_shed_handshakes_total", "QUIC handshakes dropped in a storm",
         static_cast<double>(quic.shed_handshakes)},
        {"relay_unsent_packets_total", "Packets to viewers that the kernel would not take",
-        static_cast<double>(ports_.endpoint().udp_counters().unsent_packets)}});
-  std::ranges::move(caption_port_.figures(), std::back_inserter(figures));
+        static_cast<double>(ports_->endpoint().udp_counters().unsent_packets)}});
+  for (ServedStream& stream : streams_) {
+    for (Figure& figure : stream.figures()) {
+      const auto same = std::ranges::find(figures, figure.name, &Figure::name);
+      if (same == figures.end()) {
+        figures.push_back(std::move(figure));
+      } else {
+        same->value += figure.value;
+      }
+    }
+  }
   const Duration drain_left =
-      drain_deadline_ == kNever ? drain_timeout_ : drain_deadline_ - basics_.clock().now();
+      host_->drain().has_begun() ? host_->drain().ends_at() - basics_.clock().now() : drain_timeout_;
   published_.publish({std::move(status), std::move(figures), drain_left, monotonic_now()});
 }
 

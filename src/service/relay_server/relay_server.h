@@ -1,26 +1,24 @@
 #pragma once
 
+#include <deque>
 #include <functional>
 #include <optional>
 #include <string>
 
-#include "service/relay_server/caption_port.h"
 #include "service/relay_server/cpu_gauge.h"
 #include "service/relay_server/frame_dropper.h"
 #include "service/relay_server/relay_certificate.h"
 #include "service/relay_server/relay_log.h"
-#include "service/relay_server/viewer_ports.h"
+#include "service/relay_server/served_stream.h"
 #include "service/server/address_book.h"
 #include "service/server/fleet_socket.h"
-#include "service/server/lecture_keeper.h"
 #include "service/server/server_basics.h"
 #include "transport/net/addresses.h"
-#include "transport/srt/srt_splitter.h"
 
 namespace holdfast::inline service {
 
-// The relay core on real sockets. It takes over the process's signals.
-class RelayServer final : private RelayHost {
+// A relay host on real sockets. It takes over the process's signals.
+class RelayServer final : private HostDriver, private ViewerPorts::Listener {
  public:
   using Reread = std::function<RelaySettings()>;
 
@@ -30,7 +28,7 @@ class RelayServer final : private RelayHost {
   RelayServer(const RelaySettings& settings, ServerClock& clock, Reread reread);
 
   [[nodiscard]] RelayId id() const { return id_; }
-  [[nodiscard]] std::uint16_t viewer_port() const { return ports_.endpoint().local_address().port; }
+  [[nodiscard]] std::uint16_t viewer_port() const { return ports_->endpoint().local_address().port; }
   [[nodiscard]] std::uint16_t fleet_port() const { return fleet_.port(); }
   [[nodiscard]] std::uint16_t admin_port() const { return admin_.port(); }
   [[nodiscard]] std::string contact() const;
@@ -39,6 +37,7 @@ class RelayServer final : private RelayHost {
   void run();
 
  private:
+  using Keyrings = std::map<std::string, Keyring>;  // by stream
   struct Published {
     RelayStatus status;
     std::vector<Figure> figures;
@@ -50,24 +49,25 @@ class RelayServer final : private RelayHost {
   void send_to_viewer(ConnectionId connection, ByteView head, ByteView body) override;
   void close_viewer(ConnectionId connection) override;
   void visit_ended(const Visit& visit) override;
+  Recorder& recorder_for(LectureId lecture) override { return basics_.recorder(lecture); }
+  void on_attached(LectureId lecture, Relay& relay) override { stream_of(lecture).on_attached(relay); }
+  void on_detached(LectureId lecture) override { stream_of(lecture).on_detached(lecture); }
+  void on_forgotten(LectureId lecture) override { basics_.close_log(lecture); }
+  void on_viewer_opened(Instant now, LectureId lecture, ConnectionId connection, Carrier carrier) override;
+  void on_viewer_message(Instant now, ConnectionId connection, ByteView message) override;
+  void on_viewer_closed(Instant now, ConnectionId connection) override;
 
-  void on_datagram(const Address& from, ByteView datagram);
-  LectureKeeper::Hooks lecture_hooks();
-  // With a new core, so that nothing of the last lecture is left.
-  void begin_lecture();
-  // Its totals are of all lectures so far.
-  [[nodiscard]] RelayStatus status_at(Instant now) const;
+  std::deque<ServedStream> open_streams(const RelaySettings& settings);
+  // The first stream turns away what is of none.
+  ServedStream& stream_of(LectureId lecture);
   RelayHooks admin_hooks();
   void on_signal(int signal);
   SideThread::Job read_keys(Reread reread, std::string fleet_secret);
-  void use_new_keys(const tl::expected<Keyring, std::string>& keys);
+  void use_new_keys(const tl::expected<Keyrings, std::string>& keys);
   void use_new_certificate();
   void drain();
-  void stop_if_drained(Instant now, const RelayStatus& status);
+  void stop_after_drain(Instant now);
   void measure_cpu(Instant now, const RelayStatus& status);
-  void tell_of_holders(Instant now);
-  // False if the datagram is something else.
-  bool take_full_holders(ByteView datagram);
   void keep_house(Instant now);
   void publish(RelayStatus status);
 
@@ -76,26 +76,18 @@ class RelayServer final : private RelayHost {
   double egress_mbps_;
   ServerBasics basics_;
   RelayCertificate certificate_;
-  RequestRouter router_;
-  AddressBook encoders_;
+  Switchboard switchboard_;
+  std::map<LectureId, ServedStream*> by_first_lecture_;
+  std::deque<ServedStream> streams_;
   AddressBook neighbours_;
   FleetSocket fleet_;
-  LectureKeeper lecture_;
-  RelayConfig core_config_;
-  RelayStatus at_last_end_;
-  std::optional<Relay> relay_;  // made last, once the contact is known
-  CaptionPort caption_port_;
-  ViewerPorts ports_;
+  std::optional<Host> host_;  // made last, once the contact is known
+  std::optional<ViewerPorts> ports_;
   HostPort advertised_;
   RelayLog log_;
-  std::optional<HeartbeatSender> heartbeats_;
   CpuGauge gauge_;
   FrameDropper dropper_;
-  HolderRoll holders_;
-  Instant drain_deadline_ = kNever;
-  Instant drained_at_ = kNever;
   bool terminated_ = false;
-  std::unique_ptr<SrtSplitter> splitter_;  // if the presenter calls this relay
   SideThread key_reader_;
   Snapshot<Published> published_;
   AdminListener admin_;

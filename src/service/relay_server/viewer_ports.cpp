@@ -31,9 +31,8 @@ std::size_t tcp_connection_cap() {
 }  // namespace
 
 ViewerPorts::ViewerPorts(EventLoop& loop, const ServerClock& clock, const RelaySettings& settings,
-                         const ServedCertificate& served, RequestRouter& router, std::optional<Relay>& relay,
-                         CaptionPort& captions)
-    : loop_(loop), clock_(clock), router_(router), relay_(relay), captions_(captions) {
+                         const ServedCertificate& served, const Switchboard& router, Listener& listener)
+    : loop_(loop), clock_(clock), router_(router), listener_(listener) {
   listen(settings, served);
   if (!http_->has_bbr()) {
     log_event(LogLevel::kWarn, "no BBR",
@@ -87,16 +86,17 @@ void ViewerPorts::close(ConnectionId connection) {
 
 void ViewerPorts::expel(ConnectionId connection) {
   close(connection);
-  relay_->on_viewer_closed(clock_.now(), connection);
+  listener_.on_viewer_closed(clock_.now(), connection);
 }
 
-void ViewerPorts::expel_all() {
-  while (!admitted_.empty()) expel(admitted_.begin()->first);
+LectureId ViewerPorts::lecture_of(ConnectionId connection) const {
+  const auto found = admitted_.find(connection);
+  return found == admitted_.end() ? LectureId{} : found->second.lecture;
 }
 
-HolderRoll::Seated ViewerPorts::personal_seats() const {
+HolderRoll::Seated ViewerPorts::personal_seats(const std::vector<ConnectionId>& seats) const {
   HolderRoll::Seated seated;
-  for (const ConnectionId connection : relay_->seats()) {
+  for (const ConnectionId connection : seats) {
     const auto found = admitted_.find(connection);
     if (found == admitted_.end()) continue;
     if (const std::optional<HolderTag>& holder = found->second.holder) seated[*holder].push_back(connection);
@@ -117,11 +117,6 @@ void ViewerPorts::set_certificate(const ServedCertificate& served) {
   endpoint_->set_certificate(served.certificate);
 }
 
-void ViewerPorts::deliver(Instant now, ConnectionId connection, ByteView message) {
-  if (!captions_.captions().on_viewer_message(now, connection, message))
-    relay_->on_viewer_message(now, connection, message);
-}
-
 int ViewerPorts::authorise(ConnectionId connection, const Address& /*from*/, std::string_view path,
                            std::string_view origin) {
   WatchDecision decision =
@@ -133,17 +128,17 @@ int ViewerPorts::authorise(ConnectionId connection, const Address& /*from*/, std
 }
 
 void ViewerPorts::on_opened(Instant now, ConnectionId connection) {
-  if (!admitted_.contains(connection)) return close(connection);
-  relay_->on_viewer_opened(clock_.from_machine(now), connection, Carrier::kWebTransport);
+  listener_.on_viewer_opened(clock_.from_machine(now), lecture_of(connection), connection,
+                             Carrier::kWebTransport);
 }
 
 void ViewerPorts::on_message(Instant now, ConnectionId connection, ByteView message) {
-  deliver(clock_.from_machine(now), connection, message);
+  listener_.on_viewer_message(clock_.from_machine(now), connection, message);
 }
 
 void ViewerPorts::on_closed(Instant now, ConnectionId connection) {
   admitted_.erase(connection);
-  relay_->on_viewer_closed(clock_.from_machine(now), connection);
+  listener_.on_viewer_closed(clock_.from_machine(now), connection);
 }
 
 HttpResponse ViewerPorts::on_upgrade(ConnectionId connection, const HttpRequest& request) {
@@ -158,16 +153,15 @@ HttpResponse ViewerPorts::on_upgrade(ConnectionId connection, const HttpRequest&
 void ViewerPorts::on_opened(ConnectionId connection) {
   const Admitted& ticket = websocket_tickets_[connection];
   loop_.post([this, connection, holder = ticket.holder, lecture = ticket.lecture] {
-    if (lecture != router_.lecture()) return close(connection);
     admitted_[connection] = {.holder = holder, .order = ++opened_, .lecture = lecture};
-    relay_->on_viewer_opened(clock_.now(), connection, Carrier::kWebSocket);
+    listener_.on_viewer_opened(clock_.now(), lecture, connection, Carrier::kWebSocket);
   });
 }
 
 void ViewerPorts::on_message(ConnectionId connection, ByteView message) {
   loop_.post([this, connection, copy = Bytes(message.begin(), message.end())] {
     if (admitted_.contains(connection)) {
-      deliver(clock_.now(), connection, copy);
+      listener_.on_viewer_message(clock_.now(), connection, copy);
     }
   });
 }
@@ -176,7 +170,7 @@ void ViewerPorts::on_closed(ConnectionId connection) {
   websocket_tickets_.erase(connection);
   loop_.post([this, connection] {
     if (admitted_.erase(connection) > 0) {
-      relay_->on_viewer_closed(clock_.now(), connection);
+      listener_.on_viewer_closed(clock_.now(), connection);
     }
   });
 }

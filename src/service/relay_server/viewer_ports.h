@@ -3,31 +3,37 @@
 #include <memory>
 #include <unordered_map>
 
-#include "core/relay/relay.h"
-#include "service/relay_server/caption_port.h"
 #include "service/relay_server/certificate_files.h"
-#include "service/relay_server/request_router.h"
+#include "service/relay_server/switchboard.h"
 #include "transport/endpoint/quic_endpoint.h"
 #include "transport/http/server.h"
 
 namespace holdfast::inline service {
 
-// The two carriers by which viewers reach a relay core, on one port number: WebTransport on UDP, and the page
+// The two carriers by which viewers reach a relay, on one port number: WebTransport on UDP, and the page
 // and WebSocket on TCP. It belongs to the loop's thread.
 class ViewerPorts final : private SessionListener, private WebSocketListener {
  public:
-  // `relay` is first used once the loop runs.
+  // On the loop's thread, and by the server's clock.
+  class Listener {
+   public:
+    virtual ~Listener() = default;
+    virtual void on_viewer_opened(Instant now, LectureId lecture, ConnectionId connection,
+                                  Carrier carrier) = 0;
+    virtual void on_viewer_message(Instant now, ConnectionId connection, ByteView message) = 0;
+    virtual void on_viewer_closed(Instant now, ConnectionId connection) = 0;
+  };
+
   ViewerPorts(EventLoop& loop, const ServerClock& clock, const RelaySettings& settings,
-              const ServedCertificate& served, RequestRouter& router, std::optional<Relay>& relay,
-              CaptionPort& captions);
+              const ServedCertificate& served, const Switchboard& router, Listener& listener);
 
   void send(ConnectionId connection, ByteView head, ByteView body);
   void close(ConnectionId connection);
   // As close(), for a connection that the core has not given up.
   void expel(ConnectionId connection);
-  // Expels them all, at a lecture's end.
-  void expel_all();
-  [[nodiscard]] HolderRoll::Seated personal_seats() const;
+  // None if it has closed.
+  [[nodiscard]] LectureId lecture_of(ConnectionId connection) const;
+  [[nodiscard]] HolderRoll::Seated personal_seats(const std::vector<ConnectionId>& seats) const;
   // As QuicEndpoint::flush(), on the machine's clock.
   Instant flush(Instant now);
   void set_certificate(const ServedCertificate& served);
@@ -48,7 +54,6 @@ class ViewerPorts final : private SessionListener, private WebSocketListener {
   };
 
   void listen(const RelaySettings& settings, const ServedCertificate& served);
-  void deliver(Instant now, ConnectionId connection, ByteView message);
 
   int authorise(ConnectionId connection, const Address& from, std::string_view path,
                 std::string_view origin) override;
@@ -64,9 +69,8 @@ class ViewerPorts final : private SessionListener, private WebSocketListener {
 
   EventLoop& loop_;
   const ServerClock& clock_;
-  RequestRouter& router_;
-  std::optional<Relay>& relay_;
-  CaptionPort& captions_;
+  const Switchboard& router_;
+  Listener& listener_;
   std::uint64_t opened_ = 0;
   std::unordered_map<ConnectionId, Admitted> admitted_;           // on either carrier
   std::unordered_map<ConnectionId, Admitted> websocket_tickets_;  // the HTTP thread's

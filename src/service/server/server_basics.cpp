@@ -9,6 +9,20 @@
 #include "transport/net/addresses.h"
 
 namespace holdfast::inline service {
+namespace {
+
+class Follower final : public Recorder {
+ public:
+  Follower(ServerBasics& basics, std::function<LectureId()> current)
+      : basics_(basics), current_(std::move(current)) {}
+  void record(const Event& event) override { basics_.recorder(current_()).record(event); }
+
+ private:
+  ServerBasics& basics_;
+  std::function<LectureId()> current_;
+};
+
+}  // namespace
 
 Address resolve_setting(std::string_view name, const std::string& text) {
   const auto address = resolve_address(text);
@@ -30,22 +44,33 @@ Figure refused_datagrams_figure(std::uint64_t count) {
 
 ServerBasics::ServerBasics(const ServerSettings& settings, ServerClock& clock, LogOwner owner,
                            std::function<void(int)> on_signal)
-    : clock_(clock), signals_(loop_, [this, handle = std::move(on_signal)](int signal, int value) {
-        if (signal == SIGINT) {
-          loop_.stop();
-        } else if (signal == SIGTERM || signal == SIGHUP) {
-          handle(signal);
-        } else {
-          clock_.on_signal(signal, value);
-        }
-      }) {
+    : clock_(clock),
+      signals_(loop_,
+               [this, handle = std::move(on_signal)](int signal, int value) {
+                 if (signal == SIGINT) {
+                   loop_.stop();
+                 } else if (signal == SIGTERM || signal == SIGHUP) {
+                   handle(signal);
+                 } else {
+                   clock_.on_signal(signal, value);
+                 }
+               }),
+      owner_(owner) {
   set_log_level(settings.log_level);
-  if (settings.records.empty()) {
-    recorder_ = std::make_unique<NullRecorder>();
-  } else {
-    records_ = make_folder_store(settings.records);
-    recorder_ = records_->open_log(owner, true_clock_);
-  }
+  if (!settings.records.empty()) records_ = make_folder_store(settings.records);
+}
+
+Recorder& ServerBasics::recorder(LectureId lecture) {
+  std::unique_ptr<Recorder>& log = logs_[lecture];
+  owner_.lecture = lecture;
+  if (!log) log = records_ ? records_->open_log(owner_, true_clock_) : std::make_unique<NullRecorder>();
+  return *log;
+}
+
+Recorder& ServerBasics::recorder_following(std::function<LectureId()> current) {
+  // A server that records nothing still leaves a log.
+  recorder(current());
+  return *followers_.emplace_back(std::make_unique<Follower>(*this, std::move(current)));
 }
 
 AdminListener::AdminListener(const ServerSettings& settings, const HttpHandler& handler) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <memory>
 #include <string>
 #include <string_view>
@@ -34,7 +35,11 @@ class ServerBasics {
 
   [[nodiscard]] EventLoop& loop() { return loop_; }
   [[nodiscard]] const ServerClock& clock() const { return clock_; }
-  [[nodiscard]] Recorder& recorder() { return *recorder_; }
+  // Each lecture has a log of its own, which lasts until close_log().
+  Recorder& recorder(LectureId lecture);
+  void close_log(LectureId lecture) { logs_.erase(lecture); }
+  // For what outlasts a lecture. It writes to the log of whichever is `current`.
+  [[nodiscard]] Recorder& recorder_following(std::function<LectureId()> current);
 
  private:
   EventLoop loop_;
@@ -42,7 +47,9 @@ class ServerBasics {
   Signals signals_;
   WallClock true_clock_;
   std::unique_ptr<RecordStore> records_;
-  std::unique_ptr<Recorder> recorder_;
+  LogOwner owner_;
+  std::map<LectureId, std::unique_ptr<Recorder>> logs_;
+  std::vector<std::unique_ptr<Recorder>> followers_;
 };
 
 // The listener for operators, if the settings ask for one.

@@ -13,6 +13,15 @@ struct ListedInput {
   std::string passphrase;
 };
 
+// One [streams.NAME] section, as far as a relay needs it.
+struct StreamSettings {
+  std::string name;
+  std::vector<std::string> encoders;
+  std::vector<std::uint32_t> carriers;
+  std::uint32_t class_size = 0;
+  std::string caption_token;
+};
+
 struct RelaySettings {
   ServerSettings server;
   AccessSettings access;
@@ -35,6 +44,26 @@ struct RelaySettings {
   std::vector<ListedInput> encoder_inputs;  // in the order of `encoders`
   std::vector<ListedRelay> reachable;       // those that a student can dial with no more than the file says
   std::vector<std::string> neighbours;      // the fleet ports of a few other relays, as HOST:PORT
+  std::vector<std::uint32_t> carriers;      // the relays that carry the stream; all, if none is named
+  std::uint32_t class_size = 0;
+  std::vector<StreamSettings> other_streams;
+
+  // As if each of its streams were the only one. The presenter's call is the first's.
+  [[nodiscard]] std::vector<RelaySettings> by_stream() const {
+    RelaySettings each = *this;
+    each.other_streams.clear();
+    std::vector<RelaySettings> all{each};
+    each.input.clear();
+    for (const StreamSettings& other : other_streams) {
+      each.server.stream = other.name;
+      each.encoders = other.encoders;
+      each.carriers = other.carriers;
+      each.class_size = other.class_size;
+      each.access.caption_token = other.caption_token;
+      all.push_back(each);
+    }
+    return all;
+  }
 };
 
 }  // namespace holdfast::inline service

@@ -1,7 +1,7 @@
 // Asks the join endpoint where to watch, with the student's ticket.
 import { queryOf, urlAt } from "../terms";
 import type { Invitation } from "../terms";
-import { recall, remember, ticketInLink } from "./memory";
+import { recall, remember, streamInLink, ticketInLink } from "./memory";
 
 export type Denial = "ticketMissing" | "ticketEarly" | "ticketExpired" | "ticketInvalid" | "ticketBusy";
 
@@ -24,6 +24,7 @@ const maxContacts = 16;
 const maxTicketLength = 4096;
 
 function denialOf(status: number, code: unknown, ticket: string | null): Denial {
+  if (code === "unknown_stream") return "ticketInvalid";
   if (ticket === null) return "ticketMissing";
   if (status === 429) return "ticketBusy";
   if (code === "not_yet_valid") return "ticketEarly";
@@ -42,14 +43,14 @@ async function ask(endpoint: string, ticket: string | null, lecture?: string): P
   }
   const askedAt = performance.now();
   try {
-    const response = await fetch(endpoint + queryOf({ ticket, lecture }), {
+    const response = await fetch(endpoint + queryOf({ ticket, lecture, stream: streamInLink() }), {
       cache: "no-store",
       signal: AbortSignal.timeout(timeoutMs),
     });
     if (isStrangePage(response)) return { outcome: "unreachable", sign: "strangePage" };
     const body = (await response.json()) as Record<string, unknown>;
     if (response.status === gone && body.code === "ended") return { outcome: "ended", hasNext: false };
-    if ([401, 403, 429].includes(response.status)) {
+    if ([401, 403, 429].includes(response.status) || body.code === "unknown_stream") {
       const reason = typeof body.error === "string" ? body.error.slice(0, maxReasonLength) : "";
       return { outcome: "denied", denial: denialOf(response.status, body.code, ticket), reason };
     }

@@ -23,6 +23,11 @@ export function ticketInLink(): string | null {
   return inFragment ?? new URLSearchParams(location.search).get("ticket");
 }
 
+/** Only a link with no ticket needs to name its stream. */
+export function streamInLink(): string | null {
+  return new URLSearchParams(location.search).get("stream");
+}
+
 function inHistory(): Memory {
   return (history.state as Memory | null) ?? {};
 }

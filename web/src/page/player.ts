@@ -23,6 +23,8 @@ import { Witness } from "./witness";
 const renderMs = 250;
 // While the core finds no seat, its contacts or its ticket may be out of date. Otherwise they age slowly.
 const rejoinSeatlessMs = 3000;
+// A relay has said that the lecture is over, and only the join endpoint knows whether another follows.
+const rejoinEndedMs = 500;
 const rejoinDeniedMs = 15_000;
 // A refusal does not say that the lecture has ended.
 const rejoinRefusedMs = 10_000;
@@ -90,6 +92,7 @@ export class Player {
 
   private rejoinMs(): number {
     if (this.witness.isSeated()) return rejoinSeatedMs;
+    if (this.witness.status?.state === "ended") return rejoinEndedMs;
     if (!this.witness.isLost()) return rejoinRefusedMs;
     return this.witness.answer?.outcome === "denied" ? rejoinDeniedMs : rejoinSeatlessMs;
   }
