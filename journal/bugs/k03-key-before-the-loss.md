@@ -40,6 +40,8 @@ So do the same 8 of 80 such scenarios whose keys we cut to 4 kB, in which viewer
 For a page of 0.4.0, probes now keep to the held key's pace too (`AHeldKey.LeavesNoFasterAsProbes`). With no wait at the viewer, that took the find from 9 seeds of 20 to none, and one with a small key from 12 to 3.
 Repeating only the first piece during the hold cured those 3 as well. It was not kept, since a viewer of `played.guest_is_handed_to_a_dying_relay` then caught up late.
 
+[The key ledger](../key-ledger.md) has since replaced the relay's part of this hold, and closed what follows.
+
 **Still open** (`early-key`). A page of 0.4.0 neither says `is_held` nor waits. `ViewerOfAnotherRun.WaitsAsLongIfItsPageIsOfAnOlderRelease` shows it, by clearing that flag on the wire.
 A relay cannot tell such a page from a new one whose hold is over. It could hold every such key for 1.65 s unless a further flag released it, which would lengthen each of an old page's freezes at a move. We did not try that.
 

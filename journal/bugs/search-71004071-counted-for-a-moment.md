@@ -6,6 +6,8 @@
 
 **Cause.** We read the records, and did not trace the code. Relay 0 goes on offering the handover until 16.5 s. The viewer probably never hears that relay 2 had counted it, and so still shows that handover to relay 1.
 
+**Since fixed** by [the key ledger](../key-ledger.md). What follows is as it stood in 0.5.0.
+
 **Not fixed.** It was found after the cores were final, so no cure was tried. A handover could be good for one relay only, at the cost of a key that check 5 may forbid whenever the first relay had not yet counted the viewer.
 
 **Test.** `played.counted-for-a-moment`, which is expected to fail.

@@ -104,6 +104,10 @@ class Client:
             return
         fields = read(layout("Piece" if message[0] == PIECE else "Notice"), message[1:])
         self.sequence = fields["sequence"]
+        if message[0] == NOTICE and fields["tenure"] == 1:
+            self.state["lease"] = fields["stamp"] + 1_630_000
+            if fields["stage"] == 1 and 0 < fields["credit_keys"] <= self.state.get("keys_verified", 0):
+                self.state |= {"claim": 1} | {name: fields[name] for name in fields if name.startswith("credit_")}
         if (message[0] == PIECE and self.add(fields)) or time.monotonic() > self.fed_back_at + 0.01:
             self.fed_back_at = time.monotonic()
             self.send(FEEDBACK, "Feedback", {"arrivals": {

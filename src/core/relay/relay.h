@@ -78,6 +78,7 @@ struct RelayStatus {
   std::uint32_t children = 0;
   std::uint32_t connections = 0;
   std::uint32_t only_counted = 0;  // members that another relay feeds
+  bool owes_release = false;       // to a viewer that it has let go
   double stream_cap_mbps = 0;      // zero until the root has told it
   std::uint64_t stream_bytes = 0;  // of all frames received
   std::uint64_t redirects = 0;

@@ -62,7 +62,8 @@ LinkProfile viewer_link(Carrier carrier, const wire::Hello& hello, SourceTime no
 
 auto standing(const wire::Notice& notice) {
   return std::tuple(notice.keyed, notice.epoch, notice.source, notice.starved, notice.cut_off, notice.leave,
-                    notice.too_slow, notice.member, notice.no_key, notice.too_soon);
+                    notice.too_slow, notice.member, notice.no_key, notice.statement.stage,
+                    notice.statement.tenure, notice.statement.credit.proof);
 }
 
 }  // namespace
@@ -81,13 +82,7 @@ Seat::Seat(Instant now, ConnectionId connection, Carrier carrier, const wire::He
       sender_(
           viewer_link(carrier, hello, context_.stream.clock.at(now), context_.admission->stream_cap_mbps())) {
   gate().record_all();
-  // One that may have been counted here before a restart cannot go by a handover.
-  if (hello.report.catching_up) {
-    hear(now, hello.report);
-  } else {
-    attendee_.hear(hello.report);
-  }
-  if (hello.pass != SeatPass{}) attendee_.note_earlier_seat();
+  hear(now, hello.report);
   welcome(now);
 }
 
@@ -103,17 +98,6 @@ void Seat::relink(Instant now, ConnectionId connection, Carrier carrier, const w
   welcome(now);
 }
 
-// A handover is taken only as a tenure begins at a seat, so it earns nothing after this relay has lost its
-// members.
-bool Seat::hear(Instant now, const wire::ViewerReport& report) {
-  const bool begins_tenure = report.tenure > gate().report().tenure;
-  if (!attendee_.hear(report)) return false;
-  if (const auto voucher =
-          begins_tenure ? context_.admission->voucher_in(now, viewer(), report) : std::nullopt)
-    attendee_.hand_over(*voucher);
-  return true;
-}
-
 // Twice, because the viewer ignores pieces until it has been welcomed.
 void Seat::welcome(Instant now) {
   next_notice_at_ = offered_at_ = kLongAgo;
@@ -127,7 +111,7 @@ void Seat::welcome(Instant now) {
 }
 
 void Seat::replan(Instant now) {
-  const bool only_helps = !gate().report().settled && !attendee_.asks_to_count();
+  const bool only_helps = !gate().report().settled && !attendee_.has_tenure();
   const double two_copies = 2 * context_.admission->stream_cap_mbps() * 1000 * kBytesPerKbit;
   sender_.share_link(now, only_helps && sender_.bytes_per_second() < two_copies);
   feed_.plan(now, context_.stream, attendee_, sender_);
@@ -169,7 +153,7 @@ Seat::Ration Seat::ration(Instant now) const {
   const wire::ViewerReport& report = gate().report();
   // One that a short link keeps from ever counting is judged in the end.
   const bool is_replaying =
-      report.catching_up &&
+      attendee_.is_candidate() &&
       stream.cache.trail(report.confirmed.newest, stream.clock.at(now)) > (now - admitted_at_) / 5;
   if (!report.settled || is_replaying || report.decode_fps != 0 || now - admitted_at_ < kRationSpan)
     return Ration::kUnclear;
@@ -214,32 +198,26 @@ Term Seat::claim_term(Instant now) {
 
 void Seat::notify(Instant now) {
   const Stream& stream = context_.stream;
-  wire::Notice notice{
-      .relay = context_.relay,
-      .site = context_.directory.here().site,
-      .epoch = stream.cache.epoch(),
-      .source = stream.stream_status.source,
-      .source_now = stream.clock.at(now),
-      .playout = stream.stream_status.playout,
-      .round_trip = path().round_trip(),
-      .kbps = static_cast<std::uint32_t>(sender_.bytes_per_second() / kBytesPerKbit),
-      .pass = pass_,
-      .starved = stream.may_lack_lecture(now),
-      .cut_off = stream.is_cut_off(now),
-      .leave = context_.admission->is_closed() || is_asked_to_leave_,
-      .too_slow = feed_.is_too_slow(),
-      .keyed = attendee_.is_keyed(),
-      .member = attendee_.is_full_member(),
-      .no_key = feed_.lacks_key() || stream.is_stopped_by_fence(now),
-      .too_soon = !attendee_.is_invited() && (gate().report().catching_up || !attendee_.asks_to_count())};
-  // It goes along with the key, since this relay may die before it hears that the key has arrived.
-  const bool vouches = !attendee_.has_counted() && !attendee_.is_on_probation() &&
-                       (attendee_.is_keyed() ? gate().report().catching_up : feed_.sends_key());
-  const bool is_news = (vouches && told_.handover.proof == 0) || standing(notice) != standing(told_);
+  wire::Notice notice{.relay = context_.relay,
+                      .site = context_.directory.here().site,
+                      .epoch = stream.cache.epoch(),
+                      .source = stream.stream_status.source,
+                      .source_now = stream.clock.at(now),
+                      .playout = stream.stream_status.playout,
+                      .round_trip = path().round_trip(),
+                      .kbps = static_cast<std::uint32_t>(sender_.bytes_per_second() / kBytesPerKbit),
+                      .pass = pass_,
+                      .statement = context_.membership->state(now, attendee_),
+                      .starved = stream.may_lack_lecture(now),
+                      .cut_off = stream.is_cut_off(now),
+                      .leave = context_.admission->is_closed() || is_asked_to_leave_,
+                      .too_slow = feed_.is_too_slow(),
+                      .keyed = attendee_.is_keyed(),
+                      .member = attendee_.stage() == wire::Stage::kMember,
+                      .no_key = feed_.lacks_key() || stream.is_stopped_by_fence(now)};
+  const bool is_news = standing(notice) != standing(told_);
   const bool is_idle = now >= sender_.last_sent_at() + kKeepAlive && sender_.deadline() > now;
   if (!is_news && !is_idle && now < next_notice_at_) return;
-  const std::uint32_t keys_owed = attendee_.is_keyed() ? 0 : gate().report().keys_verified + 1;
-  if (vouches) notice.handover = context_.admission->handover_for(now, viewer(), keys_owed);
   told_ = notice;
   if (is_news) news_until_ = now + kNewsRepeated;
   next_notice_at_ = now + (now < news_until_ ? kKeepAlive : kNoticeInterval);
@@ -271,6 +249,7 @@ void Seat::on_burst(const CutFrame& frame, std::size_t bytes, bool is_repair) {
   const FrameHeader& header = frame.header();
   invariant(gate().is_open_to(header), "a transfer is cancelled when the gate shuts");
   if (is_repair) context_.repair_bytes += bytes;
+  if (is_key(header.kind)) context_.membership->on_key_sent(attendee_, header.id);
   context_.recorder.record({.kind = EventKind::kSent,
                             .viewer = viewer(),
                             .epoch = header.epoch,

@@ -3,6 +3,7 @@
 #include "core/fleet/directory.h"
 #include "core/relay/admission/admission.h"
 #include "core/relay/delivery/feed.h"
+#include "core/relay/membership/membership.h"
 #include "core/relay/relay_host.h"
 #include "core/repair/sound_sender.h"
 
@@ -17,6 +18,7 @@ struct SeatContext {
   Recorder& recorder;
   const std::string* contact = nullptr;  // its own, which changes as certificates rotate
   const Admission* admission = nullptr;
+  Membership* membership = nullptr;
   std::uint64_t sent_bytes = 0;
   std::uint64_t sent_messages = 0;
   std::uint64_t repair_bytes = 0;
@@ -67,7 +69,6 @@ class Seat final : private PieceSink {
   [[nodiscard]] Instant watched_at() const { return watched_at_; }
   [[nodiscard]] Instant froze_at() const { return froze_at_; }
   void renew(SeatPass pass) { pass_ = pass; }
-  void forget_key() { feed_.forget_key(); }
   // The viewer takes its frames from another relay as soon as one seats it.
   void ask_to_leave(bool leave) { is_asked_to_leave_ = leave; }
   [[nodiscard]] Visit visit(Instant now, VisitEnd end) const;
@@ -75,7 +76,9 @@ class Seat final : private PieceSink {
  private:
   void on_burst(const CutFrame& frame, std::size_t bytes, bool is_repair) override;
   void send(ByteView head, ByteView body) override;
-  bool hear(Instant now, const wire::ViewerReport& report);
+  bool hear(Instant now, const wire::ViewerReport& report) {
+    return context_.membership->hear(now, attendee_, report);
+  }
   void welcome(Instant now);
   [[nodiscard]] std::vector<wire::Offer> offers() const;
   void notify(Instant now);

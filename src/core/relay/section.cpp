@@ -4,8 +4,8 @@ namespace holdfast::inline core {
 
 Section::Section(const RelayConfig& config, const Stream& stream, Directory& directory, Admission& admission,
                  RelayHost& host, Recorder& recorder)
-    : context_{config.id, stream, directory, host, recorder, &config.contact, &admission},
-      membership_(stream, recorder),
+    : context_{config.id, stream, directory, host, recorder, &config.contact, &admission, &membership_},
+      membership_(stream, Notary(config.fleet_secret, config.stream), recorder),
       viewers_(config, context_, admission, membership_) {}
 
 void Section::on_running(Instant now) {
@@ -22,22 +22,14 @@ void Section::on_moved() {
 
 void Section::on_detached() {
   membership_.end_session(attendees());
-  forget_keys();
 }
 
-void Section::on_members_lost() {
-  membership_.drop_all(attendees());
-  forget_keys();
+void Section::on_members_lost(Instant now) {
+  membership_.drop_all(now, attendees());
 }
 
 void Section::on_new_epoch() {
   membership_.end_epoch(attendees());
-}
-
-void Section::forget_keys() {
-  for (Seat* seat : seats()) {
-    if (membership_.is_lost_with_relay(seat->attendee())) seat->forget_key();
-  }
 }
 
 wire::Holdings Section::review(Instant now) {
@@ -61,6 +53,7 @@ void Section::describe(Instant now, RelayStatus& status) const {
   status.census = census_.take(now, seats());
   status.connections = static_cast<std::uint32_t>(viewers_.connections());
   status.only_counted = static_cast<std::uint32_t>(viewers_.attendance().only_counted());
+  status.owes_release = viewers_.attendance().owes_release();
   status.redirects = viewers_.door().redirects();
   status.sent_bytes = context_.sent_bytes;
   status.repair_bytes = context_.repair_bytes;

@@ -24,7 +24,7 @@ class Section {
   // The trunk's lease has run out.
   void on_detached();
   // Members that were carried over have gone unreported for too long.
-  void on_members_lost();
+  void on_members_lost(Instant now);
   void on_new_epoch();
 
   // To the trunk. This one demotes and promotes, and returns what the new view holds.
@@ -38,7 +38,6 @@ class Section {
 
  private:
   [[nodiscard]] std::vector<Attendee*> attendees() { return viewers_.attendance().attendees(); }
-  void forget_keys();
 
   SeatContext context_;
   Membership membership_;

@@ -76,7 +76,7 @@ void Trunk::review(Instant now) {
   uplink.set_subtree(tree_.children().load(now).relays + 1);
   if (!uplink.is_attached()) return;
   if (uplink.has_lost_members(now)) {
-    section_.on_members_lost();
+    section_.on_members_lost(now);
     tree_.children().dismiss_counted();
   }
   box_office_.offer_seats(now);

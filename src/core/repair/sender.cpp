@@ -67,8 +67,7 @@ const Transfer* Sender::find(const wire::FrameTag& tag) const {
   return nullptr;
 }
 
-void Sender::limit_key_rate(Instant now, double bytes_per_second, bool is_held) {
-  is_key_held_ = is_held;
+void Sender::limit_key_rate(Instant now, double bytes_per_second) {
   key_pacer_.reshape(now, bytes_per_second, kMaxBurstPieces * kPacketBytes);
 }
 
@@ -265,14 +264,11 @@ Instant Sender::probe_due() const {
   const auto is_open = [&](const Transfer& transfer) { return awaits_answer(transfer); };
   // A link that has never answered may be a full queue, which probes would only feed.
   if (profile_.reliable || !path_.is_measured() || unanswered_since_ == kNever) return kNever;
-  const auto open = std::ranges::find_if(transfers_, is_open);
-  if (open == transfers_.end()) return kNever;
-  const bool has_only_held_key = is_key_held_ && is_join_key(*open);
+  if (std::ranges::none_of(transfers_, is_open)) return kNever;
   const Duration patience = profile_.feedback_delay + path_.variation();
   const Instant due = std::max({unanswered_since_ + path_.round_trip() + patience,
                                 last_progress_at_ + patience, last_sent_at_ + probe_spacing(),
-                                pacer_.ready_at(kPacketBytes), allowance_.ready_at(kPacketBytes),
-                                has_only_held_key ? key_pacer_.ready_at(kPacketBytes) : kLongAgo});
+                                pacer_.ready_at(kPacketBytes), allowance_.ready_at(kPacketBytes)});
   return is_unanswered(due) ? kNever : due;
 }
 

@@ -62,8 +62,8 @@ class Sender {
     std::erase_if(transfers_, is_unwanted);
   }
 
-  // A join key goes no faster than this, whatever the link could carry. If it `is_held`, nor do probes.
-  void limit_key_rate(Instant now, double bytes_per_second, bool is_held);
+  // A join key goes no faster than this, whatever the link could carry.
+  void limit_key_rate(Instant now, double bytes_per_second);
   void set_need(Instant now, double bytes_per_second);
   // Another sender may be using the same link for the same frames.
   void share_link(Instant now, bool is_shared);
@@ -129,7 +129,6 @@ class Sender {
   LatePackets late_;
   TokenBucket pacer_;
   TokenBucket key_pacer_;
-  bool is_key_held_ = false;
   bool is_link_shared_ = false;
   Allowance allowance_;
   std::vector<Transfer> transfers_;  // the most urgent first

@@ -100,7 +100,7 @@ class Viewer::Core {
     const Duration overslept = now - std::min(now, expected_at_);
     if (overslept > kOverslept) {
       links_.on_woken(now, expected_at_);
-      playout_.on_woken(now);
+      playout_.on_woken();
     }
     const Instant key_due = release_key(now);
     playout_.set_asked_at(links_.asked_at());
@@ -176,6 +176,9 @@ class Viewer::Core {
     link.seat.arrivals.add(now, notice.sequence);
 
     if (is_newest && !notice.starved) playout_.on_notice(now, notice, link.carrier);
+    if (notice.starved) playout_.on_starved(now);
+    if (is_newest && !notice.starved && !notice.cut_off && notice.source == SourceState::kLive)
+      playout_.on_served(now);
   }
 
   void on_piece(Instant now, Link& link, const wire::Piece& piece) {
@@ -195,8 +198,12 @@ class Viewer::Core {
     }
 
     link.seat.fed_at = now;
-    if (is_key(piece.frame.kind)) link.seat.key_piece_at = now;
-    if (is_key(piece.frame.kind)) links_.on_key_piece(now, link, piece.frame);
+    playout_.on_served(now);
+    if (is_key(piece.frame.kind)) {
+      link.seat.key_piece_at = now;
+      links_.on_key_piece(now, link, piece.frame);
+      playout_.on_key_piece(now);
+    }
     link.seat.feedback.on_piece(now);
     std::optional<Frame> frame = assembler_.add(piece);
     if (piece.frame.kind == FrameKind::kSpine) playout_.on_spine_piece(assembler_.still_to_come(piece.frame));
@@ -205,8 +212,8 @@ class Viewer::Core {
       link.seat.finished_key = piece.frame;
       link.seat.finished_key_at = now;
     }
-    // A small key is whole with the first pieces, which the relay sends before it knows of the hold.
-    if (piece.frame.kind == FrameKind::kJoinKey && now < links_.held_until(link)) {
+    // It would pay for nothing while a former counter could still be lost with the viewer.
+    if (is_key(piece.frame.kind) && now < links_.held_until(link)) {
       held_key_ = {link.seat.notice.relay, piece.frame, std::move(*frame)};
     } else {
       accept(now, link, std::move(*frame));
@@ -285,7 +292,8 @@ class Viewer::Core {
   }
 
   void send_feedback(Instant now, Link& link) {
-    const wire::ViewerReport report = links_.next_report(now, link);
+    wire::ViewerReport report = links_.next_report(now, link);
+    report.holds_key = held_key_.has_value();
     host_.send(link.id, wire::write(wire::Feedback{report, link.seat.arrivals.describe(now)}).view());
     link.seat.asked_fps = report.decode_fps;
     link.seat.feedback.on_sent();

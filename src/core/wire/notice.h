@@ -19,15 +19,14 @@ struct Notice {
   Duration round_trip{};
   std::uint32_t kbps = 0;  // what the viewer's link carries
   SeatPass pass;
-  Handover handover;     // from when it is sent a key until it has caught up
+  Statement statement;
   bool starved = false;  // nothing is coming from the encoder just now
   bool cut_off = false;  // the relay is not being counted
   bool leave = false;    // the viewer is to take its frames from another relay
   bool too_slow = false;
-  bool keyed = false;  // the viewer has earned membership here
+  bool keyed = false;  // the viewer has a tenure here, and needs no key for it
   bool member = false;
-  bool no_key = false;    // the viewer needs a key, and none can be made
-  bool too_soon = false;  // it would not be counted yet, so it may as well keep its handover
+  bool no_key = false;  // the viewer needs a key, and none can be made
   std::vector<Offer> offers;
 
   static void fields(auto& io, auto& self) {
@@ -42,9 +41,8 @@ struct Notice {
     io.duration(self.round_trip);
     io.number(self.kbps);
     pass_fields(io, self.pass);
-    Handover::fields(io, self.handover);
-    io.flags(self.starved, self.cut_off, self.leave, self.too_slow, self.keyed, self.member, self.no_key,
-             self.too_soon);
+    Statement::fields(io, self.statement);
+    io.flags(self.starved, self.cut_off, self.leave, self.too_slow, self.keyed, self.member, self.no_key);
     offer_list(io, self.offers);
   }
 };
@@ -54,19 +52,18 @@ struct WaitAck {
   static constexpr std::uint8_t kType = 8;
   std::uint64_t hello = 0;  // the number of its report
   std::uint16_t site = 0;
-  Handover handover;     // from a draining relay that counts the viewer
+  Statement statement;
   bool ready = false;    // the relay is worth keeping as a spare
-  bool starved = false;  // these four as in a notice
+  bool starved = false;  // these three as in a notice
   bool cut_off = false;  // also if it is in another run than the viewer
-  bool keyed = false;
   bool member = false;
   ByteView padding;
 
   static void fields(auto& io, auto& self) {
     io.number(self.hello);
     io.fixed(self.site);
-    Handover::fields(io, self.handover);
-    io.flags(self.ready, self.starved, self.cut_off, self.keyed, self.member);
+    Statement::fields(io, self.statement);
+    io.flags(self.ready, self.starved, self.cut_off, self.member);
     io.padding(self.padding);
   }
 };

@@ -2,20 +2,10 @@
 
 #include "core/wire/confirmations.h"
 #include "core/wire/link_messages.h"
+#include "core/wire/tenure.h"
 
 // What a viewer keeps telling its relays.
 namespace holdfast::inline core::wire {
-
-// A draining relay's word that it counted the viewer at that time. A proof of zero is "none".
-struct Handover {
-  SourceTime at{};
-  std::uint64_t proof = 0;
-
-  static void fields(auto& io, auto& self) {
-    io.duration(self.at);
-    io.number(self.proof);
-  }
-};
 
 // A viewer's whole state, so that any one message makes up for all the lost ones before it.
 struct ViewerReport {
@@ -28,16 +18,17 @@ struct ViewerReport {
   std::uint32_t keys_verified = 0;
   std::uint32_t freezes = 0;
   std::uint32_t decode_fps = 0;  // what its decoder manages; zero while it keeps up
+  Duration time_left{};          // for a remedy to bring it a picture by its deadline
   SoundHeld sound;
-  // Zero, unless this relay is to count it. Each choice of a counter has a higher number, and needs its own
-  // key.
-  std::uint64_t tenure = 0;
-  Handover handover;     // stands in for that key
+  std::uint64_t tenure = 0;  // zero, unless it has chosen this relay to count it
+  Claim claim{};
+  Credit credit;         // that pays for it, until the relay says that it is a member
+  Duration lease{};      // by the relay's stamps; it is not to be counted after that
   bool settled = false;  // this relay is its feeder, and is not just being tried
   bool member = false;   // at its counter, which may be another relay; only shown to the operator
   bool wants_offers = false;
-  bool catching_up = false;  // it is not to be counted yet, and may take its key to another relay
-  bool is_held = false;      // the counter that it left for this relay's key may still be counting it
+  bool asks_for_key = false;  // to pay for this tenure
+  bool holds_key = false;     // it has a whole key, and waits for a former counter to let it go
 
   static void fields(auto& io, auto& self) {
     io.number(self.number);
@@ -52,10 +43,13 @@ struct ViewerReport {
     io.number(self.keys_verified);
     io.number(self.freezes);
     io.number(self.decode_fps);
+    io.duration(self.time_left);
     SoundHeld::fields(io, self.sound);
     io.number(self.tenure);
-    Handover::fields(io, self.handover);
-    io.flags(self.settled, self.member, self.wants_offers, self.catching_up, self.is_held);
+    io.number(self.claim, Claim::kLeft);
+    Credit::fields(io, self.credit);
+    io.duration(self.lease);
+    io.flags(self.settled, self.member, self.wants_offers, self.asks_for_key, self.holds_key);
   }
 };
 

@@ -3,10 +3,16 @@
 #include "core/fleet/timing.h"
 #include "kits/core_kit/field_setter.h"
 #include "kits/core_kit/mini_fleet.h"
-#include "kits/known_kit/known_issue.h"
 
 namespace holdfast {
 namespace {
+
+void pay_again_and_again(wire::ViewerReport& report, wire::Credit credit) {
+  report.tenure = report.number / 100 + 1;
+  report.claim = report.number % 100 < 50 ? wire::Claim::kOpen : wire::Claim::kAccepted;
+  report.credit = credit;
+  report.lease = 1h;
+}
 
 // One viewer, who is a member at relay 1 of three.
 class Handover : public testing::Test {
@@ -61,6 +67,115 @@ TEST_F(Handover, IsSpentOnTheFirstRelayThatTakesIt) {
   EXPECT_NE(raw(status().relay), lost);
   EXPECT_TRUE(status().member);
   EXPECT_EQ(status().keys, 2U);
+}
+
+// The relay that a viewer's packet is for, or from.
+std::size_t relay_of(const MiniFleet& fleet, const Packet& packet) {
+  if (packet.hop != Hop::kViewerToRelay) return packet.from;
+  return std::ranges::find(fleet.dials, packet.connection, &MiniFleet::Dial::connection)->relay;
+}
+
+// The next relay dies before it can say that it counts the viewer, and the draining one goes on offering.
+TEST_F(Handover, ThatOneLostRelayTookDoesNotPayAtAnotherAfterAGap) {
+  const Instant from = fleet.now();
+  std::set<std::size_t> dead;
+  fleet.answers = [&](const MiniFleet::Dial& dial) { return !dead.contains(dial.relay); };
+  fleet.tamper = [&](Packet& packet) { return !dead.contains(relay_of(fleet, packet)); };
+  fleet.relay(1).drain(from);
+  while (fleet.events(EventKind::kPromoted, from).empty() && fleet.now() < from + 2s) fleet.run(1ms);
+  ASSERT_EQ(fleet.events(EventKind::kPromoted, from).size(), 1U);
+  ASSERT_TRUE(fleet.events(EventKind::kDemoted, from).empty());
+  ASSERT_NE(status().relay, RelayId{1});
+  dead = {raw(status().relay)};
+  // The draining relay loses sight of it, and lets it go in good order.
+  const auto only_dead = fleet.tamper;
+  const Instant killed_at = fleet.now();
+  fleet.tamper = [&](Packet& packet) {
+    if (packet.hop == Hop::kViewerToRelay && relay_of(fleet, packet) == 1)
+      rewrite<wire::Hello>(packet.bytes, [](wire::Hello& hello) { hello.report.newest_spine = {}; });
+    return only_dead(packet);
+  };
+  while (fleet.events(EventKind::kPromoted, killed_at + 1ms).empty() && fleet.now() < from + 8s)
+    fleet.run(1ms);
+  ASSERT_FALSE(fleet.events(EventKind::kPromoted, killed_at + 1ms).empty());
+  ASSERT_FALSE(fleet.events(EventKind::kDemoted, killed_at).empty());
+  EXPECT_EQ(status().keys, 2U);
+}
+
+// The draining relay never hears that the next one counts the viewer. That one lets it go seconds later, and
+// the draining one, which is then the only counter, is lost.
+TEST_F(Handover, ThatIsNeverReleasedCostsAKeyHoweverLongAfter) {
+  const Instant from = fleet.now();
+  const auto demotions = [&] { return fleet.events(EventKind::kDemoted, from).size(); };
+  bool is_stalled = false;
+  bool is_lost = false;
+  fleet.tamper = [&](Packet& packet) {
+    if (relay_of(fleet, packet) == 1 && is_lost) return false;
+    if (packet.hop != Hop::kViewerToRelay) return true;
+    const bool is_for_old = relay_of(fleet, packet) == 1;
+    rewrite<wire::Hello, wire::Feedback>(packet.bytes, [&](auto& each) {
+      if (!is_for_old && is_stalled) each.report.newest_spine = {};
+      if (!is_for_old || each.report.claim != wire::Claim::kLeft) return;
+      each.report.claim = wire::Claim::kLeaving;
+      each.report.lease = 1h;
+    });
+    return true;
+  };
+  fleet.relay(1).drain(from);
+  fleet.run(4s);
+  ASSERT_EQ(fleet.events(EventKind::kPromoted, from).size(), 1U);
+  ASSERT_EQ(demotions(), 0U) << "both count it";
+  is_stalled = true;
+  while (demotions() == 0 && fleet.now() < from + 5s) fleet.run(1ms);
+  ASSERT_EQ(fleet.relay(1).status(fleet.now()).only_counted, 1U);
+  ASSERT_EQ(demotions(), 1U);
+  is_stalled = false;
+  is_lost = true;
+  const Instant lost_at = fleet.now();
+  while (fleet.events(EventKind::kPromoted, lost_at).empty() && fleet.now() < lost_at + 5s) fleet.run(1ms);
+  ASSERT_FALSE(fleet.events(EventKind::kPromoted, lost_at).empty());
+  EXPECT_EQ(status().keys, 2U);
+}
+
+TEST_F(Handover, IsReleasedBeforeTheRelayCallsItselfDrained) {
+  fleet.relay(1).drain(fleet.now());
+  const Instant from = fleet.now();
+  while (!fleet.relay(1).status(fleet.now()).drained && fleet.now() < from + 4s) fleet.run(1ms);
+  ASSERT_TRUE(fleet.relay(1).status(fleet.now()).drained);
+  const Instant back_at = fleet.now() + 2s;
+  fleet.tamper = [&](Packet& packet) {
+    return relay_of(fleet, packet) != 1 && (packet.hop != Hop::kToViewer || fleet.now() > back_at);
+  };
+  fleet.run(6s);
+  ASSERT_EQ(fleet.events(EventKind::kDemoted, from).size(), 2U);
+  EXPECT_TRUE(status().member);
+  EXPECT_EQ(status().keys, 1U);
+}
+
+// It trails, is let go in good order, and only then is its relay lost.
+TEST_F(Handover, IsNotNeededByAViewerThatHoldsARelease) {
+  const Instant from = fleet.now();
+  bool is_released = false;
+  fleet.answers = [&](const MiniFleet::Dial& dial) { return dial.relay != 1 || !is_released; };
+  fleet.tamper = [&](Packet& packet) {
+    if (is_released) return relay_of(fleet, packet) != 1;
+    if (packet.hop == Hop::kViewerToRelay) {
+      rewrite<wire::Feedback>(packet.bytes,
+                              [&](wire::Feedback& feedback) { feedback.report.confirmed.bits = {}; });
+      rewrite<wire::Hello>(packet.bytes, [&](wire::Hello& hello) { hello.report.confirmed.bits = {}; });
+    } else if (packet.hop == Hop::kToViewer) {
+      wire::dispatch<wire::Notice, wire::WaitAck>(packet.bytes, [&](const auto& each) {
+        is_released = each.statement.stage == wire::Stage::kReleased;
+      });
+    }
+    return true;
+  };
+  fleet.run(8s);
+  ASSERT_TRUE(is_released);
+  ASSERT_EQ(fleet.events(EventKind::kDemoted, from).size(), 1U);
+  EXPECT_NE(status().relay, RelayId{1});
+  EXPECT_TRUE(status().member);
+  EXPECT_EQ(status().keys, 1U);
 }
 
 TEST(JoinersHandover, SavesAKeyThatItsRelayNeverHeardOf) {
@@ -143,7 +258,7 @@ TEST(JoinersHandover, OutlastsASecondRelayThatIsLostAsItTakesIt) {
     const std::size_t relay =
         std::ranges::find(fleet.dials, packet.connection, &MiniFleet::Dial::connection)->relay;
     wire::dispatch<wire::Feedback>(packet.bytes, [&](const wire::Feedback& feedback) {
-      const bool is_next = dead.empty() ? status().keys > 0 : feedback.report.handover.proof != 0;
+      const bool is_next = dead.empty() ? status().keys > 0 : feedback.report.tenure != 0;
       if (is_next && dead.size() < 2) dead.insert(relay);
     });
     return !dead.contains(relay);
@@ -154,11 +269,11 @@ TEST(JoinersHandover, OutlastsASecondRelayThatIsLostAsItTakesIt) {
   EXPECT_EQ(status().keys, 1U);
 }
 
-// Its relay is cut off until it is dropped. It is then kept from every key, and shows `handover` in each of
-// many new tenures.
+// Its relay is cut off until it is dropped. It is then kept from every key, and pays with `credit` for each
+// of many new tenures.
 class FalseHandover : public Handover {
  protected:
-  bool counts_again_by(wire::Handover handover) {
+  bool counts_again_by(wire::Credit credit) {
     const auto between_servers = [](const Packet& packet) {
       return packet.hop == Hop::kToEncoder || packet.hop == Hop::kServerToRelay;
     };
@@ -167,10 +282,8 @@ class FalseHandover : public Handover {
     const Instant dropped_at = fleet.now();
     fleet.tamper = [&](Packet& packet) {
       if (packet.hop == Hop::kViewerToRelay) {
-        rewrite<wire::Feedback>(packet.bytes, [&](wire::Feedback& feedback) {
-          feedback.report.tenure = feedback.report.number / 100 + 1;
-          feedback.report.handover = handover;
-        });
+        rewrite<wire::Feedback>(
+            packet.bytes, [&](wire::Feedback& feedback) { pay_again_and_again(feedback.report, credit); });
       }
       bool is_key_piece = false;
       wire::dispatch<wire::Piece>(packet.bytes,
@@ -184,15 +297,15 @@ class FalseHandover : public Handover {
 };
 
 TEST_F(FalseHandover, ThatIsMadeUpEarnsNothing) {
-  EXPECT_FALSE(counts_again_by({.at = 10s, .proof = 1}));
+  EXPECT_FALSE(counts_again_by({.serial = 1'000'000, .proof = 1}));
 }
 
 TEST_F(FalseHandover, ThatWasGenuineOnceEarnsNothing) {
-  wire::Handover seen;
+  wire::Credit seen;
   fleet.tamper = [&](Packet& packet) {
     if (packet.hop != Hop::kToViewer) return true;
     wire::dispatch<wire::WaitAck>(packet.bytes, [&](const wire::WaitAck& ack) {
-      if (ack.handover.proof != 0) seen = ack.handover;
+      if (seen.proof == 0) seen = ack.statement.credit;
     });
     return true;
   };
@@ -204,20 +317,18 @@ TEST_F(FalseHandover, ThatWasGenuineOnceEarnsNothing) {
 
 TEST_F(Handover, ThatComesWithAKeyEarnsNothingWithoutThatKey) {
   const Instant lost_at = fleet.now();
-  wire::Handover offered;
+  wire::Credit offered;
   fleet.tamper = [&](Packet& packet) {
     bool is_key_piece = false;
     if (packet.hop == Hop::kToViewer) {
       wire::dispatch<wire::Piece>(packet.bytes,
                                   [&](const wire::Piece& piece) { is_key_piece = is_key(piece.frame.kind); });
       wire::dispatch<wire::Notice>(packet.bytes, [&](const wire::Notice& notice) {
-        if (offered.proof == 0) offered = notice.handover;
+        if (offered.proof == 0 && packet.from != 1) offered = notice.statement.credit;
       });
     } else if (packet.hop == Hop::kViewerToRelay && offered.proof != 0) {
-      rewrite<wire::Feedback>(packet.bytes, [&](wire::Feedback& feedback) {
-        ++feedback.report.tenure;
-        feedback.report.handover = offered;
-      });
+      rewrite<wire::Feedback>(
+          packet.bytes, [&](wire::Feedback& feedback) { pay_again_and_again(feedback.report, offered); });
     }
     return packet.from != 1 && packet.to != 1 && !is_key_piece;
   };
@@ -252,7 +363,7 @@ TEST_F(Handover, ReachesAViewerWithASatellitesRoundTrip) {
 }
 
 // As when the viewer changes its carrier just then.
-TEST_F(Handover, CountsWhenTheNewTenureIsFirstHeardInAHello) {
+TEST_F(Handover, CountsWhenItIsFirstShownInAHello) {
   bool has_changed = false;
   std::map<ConnectionId, std::uint64_t> bases;
   fleet.tamper = [&](Packet& packet) {
@@ -263,7 +374,7 @@ TEST_F(Handover, CountsWhenTheNewTenureIsFirstHeardInAHello) {
     wire::dispatch<wire::Hello>(packet.bytes, [&](const auto& asked) {
       if (!asked.waits) bases[packet.connection] = asked.sequence_base;
     });
-    if (hello.report.handover.proof == 0) return true;
+    if (hello.report.credit.proof == 0) return true;
     has_changed = true;
     hello.sequence_base = bases.at(packet.connection) + 1;
     packet.bytes = bytes_of(hello);
@@ -292,7 +403,7 @@ TEST_F(Handover, ThatNeverCameIsFollowedByAKeyOnlyOnceTheOldRelayHasLetGo) {
       wire::ViewerReport report;
       wire::dispatch<wire::Hello, wire::Feedback>(packet.bytes,
                                                   [&](const auto& each) { report = each.report; });
-      return report.tenure != 0;
+      return report.tenure != 0 && report.claim != wire::Claim::kLeft;
     }
     return packet.hop != Hop::kToViewer || packet.from != 1;
   };
@@ -329,24 +440,16 @@ TEST(LostDecoder, IsSentItsKeyOnlyOnceARelayThatCannotHearItHasLetGo) {
 }
 
 // Relay 1 is alone with the first encoder, and then loses its viewer.
-void expect_key_only_after_release(const ScreenModel& screen, bool is_old_page) {
+void expect_key_only_after_release(const ScreenModel& screen) {
   MiniFleet fleet(screen, {{RelayId{2}}, {RelayId{2}}});
   for (int count = 0; count < 3; ++count) fleet.add_relay();
   fleet.run(4s);
   fleet.add_viewer(1);
   fleet.run(4s);
   bool is_parted = false;
-  std::size_t key_bytes = 0;
   fleet.tamper = [&](Packet& packet) {
-    if (packet.hop == Hop::kToViewer) {
-      wire::dispatch<wire::Piece>(packet.bytes, [&](const wire::Piece& piece) {
-        if (is_parted && is_key(piece.frame.kind)) key_bytes += piece.data.size();
-      });
-      return !is_parted || packet.from != 1;
-    }
+    if (packet.hop == Hop::kToViewer) return !is_parted || packet.from != 1;
     if (packet.hop != Hop::kViewerToRelay) return (packet.from <= 1) == (packet.to <= 1);
-    rewrite<wire::Hello, wire::Feedback>(packet.bytes,
-                                         [&](auto& each) { each.report.is_held &= !is_old_page; });
     return !is_parted ||
            std::ranges::find(fleet.dials, packet.connection, &MiniFleet::Dial::connection)->relay != 1;
   };
@@ -356,10 +459,8 @@ void expect_key_only_after_release(const ScreenModel& screen, bool is_old_page) 
   const Instant from = fleet.now();
   is_parted = true;
   fleet.answers = [](const MiniFleet::Dial& dial) { return dial.relay != 1; };
-  // A page of 0.4.0 takes a key as soon as it is whole.
-  const auto has_key = [&] { return keys() > 1 || (is_old_page && key_bytes >= screen.key_bytes); };
-  while (!has_key() && fleet.now() < from + 4s) fleet.run(1ms);
-  ASSERT_TRUE(has_key());
+  while (keys() == 1 && fleet.now() < from + 4s) fleet.run(1ms);
+  ASSERT_EQ(keys(), 2U);
   const bool has_let_go = !fleet.events(EventKind::kDemoted, from).empty();
   EXPECT_TRUE(has_let_go);
   fleet.run(4s);
@@ -368,17 +469,12 @@ void expect_key_only_after_release(const ScreenModel& screen, bool is_old_page) 
 }
 
 TEST(ViewerOfAnotherRun, IsSentItsKeyOnlyOnceARelayThatCannotHearItHasLetGo) {
-  expect_key_only_after_release(steady_screen(4000), false);
+  expect_key_only_after_release(steady_screen(4000));
 }
 
 TEST(ViewerOfAnotherRun, WaitsAsLongForAKeyOfAFewPieces) {
   for (const std::uint32_t change_bytes : {50, 500})
-    expect_key_only_after_release(steady_screen(change_bytes), false);
-}
-
-TEST(ViewerOfAnotherRun, WaitsAsLongIfItsPageIsOfAnOlderRelease) {
-  const KnownIssue issue("early-key", "has_let_go");
-  expect_key_only_after_release(steady_screen(4000), true);
+    expect_key_only_after_release(steady_screen(change_bytes));
 }
 
 // Relay 1 answers all along, but loses the first encoder. The other side has a key at hand.

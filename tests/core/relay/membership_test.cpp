@@ -21,27 +21,40 @@ class Members : public testing::Test {
   }
 
   wire::ViewerReport report_of(const std::vector<FrameId>& held) {
-    wire::ViewerReport report{
-        .number = ++reports, .confirmed = {.epoch = kEpoch}, .newest_spine = held.back(), .tenure = 1};
+    wire::ViewerReport report{.number = ++reports,
+                              .confirmed = {.epoch = kEpoch},
+                              .newest_spine = held.back(),
+                              .tenure = 1,
+                              .claim = wire::Claim::kAccepted,
+                              .credit = notary.signed_for(ViewerId{}, kEpoch, {.serial = 1}),
+                              .lease = lease};
     for (const FrameId id : held) report.confirmed.add(id);
     return report;
   }
 
   Attendee& seat(const std::vector<FrameId>& held, bool is_keyed = true) {
-    Attendee& viewer = *seats.emplace_back(&owned.emplace_back(ViewerId{}, recorder));
-    confirm(viewer, held);
-    viewer.set_keyed(is_keyed);
+    Attendee& viewer = *seats.emplace_back(&owned.emplace_back(now, ViewerId{}, recorder));
+    wire::ViewerReport report = report_of(held);
+    report.claim = wire::Claim::kOpen;
+    membership.hear(now, viewer, report);
+    report = report_of(held);
+    if (!is_keyed) report.credit = {};
+    membership.hear(now, viewer, report);
     return viewer;
   }
 
-  void confirm(Attendee& viewer, const std::vector<FrameId>& held) { viewer.hear(report_of(held)); }
+  void confirm(Attendee& viewer, const std::vector<FrameId>& held) {
+    membership.hear(now, viewer, report_of(held));
+  }
   wire::Holdings review() { return membership.review(now, seats); }
 
   Instant now{10s};
   Frame key = shared_key(1);
   Stream stream{.cache = FrameCache(kEpoch), .fresh_until = kNever};
   NullRecorder recorder;
-  Membership membership{stream, recorder};
+  Notary notary{"secret", "lecture"};
+  Membership membership{stream, notary, recorder};
+  Duration lease = 1h;
   std::deque<Attendee> owned;
   std::vector<Attendee*> seats;
   std::uint64_t reports = 0;
@@ -89,16 +102,18 @@ TEST_F(Members, OneThatTrailsOrSkipsASpineFrameIsDemotedInTime) {
   seat(ids(1, 9, 17, 25));
   EXPECT_EQ(review().frames, ids(1, 9));
   now += capture_time(17) + 1500ms - capture_time(26);
+  confirm(*seats[0], ids(1, 9));
+  confirm(*seats[1], ids(1, 9, 25));
   EXPECT_EQ(review().frames, ids(1, 9, 17, 25));
   EXPECT_FALSE(trailing.is_member());
   EXPECT_FALSE(skipping.is_member());
 }
 
-TEST_F(Members, OneThatIsSilentIsDemotedEvenIfThereIsNothingToTrail) {
-  Attendee& viewer = seat(ids(1, 9, 17, 25));
-  viewer.note_heard(now);
+TEST_F(Members, OneWhoseLeaseIsOutIsDemotedEvenIfThereIsNothingToTrail) {
+  lease = wire::kLease;
+  const Attendee& viewer = seat(ids(1, 9, 17, 25));
   review();
-  now += kRootLagLimit;
+  now += wire::kLease;
   review();
   ASSERT_TRUE(viewer.is_member());
   now += kReportInterval;
@@ -106,33 +121,51 @@ TEST_F(Members, OneThatIsSilentIsDemotedEvenIfThereIsNothingToTrail) {
   EXPECT_FALSE(viewer.is_member());
 }
 
-TEST_F(Members, OneThatTrailedWaitsUntilItsRelayWouldKnowOfBeingCutOff) {
+TEST_F(Members, OneThatTrailedIsReleasedOnlyOnceTheRootHasHeardAViewWithoutIt) {
   Attendee& trailing = seat(ids(1, 9));
   review();
   now += capture_time(17) + 1400ms - capture_time(26);
   review();
+  stream.reached_root_at = now - kReportInterval;
   confirm(trailing, ids(1, 9, 17, 25));
-  now += kCutOffAfter;
+  now += 1s;
   review();
-  EXPECT_FALSE(trailing.is_member());
-  now += kReportInterval;
+  EXPECT_EQ(trailing.stage(), wire::Stage::kClosing);
+  EXPECT_EQ(membership.state(now, trailing).credit.proof, 0U);
+  stream.reached_root_at = now;
   review();
-  EXPECT_TRUE(trailing.is_member());
+  EXPECT_EQ(trailing.stage(), wire::Stage::kReleased);
+  EXPECT_TRUE(notary.honours(ViewerId{}, kEpoch, {.credit = membership.state(now, trailing).credit}));
+}
+
+TEST_F(Members, OneOnProbationHoldsBackEveryFrameUntilItsOldRelayHasBeenWellSince) {
+  Attendee& viewer = *seats.emplace_back(&owned.emplace_back(now, ViewerId{}, recorder));
+  const auto show = [&](wire::Claim claim, SourceTime well_at) {
+    wire::ViewerReport report = report_of(ids(1, 9, 17, 25));
+    report.claim = claim;
+    report.credit = notary.signed_for(ViewerId{}, kEpoch, {.serial = report.number, .well_at = well_at});
+    membership.hear(now, viewer, report);
+    return review();
+  };
+  const SourceTime promoted_at = stream.clock.at(now);
+  show(wire::Claim::kOpen, promoted_at);
+  EXPECT_TRUE(show(wire::Claim::kAccepted, promoted_at).frames.empty());
+  ASSERT_EQ(viewer.stage(), wire::Stage::kOnProbation);
+  now += 2s;
+  EXPECT_TRUE(show(wire::Claim::kAccepted, promoted_at).frames.empty());
+  EXPECT_EQ(show(wire::Claim::kAccepted, promoted_at + 200ms).frames, ids(1, 9, 17, 25));
 }
 
 class SilentMembers : public Members {
  protected:
   // Of three members, the first `silent` are last heard now. It returns when they seem to trail by 1.5 s.
   void fall_silent(std::size_t silent) {
-    for (int count = 0; count < 3; ++count) seat(ids(1, 9)).note_heard(now);
+    for (int count = 0; count < 3; ++count) seat(ids(1, 9));
     review();
     now += capture_time(17) + 1500ms - capture_time(26);
     for (Attendee* viewer : std::span(seats).subspan(silent)) speak(*viewer);
   }
-  void speak(Attendee& viewer) {
-    confirm(viewer, ids(1, 9, 17, 25));
-    viewer.note_heard(now);
-  }
+  void speak(Attendee& viewer) { confirm(viewer, ids(1, 9, 17, 25)); }
 };
 
 TEST_F(SilentMembers, StayWhenTheyAreTheMostAndNoFrameIsReportedMeanwhile) {
@@ -163,11 +196,11 @@ TEST_F(SilentMembers, HoldNobodyBackWhenTheyAreFew) {
 }
 
 TEST_F(SilentMembers, ThatHadStalledBeforeStayNoLongerThanOthers) {
-  for (int count = 0; count < 2; ++count) seat(ids(1, 9)).note_heard(now);
+  for (int count = 0; count < 2; ++count) seat(ids(1, 9));
   review();
   const Instant stalled_at = now;
   now += 900ms;
-  for (Attendee* viewer : seats) viewer->note_heard(now);
+  for (Attendee* viewer : seats) confirm(*viewer, ids(1, 9));
   now = stalled_at + 1500ms;
   review();
   EXPECT_TRUE(std::ranges::none_of(seats, &Attendee::is_member));
@@ -177,7 +210,10 @@ TEST_F(SilentMembers, ThatTrailedAtTheirLastProgressStayNoLongerForIt) {
   for (int count = 0; count < 2; ++count) seat(ids(1, 9));
   review();
   now += 700ms;
-  for (Attendee* viewer : seats) viewer->note_heard(now);
+  for (Attendee* viewer : seats) {
+    confirm(*viewer, ids(1));
+    confirm(*viewer, ids(1, 9));
+  }
   now += 800ms;
   review();
   EXPECT_TRUE(std::ranges::none_of(seats, &Attendee::is_member));
@@ -189,10 +225,10 @@ TEST_F(Members, OnlyThoseThatTheRootMayBeCountingLoseTheirKeysWithTheSession) {
   const Attendee& member = seat(ids(1, 9, 17, 25));
   review();
   confirm(*seats[0], ids(1));
-  membership.demote(*seats[0]);
+  membership.let_go(now, *seats[0]);
   stream.reached_root_at = now += kReportInterval;
   review();
-  membership.demote(*seats[1]);
+  membership.let_go(now, *seats[1]);
   const Attendee& joiner = seat(ids(1));
   membership.end_session(seats);
   EXPECT_TRUE(former.is_keyed());

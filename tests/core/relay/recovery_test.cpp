@@ -17,6 +17,7 @@ RecoveryCase viewer_at(Duration round_trip, std::optional<Duration> behind) {
           .spine_period = 400ms,
           .spine_bytes = 22'000,
           .cached_key = {.age = 1s, .bytes = 720'000},
+          .key_wait = 1600ms,
           .behind = behind,
           .may_use_anchor = false};
 }
@@ -39,6 +40,7 @@ TEST(Recovery, GivesAJoinerTheCachedKeyUnlessReplayFromItIsTooSlow) {
   known.cached_key.age = 3s;
   EXPECT_EQ(choose_remedy(known), Remedy::kCachedKey);
   known.spine_bytes = 250'000;
+  known.key_wait = 400ms;
   EXPECT_EQ(choose_remedy(known), Remedy::kNextKey);
   known.cached_key.age = 600ms;
   EXPECT_EQ(choose_remedy(known), Remedy::kCachedKey);

@@ -130,10 +130,17 @@ TEST_F(ThePlayout, WhileHiddenDecodesWhatLaterFramesNeedAndShowsNothing) {
   EXPECT_TRUE(displayed.empty());
 }
 
-TEST_F(ThePlayout, ShowsWhatComesThroughAJammedLink) {
+TEST_F(ThePlayout, ShowsWhatComesThroughAJammedLinkByItsDeadline) {
   wait(2500ms);
   accept(spine);
-  wait(200ms);
+  playout.on_served(now);
+  while (playout.absence().state(now) == Absence::State::kDark) {
+    EXPECT_EQ(displayed, ids(1));
+    ASSERT_LT(now, Instant{15100ms});
+    playout.on_served(now);
+    wait(10ms);
+  }
+  wait(20ms);
   EXPECT_EQ(displayed, ids(1, 5));
 }
 

@@ -37,13 +37,14 @@ class ThePresenter : public testing::Test, protected ViewerHost {
     playout.set_asked_at(asked_at);
     for (now = captured_at(1); now < captured_at(frames) + 100ms; now += 1ms) {
       if (now >= asleep.first && now < asleep.second) continue;
-      if (now - asleep.second < 1ms && now >= asleep.second) playout.on_woken(now);
+      if (now - asleep.second < 1ms && now >= asleep.second) playout.on_woken();
       playout.on_notice(now,
                         {.epoch = kEpoch,
                          .source_now = now.time_since_epoch(),
                          .playout = budget,
                          .round_trip = round_trip},
                         Carrier::kWebTransport);
+      playout.on_served(now);
       for (; !arrivals.empty() && arrivals.begin()->first <= now; arrivals.erase(arrivals.begin()))
         playout.accept(now, arrivals.begin()->second, RelayId{});
       playout.poll(now);
@@ -194,6 +195,28 @@ TEST_F(ThePresenter, ResumesNearTheLiveEdgeAfterALongSleep) {
   });
   for (std::uint64_t id = 60; id < 265; ++id) EXPECT_FALSE(was_shown(id)) << id;
   EXPECT_TRUE(was_shown(440));
+}
+
+// After 5 s with nothing, a replay brings two frames in the time of one.
+TEST_F(ThePresenter, ShowsNoStalePictureUntilItsDeadline) {
+  asleep = {captured_at(60), captured_at(210)};
+  play(400, [&](std::uint64_t id) {
+    return id < 60 ? captured_at(id)
+                   : std::max(captured_at(id), asleep.second + static_cast<int>(id - 60) * 20ms);
+  });
+  const auto first = std::ranges::find_if(shown, [&](const Shown& each) { return each.at >= asleep.second; });
+  ASSERT_NE(first, shown.end());
+  EXPECT_GT(first->at - captured_at(first->id), 2s) << "it has not caught up";
+  EXPECT_NEAR(to_seconds(first->at - asleep.second), 2.5, 0.1);
+}
+
+TEST_F(ThePresenter, KeepsAnOldKeyForTheDeadlineInCaseNothingFollowsIt) {
+  decode_time = 55ms;
+  asked_at = captured_at(150);
+  play(300, [&](std::uint64_t id) { return id == 1 ? asked_at + 300ms : kNever; });
+  ASSERT_EQ(shown.size(), 1U);
+  EXPECT_GT(shown[0].at, asked_at + 2400ms);
+  EXPECT_LE(shown[0].at, asked_at + 2500ms + 3 * round_trip);
 }
 
 TEST_F(ThePresenter, OrdersEachDecodeAheadOfItsPicture) {

@@ -562,7 +562,10 @@ TEST_F(FullFleet, IsNoReasonToHangUpOnARelayThatHasASeatAndLacksOnlyAKey) {
     rewrite<wire::Notice>(packet.bytes, [](wire::Notice& notice) { notice.no_key = true; });
     rewrite<wire::Refusal>(packet.bytes, [](wire::Refusal& refusal) { refusal.offers.clear(); });
     // It has restarted, and so is not the counter.
-    rewrite<wire::WaitAck>(packet.bytes, [](wire::WaitAck& ack) { ack.keyed = ack.member = false; });
+    rewrite<wire::WaitAck>(packet.bytes, [](wire::WaitAck& ack) {
+      ack.member = false;
+      ack.statement.stage = wire::Stage::kDropped;
+    });
     return packet.bytes[0] != wire::Piece::kType;
   };
   fleet.run(5s);

@@ -24,7 +24,7 @@ struct After {
   bool flag = false;
   FrameId frame{};
   std::string name;
-  std::vector<wire::Handover> handovers;
+  std::vector<wire::Credit> credits;
   ByteView padding;
 
   static void fields(auto& io, auto& self) {
@@ -35,7 +35,7 @@ struct After {
     io.tagged(3, self.flag);
     io.tagged(4, self.frame);
     io.tagged(5, self.name, kMaxNameBytes);
-    io.tagged(6, self.handovers);
+    io.tagged(6, self.credits);
   }
 };
 
@@ -49,7 +49,7 @@ Message read_as(const Bytes& bytes) {
 TEST(TaggedField, OfEveryKindIsReadAsItWasWritten) {
   const Bytes zeros(9);
   const Bytes bytes =
-      bytes_of(After{5, SourceState::kEnded, 3ms, true, FrameId{9}, "hall", {{1s, 2}}, zeros});
+      bytes_of(After{5, SourceState::kEnded, 3ms, true, FrameId{9}, "hall", {{1, 2, 3s, 4}}, zeros});
   const auto read = read_as<After>(bytes);
   EXPECT_EQ(read.name, "hall");
   EXPECT_EQ(read.padding.size(), 9U);

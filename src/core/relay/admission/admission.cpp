@@ -4,7 +4,6 @@
 #include <utility>
 
 #include "core/base/saturating.h"
-#include "core/relay/admission/signature.h"
 
 namespace holdfast::inline core {
 namespace {
@@ -13,8 +12,6 @@ constexpr Duration kRetryAfter = 3s;
 constexpr std::size_t kOffers = 3;
 // The fleet's sums are up to this many reviews old.
 constexpr std::size_t kReviewsToTheRootAndBack = 6;
-// In place of a count of keys, in the proof of a handover.
-constexpr std::uint32_t kOfAMember = UINT32_MAX;
 // Capacity leaves more slack than this, so a figure that wavers moves nobody.
 constexpr double kToleratedExcess = 1.1;
 constexpr double kBytesPerMbit = 1e6 / 8;
@@ -29,40 +26,6 @@ Admission::Admission(const RelayConfig& config, const Stream& stream, Directory&
       account_(config.ledger),
       link_(config.egress_mbps),
       recent_free_seats_(kReviewsToTheRootAndBack) {}
-
-std::uint64_t Admission::handover_proof(ViewerId viewer, SourceTime at, std::uint32_t keys) const {
-  // A number on the wire has 63 bits.
-  return sign(config_.fleet_secret, "holdfast handover " + std::to_string(raw(viewer)) + " " +
-                                        std::to_string(raw(stream_.cache.epoch())) + " " +
-                                        std::to_string(at.count()) + " " + std::to_string(keys)) >>
-         1;
-}
-
-wire::Handover Admission::handover_for(Instant heard_at, ViewerId viewer, std::uint32_t keys) const {
-  const SourceTime at = std::max(stream_.clock.at(heard_at), SourceTime{});
-  return {at, handover_proof(viewer, at, keys)};
-}
-
-// It is dated no later than the relay's parent is known to have heard it.
-wire::Handover Admission::handover_for_member(Instant heard_at, ViewerId viewer) const {
-  return handover_for(std::min(heard_at, stream_.fresh_until - kCutOffAfter), viewer, kOfAMember);
-}
-
-std::optional<Voucher> Admission::voucher_in(Instant now, ViewerId viewer,
-                                             const wire::ViewerReport& report) const {
-  const wire::Handover& handover = report.handover;
-  const Duration age = stream_.clock.at(now) - handover.at;
-  if (handover.proof == 0 || std::chrono::abs(age) >= kHandoverLife) return std::nullopt;
-  // Another relay may have sent it one more key since.
-  const std::array<std::uint32_t, 4> met{kOfAMember, 0, report.keys_verified,
-                                         minus_or_zero(report.keys_verified, 1)};
-  for (const std::uint32_t keys : met) {
-    // This relay's reading of the stream's clock is late by its distance from the encoder.
-    if (handover.proof == handover_proof(viewer, handover.at, keys))
-      return Voucher{now - age - directory_.here().from_root / 2, keys == kOfAMember};
-  }
-  return std::nullopt;
-}
 
 std::optional<wire::Refusal> Admission::judge(Instant now, const wire::Hello& hello, SeatPass pass,
                                               std::size_t seated) {

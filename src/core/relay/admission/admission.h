@@ -10,7 +10,6 @@
 #include "core/relay/admission/passes.h"
 #include "core/relay/admission/redirects.h"
 #include "core/relay/admission/reservations.h"
-#include "core/relay/membership/attendee.h"
 #include "core/relay/relay.h"
 #include "core/relay/stream.h"
 #include "core/wire/viewer_messages.h"
@@ -28,11 +27,6 @@ class Admission {
   Admission(const RelayConfig& config, const Stream& stream, Directory& directory);
 
   [[nodiscard]] const Passes& passes() const { return passes_; }
-  // With `keys`, it holds only once the viewer has verified that many.
-  [[nodiscard]] wire::Handover handover_for(Instant heard_at, ViewerId viewer, std::uint32_t keys = 0) const;
-  [[nodiscard]] wire::Handover handover_for_member(Instant heard_at, ViewerId viewer) const;
-  [[nodiscard]] std::optional<Voucher> voucher_in(Instant now, ViewerId viewer,
-                                                  const wire::ViewerReport& report) const;
   // Nothing if it is admitted. A refusal with offers is a redirect. `pass` is genuine, or none.
   std::optional<wire::Refusal> judge(Instant now, const wire::Hello& hello, SeatPass pass,
                                      std::size_t seated);
@@ -70,7 +64,6 @@ class Admission {
   [[nodiscard]] Load load(Instant now, std::size_t seated) const;
 
  private:
-  [[nodiscard]] std::uint64_t handover_proof(ViewerId viewer, SourceTime at, std::uint32_t keys) const;
   [[nodiscard]] Capacity capacity_with(std::size_t children,
                                        Ledger::Rank yields_to = Ledger::Rank::kTaken) const;
   [[nodiscard]] std::uint32_t booked_by_others(std::size_t seated) const;

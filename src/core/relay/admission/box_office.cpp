@@ -67,7 +67,7 @@ void BoxOffice::describe(Instant now, RelayStatus& status) const {
   status.may_be_viewers_link = admission_.may_be_viewers_link();
   status.own = own_load(now);
   status.draining = admission_.is_closed();
-  const bool is_empty = seated() + status.only_counted + status.children == 0;
+  const bool is_empty = seated() + status.only_counted + status.children == 0 && !status.owes_release;
   status.drained = status.draining && (is_empty || now - stream_.heard_at > kNothingToServeAfter);
   // A copy, so that looking does not change the relay's own draws.
   for (wire::Offer& offer : Directory(directory_).pick(3, config_.id)) {

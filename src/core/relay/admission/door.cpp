@@ -31,8 +31,9 @@ void Door::on_goodbye(Instant now, ViewerConnection& connection, const wire::Goo
     const Duration watched = connection.had_watched ? Duration::max() : now - connection.seat->admitted_at();
     admission_.reservations().on_reloading(now, connection.pass.holder, watched);
   }
-  if (connection.viewer) attendance_.forget_unseated(*connection.viewer);
+  const std::optional<ViewerId> viewer = connection.viewer;
   drop(now, connection, VisitEnd::kLeft);
+  if (viewer) attendance_.forget_unseated(now, *viewer);
 }
 
 void Door::on_closed(Instant now, ConnectionId id) {
@@ -107,7 +108,7 @@ void Door::admit(Instant now, ViewerConnection& connection, const wire::Hello& h
   connection.pass = admission_.passes().issue(connection.had_watched ? connection.pass.holder : hello.viewer);
   connection.answered_request = hello.sequence_base;
   connection.seat.emplace(now, connection.id, connection.carrier, hello, connection.pass,
-                          attendance_.take_attendee(hello.viewer), context_);
+                          attendance_.take_attendee(now, hello.viewer), context_);
   table_.by_viewer[hello.viewer] = &connection;
   table_.seated.push_back(&connection);
   table_.seats.push_back(&*connection.seat);
@@ -161,7 +162,6 @@ void Door::take_over(Instant now, ViewerConnection& connection, ViewerConnection
                      const wire::Hello& hello) {
   const wire::ViewerReport& heard = former.seat->gate().report();
   if (hello.report.number <= heard.number) return;
-  const std::uint32_t withdrawals = heard.confirmed.withdrawals;
   if (&former != &connection) {
     const auto at = std::ranges::find(table_.seated, &former) - table_.seated.begin();
     table_.seats[at] = &connection.seat.emplace(std::move(*former.seat));
@@ -172,7 +172,6 @@ void Door::take_over(Instant now, ViewerConnection& connection, ViewerConnection
   }
   connection.answered_request = hello.sequence_base;
   connection.seat->relink(now, connection.id, connection.carrier, hello);
-  attendance_.review_member(now, connection.seat->attendee(), withdrawals);
   attendance_.after_plan(now, connection);
 }
 

@@ -7,32 +7,17 @@ namespace {
 
 // A key's picture is up to a spine step old when it is begun, and the next can come about 2.5 s later.
 constexpr Duration kOldestKey = 3200ms;
-// A change of encoder can put the next key off by 2 s more, and a first picture is promised within 2.5 s.
-constexpr Duration kLongestKeyWait = 1900ms;
-// One who has watched before is promised a picture 1.5 s later than a joiner.
-constexpr Duration kLongestKeyWaitOnReturn = 3200ms;
-// A joiner has spent an unknown part of its time finding this seat. A key that nothing holds up is quicker.
-constexpr Duration kLongestNeedlessKeyWait = 700ms;
-// One who has watched has spent an unknown part of its time at the last seat.
-constexpr Duration kLongestKeyWaitAtALaterSeat = 1s;
-// From a key to the live edge. The viewer then needs no newer one.
-constexpr Duration kQuickReplay = 2500ms;
 constexpr Duration kAgingKey = 2200ms;
 // No replay begins further back, so its picture would stay for ever.
 constexpr Duration kOldestStandInKey = 20s;
 
-bool is_replay_from_key_quick(RecoveryCase known) {
-  known.may_use_cached_key = true;
-  return time_to_live(known, Remedy::kCachedKey) <= kQuickReplay;
-}
-
-// An old key with a slow replay stands in only as a last resort, since the viewer may need the new key too.
-Duration longest_key_wait(const FeedView& view, const RecoveryCase& known) {
-  const bool has_watched = view.gate.report().keys_verified > 0;
-  if (!is_replay_from_key_quick(known)) return has_watched ? kLongestKeyWaitOnReturn : kLongestKeyWait;
+// An old key stands in if the next would miss the viewer's deadline, or be slower even so.
+bool stands_in(const FeedView& view, RecoveryCase known) {
+  known.may_use_cached_key = known.may_use_next_key = true;
+  if (known.key_wait + sending_time(known) > view.gate.report().time_left) return true;
   // A leader with no quorum is likely to yield, so a joiner does better to be refused and go elsewhere.
-  if (!has_watched && !view.stream.stream_status.lacks_quorum) return kLongestNeedlessKeyWait;
-  return view.attendee.was_seated_elsewhere() ? kLongestKeyWaitAtALaterSeat : kLongestKeyWait;
+  return !view.stream.stream_status.lacks_quorum &&
+         time_to_live(known, Remedy::kCachedKey) < time_to_live(known, Remedy::kNextKey);
 }
 
 // Each spine step waits a round trip at the gate. Where that alone takes most of a step, no replay gains
@@ -64,17 +49,9 @@ void CatchUp::recover(const FeedView& view, bool can_replay) {
     picture_key_ = {};
     // One that had to make do with an old key is still owed a new one.
     least_behind_ = is_picture_key_old_ ? Duration{} : behind;
+    if (is_picture_key_old_) keys_.allow_another();
   }
   if (has_picture) least_behind_ = std::min(least_behind_, behind);
-  // The wait for a key runs only while the relay can ask for one.
-  const Duration passed = view.now - std::exchange(planned_at_, view.now);
-  if (has_picture) {
-    blank_since_ = kNever;
-  } else if (!view.stream.is_cut_off(view.now)) {
-    blank_since_ = std::min(blank_since_, view.now);
-  } else if (blank_since_ != kNever) {
-    blank_since_ += passed;
-  }
   const std::optional<FrameId> passed_over = std::exchange(passed_over_key_, std::nullopt);
   const bool has_just_begun_key = view.now - keys_.started_at() < 300ms && picture_key_ != FrameId{};
   if (has_picture && behind == Duration{} && !has_just_begun_key) return;
@@ -100,10 +77,9 @@ void CatchUp::recover(const FeedView& view, bool can_replay) {
       wants_.anchor = true;
       break;
     case Remedy::kCachedKey:
-      if (awaits_release(view)) break;
       keys_.start(view.now, cache.newest_key(), KeyDelivery::Purpose::kPicture, view.attendee, view.sender);
       picture_key_ = cache.newest_key_id();
-      is_picture_key_old_ = known.cached_key.age >= kOldestKey && !is_replay_from_key_quick(known);
+      is_picture_key_old_ = known.cached_key.age >= kOldestKey;
       break;
     case Remedy::kNextKey:
       passed_over_key_ = cache.newest_key_id();
@@ -123,10 +99,10 @@ RecoveryCase CatchUp::recovery_case(const FeedView& view, Duration behind, bool 
   // Whether a replay is cut short is for the feeder to choose, and not for a spare that helps with it.
   const Duration longest_lag = is_outrun(view) ? kRootLagLimit : least_behind_ + kAlwaysReplayed;
   const bool is_owed_key = is_lost || (behind > longest_lag && (view.gate.report().settled || !can_replay));
-  const bool may_use_key = is_owed_key && keys_.may_start(view.now, KeyDelivery::Purpose::kPicture);
+  const bool may_use_key = is_owed_key && !view.gate.report().holds_key &&
+                           keys_.may_start(view.now, KeyDelivery::Purpose::kPicture);
   // An anchor saves round trips, and a queue would only grow by it.
   const bool is_queued = view.sender.path().round_trip() > 2 * view.sender.path().least_round_trip();
-  const Duration key_wait = std::max(view.stream.stream_status.next_key_at - view.source_now, Duration{});
   const bool is_cached_key_of_use = key && key->header().id > view.position &&
                                     key->header().captured >= view.stream.stream_status.live_since &&
                                     (view.gate.report().confirmed.epoch == cache.epoch() ||
@@ -139,14 +115,15 @@ RecoveryCase CatchUp::recovery_case(const FeedView& view, Duration behind, bool 
       .spine_period = view.spine_period(),
       .spine_bytes = static_cast<double>(cache.mean_spine_bytes()),
       .cached_key = cached,
+      .key_wait = std::max(view.stream.stream_status.next_key_at - view.source_now, Duration{}),
       .behind = can_replay ? std::optional(behind) : std::nullopt,
       .may_use_anchor = !is_queued && view.gate.holds(cache.epoch(), view.stream.stream_status.common)};
   // A cache that is still being filled does not show yet whether the spine from its key has a hole.
   const bool is_cache_filled = cache.newest_spine() >= view.stream.stream_status.newest_spine;
   const bool is_next_key_late =
-      is_cache_filled && is_cached_key_of_use &&
-      blank_since_ < view.now + key_wait - longest_key_wait(view, known) && cached.age < kOldestStandInKey &&
-      key->header().id >= std::max(view.stream.stream_status.newest_key, cache.chain_from());
+      is_lost && is_cache_filled && is_cached_key_of_use && cached.age < kOldestStandInKey &&
+      key->header().id >= std::max(view.stream.stream_status.newest_key, cache.chain_from()) &&
+      stands_in(view, known);
   known.may_use_cached_key =
       may_use_key && (cached.age < kOldestKey || is_next_key_late) && is_cached_key_of_use;
   known.may_use_next_key = may_use_key && !is_next_key_late;
@@ -154,17 +131,10 @@ RecoveryCase CatchUp::recovery_case(const FeedView& view, Duration behind, bool 
   return known;
 }
 
-// Neither a shared key nor an older player keeps to KeyDelivery's pace. A relay that counts the viewer, and
-// does not hear it, lets it go within this time. A viewer with a picture stays at no seat for so long.
-bool CatchUp::awaits_release(const FeedView& view) const {
-  return view.attendee.is_member_elsewhere() && view.now - kRootLagLimit - kReportInterval < blank_since_ &&
-         view.position == FrameId{};
-}
-
 // Any key will do that the viewer is past, so its picture goes on undisturbed and the encoder makes nothing.
 void CatchUp::earn_membership(const FeedView& view) {
   const FrameCache& cache = view.stream.cache;
-  if (!view.attendee.needs_key() || view.stream.is_cut_off(view.now)) return;
+  if (!view.attendee.needs_key() || view.gate.report().holds_key || view.stream.is_cut_off(view.now)) return;
   if (view.position == FrameId{} || view.position < cache.newest_key_id() || !is_present(view)) return;
   // Until the viewer has heard that this relay is well again, it may be leaving for another.
   if (view.sender.reached_at() <= view.stream.cut_off_at) return;

@@ -27,7 +27,6 @@ class CatchUp {
   void plan(const FeedView& view, bool can_replay);
   void give_up();
   void put_off_key(const Sender& sender) { keys_.put_off(sender); }
-  void forget_key() { keys_.forget(); }
 
   [[nodiscard]] const KeyDelivery& keys() const { return keys_; }
   [[nodiscard]] const Wants& wants() const { return wants_; }
@@ -35,7 +34,6 @@ class CatchUp {
  private:
   void recover(const FeedView& view, bool can_replay);
   [[nodiscard]] RecoveryCase recovery_case(const FeedView& view, Duration behind, bool can_replay) const;
-  [[nodiscard]] bool awaits_release(const FeedView& view) const;
   void earn_membership(const FeedView& view);
   static bool is_present(const FeedView& view);
 
@@ -43,8 +41,6 @@ class CatchUp {
   std::optional<FrameId> passed_over_key_;  // it is waiting for a newer one
   FrameId picture_key_{};                   // one that it is to go on from, and has not reached
   Duration least_behind_{};                 // since it last went on from a key
-  Instant blank_since_ = kNever;            // it has had no picture
-  Instant planned_at_ = kLongAgo;
   bool is_picture_key_old_ = false;
   Wants wants_;
 };

@@ -13,8 +13,6 @@ class Feed {
   // Comes after every report and every new frame, and before anything is sent.
   void plan(Instant now, const Stream& stream, Attendee& attendee, Sender& sender);
 
-  // A key that is on its way earns nothing once the relay has lost its members.
-  void forget_key() { catch_up_.forget_key(); }
   void put_off_key(const Sender& sender) { catch_up_.put_off_key(sender); }
 
   [[nodiscard]] bool sends_key() const { return catch_up_.keys().is_sending(); }

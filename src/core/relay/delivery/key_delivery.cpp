@@ -11,9 +11,6 @@ constexpr Duration kKeySpacing = 2s;
 constexpr double kMembershipKeyRate = 8e6 / 8;
 constexpr Duration kPictureKeyTime = 1500ms;
 constexpr double kUnlimitedKeyRate = 1e9;
-constexpr double kHeldKeyRate = 1000;
-// Until the viewer has seen a piece, since the first ones may be lost.
-constexpr double kUnseenKeyRate = 10'000;
 
 }  // namespace
 
@@ -30,42 +27,21 @@ void KeyDelivery::start(Instant now, const SharedFrame& key, Purpose purpose, co
   key_ = key;
   purpose_ = purpose;
   started_at_ = now;
-  verified_before_ = gate.report().keys_verified;
-  pace(now, attendee, sender);
+  sender.limit_key_rate(now, purpose == Purpose::kMembership ? kMembershipKeyRate : kUnlimitedKeyRate);
 }
 
-// A key earns membership here, so it must not come just before the loss of a relay that counts the viewer.
-// Its first pieces make the viewer leave that relay, and the rest wait until it has been let go.
-void KeyDelivery::pace(Instant now, const Attendee& attendee, Sender& sender) const {
-  double rate = purpose_ == Purpose::kMembership ? kMembershipKeyRate : kUnlimitedKeyRate;
-  if (attendee.is_member_elsewhere()) rate = kUnseenKeyRate;
-  if (attendee.gate().report().is_held) rate = kHeldKeyRate;
-  sender.limit_key_rate(now, rate, rate <= kUnseenKeyRate);
-}
-
-void KeyDelivery::review(Instant now, Epoch epoch, Attendee& attendee, Sender& sender) {
-  const Gate& gate = attendee.gate();
-  const bool is_verified = gate.report().keys_verified != verified_before_;
-  // Word of it may come only after an outage. Within one tenure, no other relay has counted the viewer since.
-  if (!key_ && is_verified && std::exchange(tenure_, 0) == gate.report().tenure && attendee.needs_key())
-    attendee.set_keyed(true);
+void KeyDelivery::review(Instant now, Epoch epoch, const Attendee& attendee, Sender& sender) {
   if (!key_) return;
   const Transfer* transfer = sender.find(key_->tag());
   const bool is_current = key_->header().epoch == epoch;
   const bool is_delivered = transfer != nullptr && transfer->is_delivered();
-  // Another relay may have brought some of its pieces. A key ends no probation, since the old relay may be
-  // lost after it.
-  if (is_current && !attendee.is_keyed() && is_verified) attendee.set_keyed(true);
-  tenure_ = attendee.needs_key() && !is_verified ? gate.report().tenure : 0;
-  const bool is_passed = gate.position(epoch) >= key_->header().id;
+  const bool is_passed = attendee.gate().position(epoch) >= key_->header().id;
   const bool is_needless = is_passed ? !attendee.needs_key() : purpose_ == Purpose::kMembership;
   if (is_delivered || !is_current || is_needless) {
     give_up();
   } else if (transfer == nullptr) {
     // The viewer has changed its connection, and may hold most of this key.
     start(now, key_, purpose_, attendee, sender);
-  } else {
-    pace(now, attendee, sender);
   }
 }
 
@@ -81,11 +57,6 @@ void KeyDelivery::give_up() {
 void KeyDelivery::abandon() {
   if (key_) started_at_ = kLongAgo;
   give_up();
-}
-
-void KeyDelivery::forget() {
-  abandon();
-  tenure_ = 0;
 }
 
 bool KeyDelivery::may_start(Instant now, Purpose purpose) const {

@@ -11,8 +11,7 @@ constexpr Duration kQuickWithoutAnchor = 1s;
 // A viewer is promised to be within 1 s of live 4 s after its first picture.
 constexpr Duration kQuick = 3200ms;  // leaves room for the frames that it keeps in hand
 constexpr double kMuchQuicker = 0.7;
-// Keys are made 2 s apart. Each takes about 300 ms, and more to reach the relay.
-constexpr Duration kKeyInterval = 2s;
+// A key takes about 300 ms, and more to reach the relay.
 constexpr Duration kKeyMaking = 400ms;
 // A link that cannot keep up is taken to gain very slowly, so that the remedy that starts nearest live wins.
 constexpr double kHighestLoad = 0.95;
@@ -30,11 +29,8 @@ Duration replay_time(const RecoveryCase& known, Duration behind) {
   return from_seconds(to_seconds(behind) * load / (1 - load));
 }
 
-// A replay goes on beside a key, which has the link only while a step waits at the gate.
 Duration key_time(const RecoveryCase& known, Duration age) {
-  const double share = known.behind ? gate_seconds(known) / step_seconds(known) : 1;
-  const Duration sending =
-      known.round_trip + from_seconds(known.cached_key.bytes / (share * known.bytes_per_second));
+  const Duration sending = sending_time(known);
   return sending + replay_time(known, age + sending);
 }
 
@@ -51,6 +47,12 @@ double replay_load(const RecoveryCase& known) {
   return step_seconds(known) / to_seconds(known.spine_period);
 }
 
+// A replay goes on beside a key, which has the link only while a step waits at the gate.
+Duration sending_time(const RecoveryCase& known) {
+  const double share = known.behind ? gate_seconds(known) / step_seconds(known) : 1;
+  return known.round_trip + from_seconds(known.cached_key.bytes / (share * known.bytes_per_second));
+}
+
 std::optional<Duration> time_to_live(const RecoveryCase& known, Remedy remedy) {
   switch (remedy) {
     case Remedy::kReplay:
@@ -65,8 +67,7 @@ std::optional<Duration> time_to_live(const RecoveryCase& known, Remedy remedy) {
     case Remedy::kNextKey:
       if (known.may_use_next_key) {
         const Duration age_on_arrival = kKeyMaking + known.spine_period / 2;
-        const Duration wait = std::max(kKeyInterval + age_on_arrival - known.cached_key.age, kKeyMaking);
-        return wait + key_time(known, age_on_arrival);
+        return known.key_wait + key_time(known, age_on_arrival);
       }
       break;
   }

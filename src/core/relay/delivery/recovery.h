@@ -22,6 +22,7 @@ struct RecoveryCase {
   Duration spine_period{};
   double spine_bytes = 0;  // of a usual spine frame
   Key cached_key;
+  Duration key_wait{};  // until the encoder can have made the next
 
   // The age of the first spine frame that the viewer lacks. Empty if it holds none from which to replay.
   std::optional<Duration> behind{};
@@ -36,6 +37,9 @@ enum class Remedy : std::uint8_t { kReplay, kAnchor, kCachedKey, kNextKey };
 
 // The time that replay takes for each second of the stream. At 1 or more it never catches up.
 double replay_load(const RecoveryCase& known);
+
+// Of a key, until the relay has heard that it arrived.
+Duration sending_time(const RecoveryCase& known);
 
 // Empty if the remedy is not to be had.
 std::optional<Duration> time_to_live(const RecoveryCase& known, Remedy remedy);

@@ -19,10 +19,8 @@ void Attendance::on_feedback(Instant now, ViewerConnection& connection, const wi
     return;
   }
   Seat& seat = *connection.seat;
-  const std::uint32_t withdrawals = seat.gate().report().confirmed.withdrawals;
   seat.on_feedback(now, feedback);
-  review_member(now, seat.attendee(), withdrawals);
-  membership_.promote_if_invited(now, seat.attendee());
+  membership_.promote_if_accepted(now, seat.attendee());
   after_plan(now, connection);
 }
 
@@ -55,33 +53,24 @@ bool Attendance::accept_hello(Instant now, const wire::Hello& hello) {
 void Attendance::hear_unseated(Instant now, ViewerId viewer, const wire::ViewerReport& report) {
   const auto found = unseated_.find(viewer);
   if (found == unseated_.end()) return;
-  auto& [attendee, heard_at] = found->second;
-  const std::uint32_t withdrawals = attendee.gate().report().confirmed.withdrawals;
-  if (attendee.hear(report) && attendee.has_counted()) heard_at = now;
-  review_member(now, attendee, withdrawals);
-  if (!attendee.is_keyed()) unseated_.erase(found);
+  Attendee& attendee = found->second;
+  membership_.hear(now, attendee, report);
+  if (!attendee.is_member()) membership_.let_go(now, attendee);
+  if (!attendee.has_tenure()) unseated_.erase(found);
 }
 
-// A seat otherwise goes by its own feedback, but a withdrawal shuts its gate whichever way it comes.
+// A seat otherwise goes by its own feedback, but a withdrawal shuts its gate whichever way it comes, and a
+// viewer that has left is let go.
 void Attendance::hear_withdrawal(Instant now, ViewerId viewer, const wire::ViewerReport& report) {
   const auto found = table_.by_viewer.find(viewer);
   if (found == table_.by_viewer.end()) return;
   Seat& seat = *found->second->seat;
-  const std::uint32_t withdrawals = seat.gate().report().confirmed.withdrawals;
-  if (report.confirmed.withdrawals == withdrawals || !seat.attendee().hear(report)) return;
-  review_member(now, seat.attendee(), withdrawals);
+  const wire::ViewerReport& heard = seat.gate().report();
+  const bool has_left = report.claim == wire::Claim::kLeft && heard.claim != wire::Claim::kLeft;
+  if (!has_left && report.confirmed.withdrawals == heard.confirmed.withdrawals) return;
+  if (!membership_.hear(now, seat.attendee(), report)) return;
   seat.replan(now);
   after_plan(now, *found->second);
-}
-
-void Attendance::review_member(Instant now, Attendee& attendee, std::uint32_t withdrawals_before) {
-  attendee.note_heard(now);
-  if (attendee.is_on_probation()) {
-    if (const auto voucher = admission_.voucher_in(now, attendee.viewer(), attendee.gate().report()))
-      attendee.hear_again(*voucher);
-  }
-  if (attendee.gate().report().confirmed.withdrawals != withdrawals_before || !attendee.is_keyed())
-    membership_.demote(attendee);
 }
 
 wire::WaitAck Attendance::standing(Instant now, const wire::Hello& hello) {
@@ -90,47 +79,46 @@ wire::WaitAck Attendance::standing(Instant now, const wire::Hello& hello) {
   wire::WaitAck ack{.hello = hello.report.number,
                     .starved = stream.may_lack_lecture(now),
                     .cut_off = stream.is_cut_off(now) || !is_in_same_run(stream, hello),
-                    .keyed = attendee != nullptr && attendee->is_keyed(),
-                    .member = attendee != nullptr && attendee->is_full_member()};
-  // One that left before it counted here takes its key with it. For the others, a relay that may be about to
-  // lose its members cannot vouch.
-  const bool may_vouch = admission_.is_closed() && !ack.cut_off && !stream.is_carrying_members;
-  if (ack.keyed && unseated_.contains(hello.viewer) && !attendee->is_on_probation() &&
-      (may_vouch || !attendee->has_counted())) {
-    const Instant heard_at = unseated_.at(hello.viewer).heard_at;
-    // Until the root can know that it has been let go, it could still be lost with this relay.
-    ack.handover = attendee->was_member_since(stream.reached_root_at)
-                       ? admission_.handover_for_member(heard_at, hello.viewer)
-                       : admission_.handover_for(heard_at, hello.viewer);
-    context_.recorder.record({.kind = EventKind::kHandedOver, .viewer = hello.viewer});
+                    .member = attendee != nullptr && attendee->stage() == wire::Stage::kMember};
+  if (attendee != nullptr) {
+    const bool hands_over = admission_.is_closed() && !ack.cut_off && unseated_.contains(hello.viewer);
+    ack.statement = membership_.state(now, *attendee, hands_over);
+  } else if (hello.report.claim != wire::Claim::kOpen) {
+    ack.statement = {.tenure = hello.report.tenure, .stage = wire::Stage::kDropped};
   }
   return ack;
 }
 
-Attendee Attendance::take_attendee(ViewerId viewer) {
+Attendee Attendance::take_attendee(Instant now, ViewerId viewer) {
   const auto counted = unseated_.extract(viewer);
-  return counted ? counted.mapped().attendee : Attendee(viewer, context_.recorder);
+  return counted ? counted.mapped() : Attendee(now, viewer, context_.recorder);
 }
 
-void Attendance::keep_counting(Instant now, const Seat& seat) {
-  unseated_.emplace(seat.viewer(), Unseated{seat.attendee(), now});
+void Attendance::keep_counting(Instant now, Seat& seat) {
+  if (!seat.attendee().is_member()) membership_.let_go(now, seat.attendee());
+  if (seat.attendee().has_tenure()) unseated_.emplace(seat.viewer(), seat.attendee());
   withdrawals_.hear(now, seat.viewer(), seat.gate().report().confirmed.withdrawals);
 }
 
+// Its release waits for it, in case it comes back.
 void Attendance::stop_counting(Instant now, Seat& seat) {
-  membership_.demote(seat.attendee());
-  withdrawals_.hear(now, seat.viewer(), seat.gate().report().confirmed.withdrawals);
+  membership_.let_go(now, seat.attendee());
+  if (seat.attendee().stage() == wire::Stage::kGuest) {
+    withdrawals_.hear(now, seat.viewer(), seat.gate().report().confirmed.withdrawals);
+  } else {
+    keep_counting(now, seat);
+  }
 }
 
-void Attendance::forget_unseated(ViewerId viewer) {
-  if (auto node = unseated_.extract(viewer)) membership_.demote(node.mapped().attendee);
+void Attendance::forget_unseated(Instant now, ViewerId viewer) {
+  if (auto node = unseated_.extract(viewer)) membership_.let_go(now, node.mapped());
 }
 
 void Attendance::forget_silent(Instant now) {
   for (auto each = unseated_.begin(); each != unseated_.end();) {
     const auto& [viewer, counted] = *each++;
-    if (now - counted.heard_at > (admission_.is_closed() ? kPassingSeatSilence : kSeatSilence))
-      forget_unseated(viewer);
+    if (now - counted.heard_at() > (admission_.is_closed() ? kPassingSeatSilence : kSeatSilence))
+      forget_unseated(now, viewer);
   }
 }
 
@@ -138,7 +126,7 @@ Attendee* Attendance::find(ViewerId viewer) {
   if (const auto seated = table_.by_viewer.find(viewer); seated != table_.by_viewer.end())
     return &seated->second->seat->attendee();
   const auto found = unseated_.find(viewer);
-  return found == unseated_.end() ? nullptr : &found->second.attendee;
+  return found == unseated_.end() ? nullptr : &found->second;
 }
 
 std::vector<Attendee*> Attendance::attendees() {
@@ -146,13 +134,20 @@ std::vector<Attendee*> Attendance::attendees() {
   all.reserve(table_.seats.size() + unseated_.size());
   for (Seat* seat : table_.seats) all.push_back(&seat->attendee());
   for (auto& [viewer, each] : unseated_) {
-    if (each.attendee.has_counted()) all.push_back(&each.attendee);
+    if (each.is_member() || each.stage() == wire::Stage::kClosing) all.push_back(&each);
   }
   return all;
 }
 
 std::size_t Attendance::only_counted() const {
-  return std::ranges::count_if(unseated_, [](const auto& each) { return each.second.attendee.is_member(); });
+  return std::ranges::count_if(unseated_, [](const auto& each) { return each.second.is_member(); });
+}
+
+bool Attendance::owes_release() const {
+  return std::ranges::any_of(unseated_, [](const auto& each) {
+    const wire::Stage stage = each.second.stage();
+    return stage == wire::Stage::kClosing || stage == wire::Stage::kReleased;
+  });
 }
 
 }  // namespace holdfast::inline core

@@ -31,16 +31,15 @@ class Attendance {
   bool accept_hello(Instant now, const wire::Hello& hello);
   void hear_unseated(Instant now, ViewerId viewer, const wire::ViewerReport& report);
   void hear_withdrawal(Instant now, ViewerId viewer, const wire::ViewerReport& report);
-  void review_member(Instant now, Attendee& attendee, std::uint32_t withdrawals_before);
   // What a viewer that waits is told of its place in the count.
   wire::WaitAck standing(Instant now, const wire::Hello& hello);
 
   // For a viewer that takes a seat: what was known of it here, if anything.
-  Attendee take_attendee(ViewerId viewer);
+  Attendee take_attendee(Instant now, ViewerId viewer);
   // One of these two comes before a seat is given up.
-  void keep_counting(Instant now, const Seat& seat);
+  void keep_counting(Instant now, Seat& seat);
   void stop_counting(Instant now, Seat& seat);
-  void forget_unseated(ViewerId viewer);
+  void forget_unseated(Instant now, ViewerId viewer);
   void forget_old_withdrawals(Instant now) { withdrawals_.forget_old(now); }
   void forget_silent(Instant now);
 
@@ -48,15 +47,11 @@ class Attendance {
   [[nodiscard]] std::vector<Attendee*> attendees();
   // The members that another relay feeds.
   [[nodiscard]] std::size_t only_counted() const;
+  // Some viewer has yet to fetch its release.
+  [[nodiscard]] bool owes_release() const;
   [[nodiscard]] const wire::Requests& requests() const { return requests_; }
 
  private:
-  // A viewer that counts here while another relay feeds it. It reports in its hellos, and takes no seat.
-  struct Unseated {
-    Attendee attendee;
-    Instant heard_at;  // not renewed if it has never counted here, so that its key is not good for ever
-  };
-
   Attendee* find(ViewerId viewer);
 
   const ConnectionTable& table_;
@@ -64,7 +59,8 @@ class Attendance {
   SeatContext& context_;
   const Admission& admission_;
   Membership& membership_;
-  std::map<ViewerId, Unseated> unseated_;
+  // Those that have a tenure here while another relay feeds them. They report in their hellos.
+  std::map<ViewerId, Attendee> unseated_;
   Withdrawals withdrawals_;
   wire::Requests requests_;
 };

@@ -38,8 +38,7 @@ Census CensusTaker::take(Instant now, std::span<Seat* const> seats) const {
     // A viewer tells each of its relays which one feeds it.
     if (!seat->gate().report().settled) continue;
     // If the one that it has just left cannot hear that, its last heartbeat still includes the viewer.
-    if (!seat->is_borrowed() && !seat->attendee().asks_to_count() &&
-        now - seat->admitted_at() < kHeartbeatLife)
+    if (!seat->is_borrowed() && !seat->attendee().has_tenure() && now - seat->admitted_at() < kHeartbeatLife)
       continue;
     if (now - seat->watched_at() > kAbsence) {
       // What a relay reads as it wakes was sent long before.

@@ -7,40 +7,117 @@
 namespace holdfast::inline core {
 namespace {
 
-// A viewer may trail because its relay is being cut off, which the relay knows only this much later.
-constexpr Duration kRestAfterLag = kCutOffAfter + kReportInterval;
+using wire::Claim;
+using wire::Stage;
+
 constexpr Duration kOldestCommonForJoining = 3s;
 // A viewer speaks to the relay that counts it several times as often.
 constexpr Duration kSilent = 300ms;
 // A frame's way to a far viewer, and its confirmation's way back.
 constexpr Duration kLiveTrail = 200ms;
 
-bool are_most_members_silent(Instant now, std::span<Attendee* const> viewers) {
+// The root may be counting it.
+bool is_lost_with_relay(const Attendee& viewer) {
+  return viewer.is_member() || viewer.stage() == Stage::kClosing;
+}
+
+}  // namespace
+
+bool Membership::hear(Instant now, Attendee& viewer, const wire::ViewerReport& report) {
+  const wire::ViewerReport& last = viewer.gate().report();
+  const bool begins_tenure = report.tenure != last.tenure;
+  const bool has_withdrawn = report.confirmed.withdrawals != last.confirmed.withdrawals;
+  const bool has_progressed = report.confirmed.newest != last.confirmed.newest;
+  if (!viewer.gate_.hear(report)) return false;
+  viewer.heard_at_ = now;
+  if (has_progressed) viewer.progressed_at_ = now;
+  if (begins_tenure) {
+    // One that it knows nothing of may have counted here before a restart.
+    move(now, viewer, report.claim == Claim::kOpen ? Stage::kGuest : Stage::kDropped);
+    viewer.leased_until_ = kLongAgo;
+    viewer.credited_key_ = {};
+  }
+  viewer.leased_until_ = std::max(viewer.leased_until_, viewer.met_at_ + report.lease);
+  settle_claim(now, viewer);
+  if (has_withdrawn) let_go(now, viewer);
+  return true;
+}
+
+void Membership::settle_claim(Instant now, Attendee& viewer) {
+  const wire::ViewerReport& report = viewer.gate().report();
+  if (viewer.is_candidate() && report.claim != Claim::kOpen) {
+    const bool is_paid = report.claim != Claim::kAccepted || takes_credit(viewer);
+    move(now, viewer, is_paid ? Stage::kAccepted : Stage::kDropped);
+    viewer.paid_ = report.credit;
+    viewer.issued_ = {};
+  }
+  if (viewer.stage() == Stage::kAccepted && report.credit.serial > viewer.paid_.serial &&
+      takes_credit(viewer))
+    viewer.paid_ = report.credit;
+  if (viewer.stage() == Stage::kOnProbation && ends_probation(viewer) && takes_credit(viewer)) {
+    viewer.paid_ = report.credit;
+    move(now, viewer, Stage::kMember);
+  }
+  if (report.claim == Claim::kLeft || (report.claim == Claim::kLeaving && !viewer.is_member()))
+    let_go(now, viewer);
+}
+
+// Had its old relay been lost before this one counted it, it would owe a key.
+bool Membership::ends_probation(const Attendee& viewer) const {
+  const wire::Credit& credit = viewer.gate().report().credit;
+  // This relay reads the stream's clock late by its distance from the root, and its report must get there
+  // too.
+  const Duration from_root = (kRootLagLimit - stream_.lag_limit) / 2;
+  return !credit.is_handover() || credit.well_at > stream_.clock.at(viewer.staged_at_) + from_root;
+}
+
+bool Membership::takes_credit(const Attendee& viewer) const {
+  const wire::ViewerReport& report = viewer.gate().report();
+  return report.credit.serial > viewer.spent_serial_ &&
+         notary_.honours(viewer.viewer(), stream_.cache.epoch(), report);
+}
+
+void Membership::let_go(Instant now, Attendee& viewer) {
+  if (viewer.is_member()) move(now, viewer, Stage::kClosing);
+  if (viewer.stage() == Stage::kAccepted) move(now, viewer, Stage::kReleased);
+}
+
+void Membership::on_key_sent(Attendee& viewer, FrameId key) {
+  if (std::exchange(viewer.credited_key_, key) == key) return;
+  const wire::ViewerReport& report = viewer.gate().report();
+  // A release is as good, and needs no key.
+  if (viewer.stage() == Stage::kReleased && viewer.issued_.proof != 0) return;
+  viewer.issued_ = notary_.signed_for(viewer.viewer(), stream_.cache.epoch(),
+                                      {.serial = report.number, .keys = report.keys_verified + 1});
+}
+
+wire::Statement Membership::state(Instant now, const Attendee& viewer, bool hands_over) const {
+  const wire::ViewerReport& report = viewer.gate().report();
+  wire::Statement statement{report.tenure, viewer.stage(), now - viewer.met_at_, viewer.issued_};
+  if (hands_over && viewer.stage() == Stage::kMember && stream_.reached_root_at != kLongAgo) {
+    const SourceTime well_at = std::max<SourceTime>(stream_.clock.at(stream_.reached_root_at), 1us);
+    statement.credit = notary_.signed_for(viewer.viewer(), stream_.cache.epoch(),
+                                          {.serial = report.number, .well_at = well_at});
+    recorder_.record({.kind = EventKind::kHandedOver, .viewer = viewer.viewer()});
+  }
+  return statement;
+}
+
+bool Membership::are_most_members_silent(Instant now, std::span<Attendee* const> viewers) {
   std::size_t members = 0;
   std::size_t silent = 0;
   for (const Attendee* viewer : viewers) {
     members += viewer->is_member() ? 1 : 0;
-    silent += viewer->is_member() && viewer->heard_at() < now - kSilent ? 1 : 0;
+    silent += viewer->is_member() && viewer->heard_at_ < now - kSilent ? 1 : 0;
   }
   return silent > std::max<std::size_t>(members / 2, 1);
 }
-
-bool fails_probation(Instant now, Attendee& viewer) {
-  viewer.resume_probation_if_let_go(now);
-  return viewer.is_on_probation() && now - viewer.vouched_at() > kHandoverLife;
-}
-
-bool has_accepted(const Attendee& viewer) {
-  return viewer.is_invited() && viewer.is_keyed() && !viewer.gate().report().catching_up;
-}
-
-}  // namespace
 
 wire::Holdings Membership::review(Instant now, std::span<Attendee* const> viewers) {
   const Epoch epoch = stream_.cache.epoch();
   const SourceTime source_now = stream_.clock.at(now);
   const Spine live = survey_spine(source_now);
-  std::erase_if(lagged_at_, [&](const auto& each) { return now - each.second >= kRestAfterLag; });
+  reviewed_at_ = now;
   if (are_most_members_silent(now, viewers)) deaf_at_ = now;
 
   wire::Holdings holdings;
@@ -51,25 +128,25 @@ wire::Holdings Membership::review(Instant now, std::span<Attendee* const> viewer
   }
   bool is_in_doubt = false;
   for (Attendee* viewer : viewers) {
-    if (fails_probation(now, *viewer)) drop_all({&viewer, 1});
-    // With no new frames nobody trails, but one that has gone may soon count elsewhere.
-    const bool trails = !keeps_up(*viewer, live, source_now) || viewer->heard_at() < now - kRootLagLimit;
-    viewer->set_invited(!trails && may_count(now, *viewer, live));
+    if (viewer->stage() == Stage::kClosing && viewer->staged_at_ < stream_.reached_root_at)
+      move(now, *viewer, Stage::kReleased);
+    // With no new frames nobody trails, but one whose lease is out may soon count elsewhere.
+    if (now > viewer->leased_until_) let_go(now, *viewer);
+    const bool trails = !keeps_up(*viewer, live, source_now);
+    const bool is_fit = !trails && may_count(now, *viewer, live);
+    if (viewer->is_candidate()) move(now, *viewer, is_fit ? Stage::kInvited : Stage::kGuest);
     if (trails && may_be_unheard(now, *viewer)) {
-      viewer->note_review(now);
       holdings.abstains = false;
       is_in_doubt = true;
       unreported.clear();
       continue;
     }
     if (trails) {
-      if (viewer->is_member()) lagged_at_[viewer->viewer()] = now;
-      demote(*viewer);
+      let_go(now, *viewer);
       continue;
     }
-    if (has_accepted(*viewer)) promote(now, *viewer);
-    viewer->note_review(now);
-    is_in_doubt = is_in_doubt || (viewer->is_member() && viewer->is_on_probation());
+    if (is_fit && viewer->stage() == Stage::kAccepted) promote(now, *viewer);
+    is_in_doubt = is_in_doubt || viewer->stage() == Stage::kOnProbation;
     holdings.abstains = false;
     // A guest near the live edge holds back new frames too, or a far one could never hold all that are
     // reported.
@@ -94,28 +171,29 @@ wire::Holdings Membership::review(Instant now, std::span<Attendee* const> viewer
   return holdings;
 }
 
-void Membership::promote_if_invited(Instant now, Attendee& viewer) {
-  if (!has_accepted(viewer)) return;
+void Membership::promote_if_accepted(Instant now, Attendee& viewer) {
+  if (viewer.stage() != Stage::kAccepted || viewer.staged_at_ != now || now > viewer.leased_until_) return;
   const SourceTime source_now = stream_.clock.at(now);
   const Spine live = survey_spine(source_now);
   if (keeps_up(viewer, live, source_now) && may_count(now, viewer, live)) promote(now, viewer);
-  viewer.set_invited(false);
+}
+
+// A probation holds back the common frame, so none begins on the word of a relay that may be long gone.
+void Membership::promote(Instant now, Attendee& viewer) {
+  if (!viewer.paid_.is_handover()) {
+    move(now, viewer, Stage::kMember);
+  } else if (stream_.clock.at(now) - viewer.paid_.well_at < wire::kLease) {
+    move(now, viewer, Stage::kOnProbation);
+  }
 }
 
 // A relay that is cut off cannot tell who keeps up, and a viewer at the limit would be demoted again at once.
 bool Membership::may_count(Instant now, const Attendee& viewer, const Spine& live) const {
-  return is_common_young_ && !viewer.is_member() && viewer.asks_to_count() && !stream_.is_cut_off(now) &&
-         !lagged_at_.contains(viewer.viewer()) &&
+  return is_common_young_ && viewer.has_tenure() && viewer.stage() <= Stage::kAccepted &&
+         !stream_.is_cut_off(now) &&
          stream_.cache.trail(viewer.gate().report().confirmed.newest, stream_.clock.at(now)) <=
              stream_.lag_limit - kPromotionMargin &&
          holds_all_in_use(viewer, live);
-}
-
-void Membership::promote(Instant now, Attendee& viewer) {
-  change(viewer, true);
-  viewer.set_invited(false);
-  viewer.note_promotion(now);
-  viewer.note_review(now);
 }
 
 Membership::Spine Membership::survey_spine(SourceTime source_now) {
@@ -158,7 +236,8 @@ bool Membership::keeps_up(const Attendee& viewer, const Spine& live, SourceTime 
   const Epoch epoch = stream_.cache.epoch();
   const Gate& gate = viewer.gate();
   // Guests then have no say either, so that the encoder can declare a recent frame.
-  if (common_age_ > (viewer.is_on_probation() ? kOldestHeldCommon : kOldestCommonForMembers)) return false;
+  if (common_age_ > (viewer.stage() == Stage::kOnProbation ? kOldestHeldCommon : kOldestCommonForMembers))
+    return false;
   if (gate.position(epoch) == FrameId{} ||
       stream_.cache.trail(gate.report().confirmed.newest, now) > stream_.lag_limit) {
     return false;
@@ -174,8 +253,8 @@ bool Membership::keeps_up(const Attendee& viewer, const Spine& live, SourceTime 
 // for as long as a viewer may stall, from their last progress, if they were live then.
 bool Membership::may_be_unheard(Instant now, const Attendee& viewer) const {
   const Duration trail = stream_.cache.trail(viewer.gate().report().confirmed.newest, stream_.clock.at(now));
-  return viewer.is_member() && deaf_at_ >= now - 2 * kReportInterval && viewer.heard_at() < now - kSilent &&
-         viewer.progressed_at() > now - kRootLagLimit && trail < kRootLagLimit + kLiveTrail &&
+  return viewer.is_member() && deaf_at_ >= now - 2 * kReportInterval && viewer.heard_at_ < now - kSilent &&
+         viewer.progressed_at_ > now - kRootLagLimit && trail < kRootLagLimit + kLiveTrail &&
          common_age_ <= kOldestCommonForJoining;
 }
 
@@ -190,21 +269,22 @@ bool Membership::holds_all_in_use(const Attendee& viewer, const Spine& live) con
   return holds_common && std::all_of(reported_.begin(), reported_.end(), holds);
 }
 
-// One that the root cannot be counting keeps the key that it has earned.
-bool Membership::is_lost_with_relay(const Attendee& viewer) const {
-  return viewer.was_member_since(stream_.reached_root_at) || viewer.is_on_probation();
-}
-
 bool Membership::is_reported(FrameId id) const {
   return std::find(reported_.begin(), reported_.end(), id) != reported_.end();
 }
 
-void Membership::demote(Attendee& viewer) {
-  if (viewer.is_member()) change(viewer, false);
+// Every change of a stage comes through here, but for the end of a session.
+void Membership::move(Instant now, Attendee& viewer, Stage stage) {
+  const Stage before = std::exchange(viewer.stage_, stage);
+  viewer.staged_at_ = now;
+  if (wire::is_counted(stage) != wire::is_counted(before)) change(viewer, wire::is_counted(stage));
+  if (wire::is_counted(stage)) viewer.spent_serial_ = viewer.paid_.serial;
+  if (before == Stage::kClosing && stage == Stage::kReleased)
+    viewer.issued_ =
+        notary_.signed_for(viewer.viewer(), stream_.cache.epoch(), {.serial = viewer.gate().report().number});
 }
 
-void Membership::change(Attendee& viewer, bool member) {
-  viewer.set_member(member);
+void Membership::change(const Attendee& viewer, bool member) {
   recorder_.record({.kind = member ? EventKind::kPromoted : EventKind::kDemoted,
                     .viewer = viewer.viewer(),
                     .session = stream_.session,
@@ -220,21 +300,19 @@ void Membership::carry_over(std::span<Attendee* const> viewers) {
 
 void Membership::end_epoch(std::span<Attendee* const> viewers) {
   common_ = {};
-  for (Attendee* viewer : viewers) demote(*viewer);
+  for (Attendee* viewer : viewers) let_go(reviewed_at_, *viewer);
   reported_.clear();
 }
 
-void Membership::drop_all(std::span<Attendee* const> viewers) {
+void Membership::drop_all(Instant now, std::span<Attendee* const> viewers) {
   for (Attendee* viewer : viewers) {
-    if (is_lost_with_relay(*viewer)) viewer->set_keyed(false);
-    demote(*viewer);
+    if (is_lost_with_relay(*viewer)) move(now, *viewer, Stage::kDropped);
   }
 }
 
 void Membership::end_session(std::span<Attendee* const> viewers) {
   for (Attendee* viewer : viewers) {
-    if (is_lost_with_relay(*viewer)) viewer->set_keyed(false);
-    viewer->set_member(false);
+    if (is_lost_with_relay(*viewer)) viewer->stage_ = Stage::kDropped;
   }
   reported_.clear();
   view_ = 0;

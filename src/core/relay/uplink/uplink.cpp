@@ -158,7 +158,8 @@ void Uplink::on_counted_beacon(Instant now) {
   } else if (is_in_own_run(*counted_)) {
     counted_at_ = std::max(counted_at_, std::min(counted_->echoed_at(), now - place_.unheard));
     // Each hub on the way passes a report on only with its own next one.
-    stream_.reached_root_at = std::min(counted_at_ - kCutOffAfter, reported_at_);
+    stream_.reached_root_at =
+        parent_ == kRoot ? reported_at_ : std::min(counted_at_ - kCutOffAfter, reported_at_);
     if (now - awaited_since_ < stream_.lag_limit) stream_.fresh_until = counted_->echoed_at() + kCutOffAfter;
   }
   if (!is_fresh(now, *counted_) || place_.starved) return;

@@ -65,7 +65,9 @@ bool FeederChoice::is_better(Instant now, const Link& link, const Link& feeder) 
   if (alarm_.reached(now, feeder.heard_at + Link::kPatience + Link::kSilence) && link.answers(now) &&
       !link.seat.notice.starved && !link.is_giving_up())
     return true;
-  if (is_stalled(now, link)) return false;
+  // From afar, a feeder that asks the viewer to leave is still first with every frame.
+  if (is_stalled(now, link))
+    return feeder.seat.notice.leave && link.answers(now) && !link.seat.notice.starved && !link.is_giving_up();
   // After a break of the viewer's own link, the feeder needs a moment to show that it is back too.
   const bool is_idle =
       feeder.seat.noticed_at == feeder.heard_at || is_silent(now, feeder) || feeder.seat.notice.starved;

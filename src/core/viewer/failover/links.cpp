@@ -186,12 +186,12 @@ void Links::on_no_key(Instant now, Link& link) {
 }
 
 void Links::on_frame(Instant now, Link& link, const FrameHeader& frame) {
-  if (is_key(frame.kind)) counter_.on_key();
+  if (is_key(frame.kind)) counter_.on_key(now);
   // Behind a slow encoder no frame is ever young, so the viewer asks for less as time goes on.
   const Duration live_age = std::max(Link::kSilence, (now - link.since) / 5);
   const bool is_live = link.seat.source_now(now) - frame.captured < live_age;
   // Until the relay has heard of it, its loss costs a needless key. Only a leaf is not confirmed at once.
-  if (counter_.is_at(link) && is_live && !link.seat.notice.too_soon && !frame.is_leaf()) counter_.on_live();
+  if (counter_.is_at(link) && is_live && !frame.is_leaf()) counter_.on_live();
   choice_.on_frame(now, link, frame);
 }
 
@@ -394,8 +394,9 @@ wire::ViewerReport Links::next_report(Instant now, const Link& link) {
   wire::ViewerReport report{.number = ++reports_,
                             .settled = set_.feeder() == nullptr || set_.is_at_feeder(link),
                             .wants_offers = !spares_.is_full()};
-  counter_.describe(now, link, report);
+  counter_.describe(link, report);
   playout_.describe(report);
+  report.time_left = playout_.absence().time_left(now);
   report.least_term = playout_.least_term(now, link.seat.notice.epoch, link.seat.source_now(now));
   report.least_term_epoch = wire::epoch_tag(link.seat.notice.epoch);
   return report;

@@ -83,7 +83,8 @@ Instant Playout::deadline(Instant now) const {
 }
 
 Instant Playout::picture_deadline(Instant now) const {
-  return store_.queue().empty() ? kNever : presenter_.due_at(now) - decode_time_;
+  if (store_.queue().empty()) return kNever;
+  return presenter_.kept_until(now).value_or(presenter_.due_at(now) - decode_time_);
 }
 
 void Playout::decode_first(Instant now, bool display) {

@@ -37,15 +37,19 @@ class Playout {
   bool on_sound(Instant now, const wire::Sound& sound) { return sound_.add(now, sound_point(now), sound); }
   void on_spine_piece(double still_to_come) { presenter_.on_spine_piece(still_to_come); }
   void withdraw() { store_.withdraw(); }
-  void set_asked_at(Instant at) { presenter_.set_asked_at(at); }
+  void set_asked_at(Instant at) { presenter_.absence().on_asked(at); }
+  void on_served(Instant now) { presenter_.absence().on_served(now); }
+  void on_key_piece(Instant now) { presenter_.absence().on_key_piece(now); }
+  void on_starved(Instant now) { presenter_.absence().on_starved(now); }
   void set_visible(bool visible) { presenter_.set_visible(visible); }
-  void on_woken(Instant now) { presenter_.on_woken(now); }
+  void on_woken() { presenter_.on_woken(); }
 
   void poll(Instant now);
   [[nodiscard]] Instant deadline(Instant now) const;
 
   // Fills in all that a relay needs to know of the frames.
   void describe(wire::ViewerReport& report) const;
+  [[nodiscard]] const Absence& absence() const { return presenter_.absence(); }
   [[nodiscard]] Duration overdue(Instant now) const { return presenter_.overdue(now); }
   [[nodiscard]] Instant heard_at(Instant now, std::uint32_t epoch, SourceTime captured) const {
     const SoundBuffer::Point point = sound_point(now);

@@ -12,16 +12,15 @@ constexpr Duration kReplayInterval = 50ms;
 constexpr Duration kReserve = 200ms;
 constexpr Duration kHoleWait = 40ms;  // for a missing frame, which is lost once a later one is decoded
 constexpr Duration kBreak = 250ms;
-constexpr Duration kFirstPictureDue = 2200ms;  // a joiner is promised it in 2.5 s
-constexpr Duration kLongAsleep = 3s;
-constexpr Duration kLongestHiding = 2s;
+// No relay sends a key to a viewer that is less far behind.
+constexpr Duration kStale = 3s;
 
 }  // namespace
 
 void Presenter::on_notice(Instant now, const wire::Notice& notice, Carrier carrier) {
-  welcomed_at_ = std::min(welcomed_at_, now);
   set_clock(now, notice.epoch, notice.source_now);
   delay_.on_link(now, notice.round_trip, notice.playout, carrier);
+  absence_.set_round_trip(delay_.round_trip());
 }
 
 void Presenter::set_clock(Instant now, Epoch epoch, SourceTime reading) {
@@ -49,13 +48,9 @@ void Presenter::on_arrival(Instant now, const FrameHeader& header) {
 std::optional<Duration> Presenter::on_displayed(Instant at, const FrameHeader& header) {
   const Duration gap = at - std::exchange(displayed_at_, at);
   displayed_ = header.id;
+  absence_.on_displayed(at);
   if (gap_counts_ && !is_replayed(at, header)) usual_gap_ += (std::min(gap, kBreak) - usual_gap_) / 64;
   return std::exchange(gap_counts_, true) ? std::optional(gap) : std::nullopt;
-}
-
-void Presenter::on_woken(Instant now) {
-  woken_at_ = now;
-  gap_counts_ = false;
 }
 
 void Presenter::set_visible(bool visible) {
@@ -64,7 +59,7 @@ void Presenter::set_visible(bool visible) {
 }
 
 Instant Presenter::due_at(Instant now) const {
-  if (const std::optional<Instant> at = restart_at()) return *at;
+  if (const std::optional<Instant> at = restart_at(now)) return *at;
   // A link that carries few frames has longer holes to cover.
   const Duration longest = std::clamp(2 * usual_gap_, kLongestGap, kBreak);
   // A large frame that is trickling in shows how long the hole will last.
@@ -80,13 +75,12 @@ Instant Presenter::due_at(Instant now) const {
 
 // Nothing can follow a first frame until its confirmation has been to the relay and back, so it waits a
 // little for company.
-std::optional<Instant> Presenter::restart_at() const {
+std::optional<Instant> Presenter::restart_at(Instant now) const {
   if (store_.queue().size() > 1) return std::nullopt;
   const Duration round_trip = delay_.round_trip();
-  Instant promised_at = std::min(welcomed_at_, resumed_at_) + kFirstPictureDue;
   // Once that time has passed, either a fault has put it off or haste cannot keep the promise.
-  const Instant due_at = asked_at_ + kAnswerDue + 2 * round_trip;
-  if (resumed_at_ < due_at + kBreak) promised_at = std::min(promised_at, due_at - kRefreshInterval);
+  const Instant due_at = absence_.deadline(now);
+  const Instant promised_at = resumed_at_ < due_at + kBreak ? due_at - kRefreshInterval : kNever;
   if (displayed_ == FrameId{}) return std::min(resumed_at_ + round_trip + kBreak, promised_at);
   if (first().on_spine() && resumed_at_ - displayed_at_ > kLongestGap) return resumed_at_ + round_trip / 4;
   return std::nullopt;
@@ -103,18 +97,24 @@ Presenter::Action Presenter::action(Instant now, bool may_never_catch_up) const 
   const auto first_kept = not_due - std::min(reserve, not_due - queue.begin());
   const bool is_worth_showing =
       first_kept == queue.begin() || !is_replayed(now, first()) || (may_never_catch_up && first().on_spine());
-  if (!is_hidden(now) && first().id > displayed_ && is_worth_showing) return Action::kDisplay;
+  if (visible_ && !is_unseen(now) && first().id > displayed_ && is_worth_showing) return Action::kDisplay;
   if (first().is_leaf()) return Action::kPassOver;
   const auto spine =
       std::ranges::find_if(queue, [](const auto& each) { return each.frame.header().on_spine(); });
   return !first().on_spine() && spine <= first_kept ? Action::kPassOverToSpine : Action::kDecodeOnly;
 }
 
-bool Presenter::is_hidden(Instant now) const {
-  if (!visible_) return true;
-  if (displayed_ == FrameId{}) return false;
-  // A page that wakes resumes near the live edge, and not with a fast-forward.
-  return now - woken_at_ < kLongestHiding && lateness(now, first()) > kLongAsleep;
+// In case no other comes by the deadline.
+std::optional<Instant> Presenter::kept_until(Instant now) const {
+  if (store_.queue().size() > 1 || !is_unseen(now)) return std::nullopt;
+  return std::max(absence_.deadline(now), now + kRefreshInterval);
+}
+
+bool Presenter::is_unseen(Instant now) const {
+  // A joiner is glad of any picture. One who returns may have old frames in hand, which nothing can follow
+  // yet.
+  const Duration oldest = displayed_ == FrameId{} ? kStale : kStale * 2 / 3;
+  return absence_.state(now) == Absence::State::kDark && lateness(now, first()) > oldest;
 }
 
 Duration Presenter::overdue(Instant now) const {

@@ -3,14 +3,12 @@
 #include <optional>
 
 #include "core/base/source_clock.h"
+#include "core/viewer/playout/absence.h"
 #include "core/viewer/playout/playout_delay.h"
 #include "core/viewer/playout/reference_store.h"
 #include "core/wire/viewer_messages.h"
 
 namespace holdfast::inline core {
-
-// From asking to a picture or a refusal. The promise adds three round trips and the time of a key.
-inline constexpr Duration kAnswerDue = 2500ms;
 
 // When each frame is shown, and which are not. It only reads the store, so no mistake here can give a wrong
 // picture.
@@ -31,11 +29,13 @@ class Presenter {
   void on_spine_piece(double still_to_come) { still_to_come_ = still_to_come; }
   // Returns the gap that this ends, unless the page was hidden or asleep in it.
   std::optional<Duration> on_displayed(Instant at, const FrameHeader& header);
-  void set_asked_at(Instant at) { asked_at_ = at; }
+  [[nodiscard]] Absence& absence() { return absence_; }
+  [[nodiscard]] const Absence& absence() const { return absence_; }
   void set_visible(bool visible);
-  void on_woken(Instant now);
+  void on_woken() { gap_counts_ = false; }
 
-  // Both are about the first frame in the store's queue.
+  // These are about the first frame in the store's queue.
+  [[nodiscard]] std::optional<Instant> kept_until(Instant now) const;
   [[nodiscard]] Instant due_at(Instant now) const;
   [[nodiscard]] Action action(Instant now, bool may_never_catch_up) const;
 
@@ -52,8 +52,8 @@ class Presenter {
  private:
   void set_clock(Instant now, Epoch epoch, SourceTime reading);
   [[nodiscard]] Duration lateness(Instant now, const FrameHeader& header) const;
-  [[nodiscard]] std::optional<Instant> restart_at() const;
-  [[nodiscard]] bool is_hidden(Instant now) const;
+  [[nodiscard]] std::optional<Instant> restart_at(Instant now) const;
+  [[nodiscard]] bool is_unseen(Instant now) const;
   [[nodiscard]] bool is_replayed(Instant now, const FrameHeader& header) const;
   [[nodiscard]] const FrameHeader& first() const { return store_.queue().front().frame.header(); }
 
@@ -63,9 +63,7 @@ class Presenter {
   PlayoutDelay delay_;
   SourceTime newest_captured_{};
   Instant resumed_at_ = kLongAgo;  // when a frame last came with none in hand
-  Instant asked_at_ = kLongAgo;
-  Instant welcomed_at_ = kNever;
-  Instant woken_at_ = kLongAgo;
+  Absence absence_;
   FrameId displayed_{};
   Instant displayed_at_ = kLongAgo;
   Duration usual_gap_{};

@@ -1,0 +1,33 @@
+# The viewer keeps the ledger of its keys
+
+**Problem.** Check 4 demands a key of a viewer that was lost with its relay, and check 5 forbids one otherwise. In 0.5.0 each relay kept the fact that a viewer had earned membership,
+and passed it on in a handover that was good for 1.8 s. Three faults let a viewer count again with no key: `counted-for-a-moment`, `early-key`, and seed 91002382 of `search --wide`.
+All three have one cause. The fact lived at a relay that could be lost, so timers had to guess when it still held. The attendee had one enum, three flags and six instants for it, and the viewer three tenures.
+
+**The design** is in [Architecture](../docs/architecture.md#the-key-ledger). Four choices made it small.
+
+- **One tenure is one membership.** A relay never promotes a viewer twice on one credit. A demotion ends the tenure, and the release pays for the next. So nothing can be promoted again while another relay's claim is open, which was 91002382.
+  It also replaced the 605 ms that a demoted viewer had to rest: the release waits for the root, which is what that rest guessed at.
+- **The viewer grants the lease,** in the relay's own clock, counted from when it last heard that relay. It so knows when a dead counter has let go. In 0.5.0 it waited 1.5 s to give up, and then 1.65 s more.
+- **Only the viewer holds a key back.** The relay's three rates for a held key, and its own wait, are gone. `early-key` was a page that did not know of the hold, and went with the old protocol.
+- **A debt falls due only at a gap.** While some relay has counted the viewer all along, a lost release costs nothing.
+
+## What was tried
+
+| option | result | verdict |
+|---|---|---|
+| A probation that ends only with the old relay's release | The next relay reports no frame for two round trips and three reports. In a rolling restart those waits joined up, and the common frame stood for 3.1 s. 3 of 640 wide seeds then left a far viewer out that 0.5.0 did not. | No. A handover that is dated after the promotion ends it too. The release is still what clears the ledger. |
+| A lease that each report renews from now | Reasoned only. A viewer back from an outage would have to hold its key for 1.8 s, since it had gone on granting to a relay that it could not hear. | No |
+| An unsigned credit | Reasoned only. It is as safe against honest faults, and saves one MAC for each key. But a dropped client could count again by setting one bit. | No |
+| Holding only join keys | A viewer whose newest key was the shared one verified it too soon, and needed a third. Two unit tests showed it. | All keys are held. |
+| Keeping a release for 10 s after a silent seat was freed | 200 viewers behind one uplink came back from 12 s clean, so they replayed in place of taking a key. 92 caught up late (`ABuildingThatReturns`). | No. A record lasts 10 s from the viewer's last word. |
+| Asking for a key after 1.5 s of silence, as 0.5.0 gave up | After a relay's pause of 1.28 s, a far browser's window stayed shut for 0.6 s more. The release came 0.13 s after the request (`going_back_to_a_dead_relay`). We first blamed the relay's `cut_off`, twice. | It waits 0.3 s more, and as long as the relay answers. |
+| Dating a release by the root's echo, where the parent is the root | It comes in about 150 ms, and not 600. | Kept. A hub's children still wait the 500 ms. |
+
+**Wrong guess.** We took the probation's length for harmless, since it only holds the common frame back. Drains come in runs, and each relay's wait stops the whole fleet's common frame.
+
+**What got weaker.** A credit has no expiry, so a client that lies can show an old one to a relay that has not seen it. It could always lie about what it holds. A handover still begins no probation after 1.63 s, since that would let a liar hold the common frame back.
+
+## Figures
+
+By itself, on 644 seeds of `search --wide` from 200,000, the ledger took the failures from 89 to 83, and `membership.no_key` from 1 to none. That was with the first option above.

@@ -1,0 +1,72 @@
+#include "core/viewer/playout/absence.h"
+
+#include <utility>
+
+namespace holdfast::inline core {
+namespace {
+
+// A block of 1.3 s must be over within 500 ms, so a longer gap is a return.
+constexpr Duration kAway = 1800ms;
+// One who has watched is promised a picture this much later than a joiner, for finding a relay again.
+constexpr Duration kReturnExtra = 1500ms;
+// A seat hears from its relay several times as often.
+constexpr Duration kUnserved = 250ms;
+
+}  // namespace
+
+void Absence::on_asked(Instant at) {
+  if (std::exchange(asked_at_, at) == at) return;
+  dark_from_ = served_at_ = at;
+  due_at_ = at + kAnswerDue;
+  search_left_ = kReturnExtra / 2;
+  starved_for_ = {};
+}
+
+void Absence::on_displayed(Instant at) {
+  dark_from_ = at + kAway;
+  served_at_ = at;
+  due_at_ = at + kAnswerDue + kReturnExtra;
+  search_left_ = kReturnExtra;
+}
+
+void Absence::on_served(Instant now) {
+  due_at_ += blocked_until(now);
+  if (served_at_ != kLongAgo && served_at_ < now - kUnserved)
+    search_left_ = std::max(search_left_ - (now - served_at_), Duration{});
+  served_at_ = std::max(served_at_, now);
+}
+
+void Absence::on_key_piece(Instant now) {
+  if (state(now) == State::kDark) due_at_ = std::max(due_at_, now + kUnserved);
+}
+
+void Absence::on_starved(Instant now) {
+  if (starved_at_ > now - kUnserved) starved_for_ += now - starved_at_;
+  starved_at_ = now;
+}
+
+Absence::State Absence::state(Instant now) const {
+  if (now < dark_from_) return State::kShowing;
+  return now < deadline(now) ? State::kDark : State::kOverdue;
+}
+
+// An encoder that has restarted starves its relays for a moment longer.
+Instant Absence::deadline(Instant now) const {
+  if (dark_from_ != asked_at_) return likely_deadline(now);
+  return asked_at_ + kAnswerDue + std::max(starved_for_ - 2 * kUnserved, Duration{}) + 2 * round_trip_;
+}
+
+Duration Absence::time_left(Instant now) const {
+  return std::max(likely_deadline(now), now + round_trip_) - now - round_trip_;
+}
+
+Instant Absence::likely_deadline(Instant now) const {
+  return due_at_ + blocked_until(now) + 2 * round_trip_;
+}
+
+Duration Absence::blocked_until(Instant now) const {
+  if (served_at_ == kLongAgo || served_at_ >= now - kUnserved) return {};
+  return std::max(now - served_at_ - search_left_, Duration{});
+}
+
+}  // namespace holdfast::inline core

@@ -1,0 +1,53 @@
+#pragma once
+
+#include <algorithm>
+
+#include "core/base/time.h"
+
+namespace holdfast::inline core {
+
+// From asking to a picture or a refusal. The promise adds three round trips and the time of a key.
+inline constexpr Duration kAnswerDue = 2500ms;
+
+// The time that a viewer has been without a picture, and the deadline by which it must show another. Until
+// then it catches up unseen, by whatever means, in place of showing a stale picture that a key then replaces.
+class Absence {
+ public:
+  enum class State : std::uint8_t {
+    kShowing,
+    kDark,     // it shows no stale frame
+    kOverdue,  // it shows whatever it has
+  };
+
+  void on_asked(Instant at);
+  void on_displayed(Instant at);
+  // A relay was heard that has the stream, or that lacks it.
+  void on_served(Instant now);
+  void on_starved(Instant now);
+  // The promise adds the time that a key takes.
+  void on_key_piece(Instant now);
+  void set_round_trip(Duration round_trip) { round_trip_ = round_trip; }
+
+  [[nodiscard]] State state(Instant now) const;
+  // A joiner's allows only for the blocks that it was told of, since any picture is better than none.
+  [[nodiscard]] Instant deadline(Instant now) const;
+  // What a relay has for a remedy, from when it hears this.
+  [[nodiscard]] Duration time_left(Instant now) const;
+
+ private:
+  [[nodiscard]] Instant likely_deadline(Instant now) const;
+  // Time with no relay that serves it is likely a block, which the promises leave out, beyond what finding
+  // one may take.
+  [[nodiscard]] Duration blocked_until(Instant now) const;
+
+  Instant asked_at_ = kLongAgo;
+  Instant dark_from_ = kLongAgo;
+  Instant due_at_ = kLongAgo;
+  Instant served_at_ = kLongAgo;
+  Instant starved_at_ = kLongAgo;
+  Duration starved_for_{};
+  Duration search_left_{};
+  Duration round_trip_{};
+};
+
+}  // namespace holdfast::inline core
