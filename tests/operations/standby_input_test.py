@@ -217,6 +217,19 @@ class StandbyInputTest(ProcessTest):
         until("the end", lambda: self.status(2)["source"] == "ended")
         self.assertTrue(0 < self.frames_of(2) < 15 * FPS, self.frames_of(2))
 
+    def test_a_standby_that_never_heard_the_leader_alive_goes_on_from_its_place(self):
+        talk = self.record("talk.ts", 20)
+        leader = self.serve("encoder", 1, "--input", talk)
+        until("half of it", lambda: self.frames_of(1) > 10 * FPS or self.status(1)["source"] == "ended")
+        standby = self.serve("encoder", 2, "--input", talk)
+        standby.send_signal(signal.SIGSTOP)
+        time.sleep(0.5)
+        leader.kill()
+        time.sleep(2)
+        standby.send_signal(signal.SIGCONT)
+        until("the end", lambda: self.status(2)["source"] == "ended")
+        self.assertTrue(0 < self.frames_of(2) < 13 * FPS, self.frames_of(2))
+
     def test_a_next_lecture_is_refused_beside_one_that_has_ended_and_plays_once_both_were_stopped(self):
         leader = self.serve("encoder", 1, "--input", self.record("first.ts", 2))
         until("the first lecture's end", lambda: self.status(1)["source"] == "ended")
@@ -243,8 +256,9 @@ class StandbyInputTest(ProcessTest):
             encoders[number].wait()
             if number == leader:
                 until("the takeover", lambda: self.status(3 - leader)["encoder"]["leads"])
-            self.serve("encoder", number, "--input", talk)
-            until("its end", lambda: self.status(number)["source"] == "ended")
+            encoders[number] = self.serve("encoder", number, "--input", talk)
+            until("its refusal", lambda: "is not played" in encoders[number].log.read_text())
+        time.sleep(3)  # longer than the recording
         self.assertEqual(self.frames(), 0)
 
     def list_segments(self, numbers, ending=""):

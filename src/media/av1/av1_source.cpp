@@ -95,6 +95,7 @@ Duration Av1Source::played(Instant now) const {
 void Av1Source::keep_step(Instant said_at, Duration played) {
   step_.on_leader(said_at, played);
   if (step_.is_off()) disconnect();
+  if (step_.leaders_start(monotonic_now())) note_streaming();
 }
 
 Instant Av1Source::deadline() const {
@@ -160,7 +161,6 @@ void Av1Source::encode_merge_key(Instant /*now*/, FrameId id) {
 
 void Av1Source::follow(Instant /*now*/, const FollowedFrame& frame) {
   follower_.follow(frame);
-  note_streaming();  // so that a standby's recording starts with the leader's
 }
 
 void Av1Source::renumber(FrameId id) {

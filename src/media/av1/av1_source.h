@@ -38,7 +38,7 @@ class Av1Source : public Source {
   void hold_still();
   // A recording shows no picture while this says that it is off.
   RecordingStep& step() { return step_; }
-  // Blocks until the first frame has been encoded or followed, but not past `latest`.
+  // Blocks until the first frame has been encoded or the leader has told its place, but not past `latest`.
   void wait_until_streaming(const std::stop_token& stop, Instant latest);
 
   [[nodiscard]] SourceFormat format() const override { return {CodecId::kAv1, kCapturesPerSecond}; }

@@ -11,7 +11,7 @@
 #include "media/input/demo_feed.h"
 #include "media/input/input_place.h"
 #include "media/input/reader.h"
-#include "media/input/stream_saver.h"
+#include "media/saved_stream/stream_saver.h"
 #include "transport/net/clock.h"
 #include "transport/net/quoting.h"
 #include "transport/srt/srt_latency.h"

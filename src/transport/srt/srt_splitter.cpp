@@ -102,9 +102,10 @@ std::optional<Address> SrtSplitter::host(std::size_t lane) {
 // they decide who presents. Returns how the call ended.
 std::string SrtSplitter::pass_on(const std::stop_token& stop, SrtCall& call) {
   std::list<EncoderCopy> copies;
-  for (std::size_t lane = 0; lane < 2 * copies_.size(); ++lane)
+  for (std::size_t lane = 0; lane < 2 * copies_.size(); ++lane) {
     copies.emplace_back(copies_[lane / 2], std::bind_front(&SrtSplitter::host, this, lane), call.peer(),
                         tell_);
+  }
   const auto any_is = [&](EncoderCopy::State state) {
     return std::ranges::find(copies, state, &EncoderCopy::state) != copies.end();
   };

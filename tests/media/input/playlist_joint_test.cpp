@@ -192,6 +192,25 @@ TEST_F(PlaylistJoint, AtWhichTheSoundChangesItsRateIsNotPlayedAgainWhenTheListSt
   EXPECT_EQ(reading.get().pictures, 12 * 30);
 }
 
+// Apple's packagers list bare AAC, with its time in an ID3 tag.
+TEST_F(PlaylistJoint, OfBareSoundBeginsAtTheTimeOfItsTag) {
+  using namespace std::string_literals;
+  const std::string tag =
+      "ID3\4\0\0\0\0\0\x3fPRIV\0\0\0\x35\0\0com.apple.streaming.transportStreamTimestamp\0"s +
+      "\0\0\0\0\0\x89\x54\x40"s;  // 100 s
+  std::ofstream(path("bare.aac")) << tag
+                                  << std::ifstream(make("plain.aac", "-f lavfi -i sine=r=48000:d=2")).rdbuf();
+  list("v", pictures(2, "-muxdelay 0 -output_ts_offset 100") + kEnd);
+  list("s", "#EXTINF:2,\nbare.aac\n" + kEnd);
+  const auto demuxer = Demuxer::open(parse_input(server.url + "all.m3u8", "").value(), {}).value();
+  int packets = 0;
+  for (; const auto packet = demuxer->read(30s).value(); ++packets) {
+    const AVRational unit = demuxer->context().streams[packet->stream_index]->time_base;
+    ASSERT_NEAR(static_cast<double>(packet->dts) * av_q2d(unit), 101, 1.1);
+  }
+  EXPECT_NEAR(packets, 60 + 94, 2);
+}
+
 TEST_F(PlaylistJoint, IsReadThroughAKeyOfAes) {
   std::ofstream(path("key")) << "0123456789abcdef";
   std::ofstream(path("info")) << "key\n" << path("key") << "\n";

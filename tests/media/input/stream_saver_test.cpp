@@ -1,4 +1,4 @@
-#include "media/input/stream_saver.h"
+#include "media/saved_stream/stream_saver.h"
 
 #include <gmock/gmock.h>
 #include <sys/stat.h>

@@ -4,12 +4,10 @@ With `?cut=N` in a URL, the first answer breaks off after N bytes. With `?whole`
 With `?stall=S` beside `cut`, the rest follows after S seconds.
 With `?split`, the first 1000 bytes of each answer, or N with `?split=N`, come ahead of the rest.
 A file NAME.refuse makes it answer the next request for NAME with the status that it holds.
-A file NAME.note is removed at the next request for NAME.
 TOKEN in a playlist is replaced by another number at each request.
 With `?endless`, the answer has no length, and the connection stays open.
 With `?live=S`, it has no length, is spread over S seconds, and ends in a reset, or with `close` in order.
-While there is a file NAME.hurry, such an answer comes at once.
-With `chunks=whole` beside that it comes in chunks, and with `chunks=cut` the last chunk is missing.
+With `chunks=whole` beside `live` it comes in chunks, and with `chunks=cut` the last chunk is missing.
 """
 import http.server
 import os
@@ -26,7 +24,6 @@ class Handler(http.server.BaseHTTPRequestHandler):
     def do_GET(self) -> None:
         url = urlsplit(self.path)
         options = parse_qs(url.query, keep_blank_values=True)
-        Path(url.path[1:] + ".note").unlink(missing_ok=True)
         if (refusal := Path(url.path[1:] + ".refuse")).exists():
             status = int(refusal.read_text())
             refusal.unlink()
@@ -45,7 +42,7 @@ class Handler(http.server.BaseHTTPRequestHandler):
             self.wfile.write(b"HTTP/1.1 200 OK\r\nConnection: close\r\nTransfer-Encoding: chunked\r\n\r\n" if chunks
                              else b"HTTP/1.0 200 OK\r\n\r\n")
             began = time.monotonic()
-            seconds = 0 if Path(url.path[1:] + ".hurry").exists() else float(options["live"][0])
+            seconds = float(options["live"][0])
             for start in range(0, len(data), 1880):
                 time.sleep(max(0, began + seconds * start / len(data) - time.monotonic()))
                 piece = data[start:start + 1880]

@@ -1,4 +1,4 @@
-#include "media/input/stream_saver.h"
+#include "media/saved_stream/stream_saver.h"
 
 #include <algorithm>
 #include <array>
@@ -12,7 +12,7 @@
 #include "media/av1/dav1d_decoder.h"
 #include "media/av1/join_key_coder.h"
 #include "media/av1/obu.h"
-#include "media/input/ivf_writer.h"
+#include "media/saved_stream/ivf_writer.h"
 #include "transport/net/clock.h"
 
 namespace holdfast::inline media {

@@ -1,4 +1,4 @@
-#include "media/input/ivf_writer.h"
+#include "media/saved_stream/ivf_writer.h"
 
 #include <fcntl.h>
 #include <sys/file.h>
