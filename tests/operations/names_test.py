@@ -96,6 +96,7 @@ class NamesTest(ProcessTest):
             encoder.input_passphrase = "four-random-words-here"
             relays.1.listen = "127.0.0.1:0"
             relays.1.max_viewers = 0
+            relays.2 = {{listen = "127.0.0.1:0", max_viewers = 0}}
             relays.1.input = "srt://127.0.0.1:{ports["presenter"]}?mode=listener"
             """)
         old, new = "127.0.0.2", "127.0.0.3"
@@ -126,7 +127,7 @@ class NamesTest(ProcessTest):
         until("the new host to be live", lambda: says(new, "Live, at"))
 
         # A relay that starts while its record still names the old host.
-        self.serve("relay", "--id", 2, "--listen", "127.0.0.1:0")
+        self.serve("relay", "--id", 2)
         until("both relays at the new host", lambda: metric(new, "fleet_relays") == 2)
         self.names.records[A] = new
         until("the record to be seen", lambda: self.found(relay))

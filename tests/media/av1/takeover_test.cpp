@@ -96,6 +96,24 @@ TEST_P(Takeover, BackAndForthInMidScrollAndOnAStillPageEveryPictureIsExact) {
   join();
 }
 
+TEST_P(Takeover, AKeyMadeBesideTheStreamCarriesItOnForOldViewersAndNewAlike) {
+  lead(9);
+  const std::uint32_t keyed = captures;
+  first.encode_merge_key(monotonic_now(), frame_id(Term{term}, keyed));
+  const Encoded key = first.result();
+  ASSERT_TRUE(key.is_join_key && !key.is_wrong);
+  lead(8);
+
+  const Picture shown = viewers.emplace_back().decode(key.payload).value();
+  EXPECT_GT(compare(*pictures[keyed - 1], shown).worst_block, 26);
+  EXPECT_TRUE(viewers[0].decode(key.payload) == shown);
+  ASSERT_EQ(first.see(FrameKind::kSharedKey, key.payload), Following::kIdle);
+  spine = {{.id = frame_id(Term{term + 1}, keyed), .kind = FrameKind::kSharedKey}, shown};
+  take_over(first);
+  lead(12);
+  join();
+}
+
 TEST_P(Takeover, AStandbyThatBeganAtAJoinKeyBeforeItHadAnInputContinuesExactly) {
   lead(9);
   ASSERT_EQ(second.see(FrameKind::kJoinKey, join()), Following::kIdle);

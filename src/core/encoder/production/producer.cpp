@@ -419,7 +419,7 @@ void Producer::account(Instant now, const Frame& frame) {
 void Producer::declare_common(Instant now) {
   const Tally tally = children_.tally(now, source_time(now), {}, kRootLagLimit, common_age(now));
   if (tally.holdings.abstains && tally.skipped_some) return;
-  if (now - merged_at_ < kCutOffAfter) return;
+  if (has_just_merged(now)) return;
   if (tally.cited.empty() && fence_.needs_votes()) return;
   const std::vector<FrameId>& held = tally.holdings.frames;
   FrameId common{};

@@ -12,12 +12,13 @@ namespace holdfast::inline core {
 // better leader than its own goes on serving its own, and asks the better one for a shared key to change at.
 class Merge {
  public:
-  // A leader that was only just elected goes on from this relay's picture, and a better input is worth a
-  // freeze.
+  // A better input is worth a freeze. And a leader that was elected a moment ago goes on from a picture that this
+  // relay's viewers have hardly left.
   [[nodiscard]] static bool is_needed(const wire::StreamStatus& own, const wire::StreamStatus& better) {
+    const bool has_just_forked = better.standing.is_elected && better.run.epoch == own.run.epoch &&
+                                 own.beat - start_of(better.run.term) < kSettling;
     return own.standing.viewers > 0 && !have_same_encoder(own.run, better.run) &&
-           better.standing.merit.input == own.standing.merit.input && !better.standing.is_elected &&
-           !better.has_just_merged;
+           better.standing.merit.input == own.standing.merit.input && !has_just_forked && !better.has_just_merged;
   }
 
   void await(Instant now, const std::optional<Run>& better) {
