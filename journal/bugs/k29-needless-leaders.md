@@ -26,6 +26,6 @@ The third cured none of 300 seeds with splits, and one failed anew, in which the
 **Cost.** That later replacement, when a relay was lost in the 2 s before. A takeover takes 300 ms in place of 110 while most relays' links to the standby lose 15%, and for up to a minute after.
 A leader that delivers too little is not replaced by a standby with such links. No wait of the fence is shorter.
 
-**Open: `healed-split`.** After a clean split each side has its own chain of pictures, and a viewer can change chains only through a frame with no reference, or one predicted from a picture that both chains hold.
+**`healed-split`, since closed by [the merge key](../merge-key.md).** After a clean split each side has its own chain of pictures, and a viewer can change chains only through a frame with no reference, or one predicted from a picture that both chains hold.
 The only such picture is the last from before the split. Every viewer and both encoders would have to keep it for as long as the split lasts, but the old leader learns of the split only after its frames have pushed
 that picture out of the eight slots. So the cure is a slot that is always kept back by seconds, with one fewer for recovery, and that was not built.

@@ -21,4 +21,4 @@ There is also a new risk, which we did not run. A starting relay with an *old* r
 
 **What is left to try.** The relay would have to hear its neighbours, and the new host's epoch, before it attaches. That delays each start whose neighbours are down, as after a power cut, and does nothing for a file that lists no relays.
 
-**Open** (`second-stream-in-a-move`). The test is `ANewRelay.InTheMiddleOfAMoveTakesNoSecondStream`.
+**Closed** by [generations](../generations.md). The test is `MovedEncoder.GivesNoSecondStreamToARelayThatStartsInTheMiddle`.

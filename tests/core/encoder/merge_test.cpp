@@ -16,14 +16,14 @@ class HealedSplit : public testing::Test {
     };
   }
 
-  void split_and_heal(const std::vector<std::size_t>& homes) {
+  void split_and_heal(const std::vector<std::size_t>& homes, Duration apart = 6s) {
     homes_ = homes;
     for (const std::size_t relay : homes) fleet.add_viewer(relay);
     fleet.run(8s);
     fleet.tamper = [](const Packet& packet) {
       return packet.hop > Hop::kServerToRelay || (packet.from <= 2) == (packet.to <= 2);
     };
-    fleet.run(6s);
+    fleet.run(apart);
     ASSERT_TRUE(status(0).leads && status(1).leads);
     healed_at = fleet.now();
     fleet.tamper = [](const Packet& /*packet*/) { return true; };
@@ -73,6 +73,13 @@ TEST_F(HealedSplit, CostsNoKeyIfOnlyOneSideHasViewers) {
   fleet.run(6s);
   expect_all_follow(0);
   EXPECT_TRUE(keys_since_the_heal().empty());
+}
+
+TEST_F(HealedSplit, AfterUnderASecondNeedsNoReplayOfTheNewLeadersFrames) {
+  split_and_heal({1, 3, 4}, 800ms);
+  fleet.run(6s);
+  expect_all_follow(1);
+  EXPECT_EQ(keys_since_the_heal(), std::vector{FrameKind::kSharedKey});
 }
 
 TEST_F(HealedSplit, EndsWithOneLeaderThoughNoKeyForTheMergeCanBeMade) {

@@ -313,7 +313,8 @@ void Producer::start_join_key(Instant now) {
 
 // A shared key or a key of a new term takes its place, and would have to wait 2 s behind it.
 bool Producer::is_join_key_outdated(Instant now) const {
-  return needs_shared_key_ || has_new_size_ || keying_->id < newest_shared_key_ || is_new_term_due(now);
+  return needs_shared_key_ || has_new_size_ || keying_->id < newest_shared_key_ || is_new_term_due(now) ||
+         (is_merge_wanted(now) && !is_making_merge_key());
 }
 
 void Producer::release_key(Instant now) {
