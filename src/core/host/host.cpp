@@ -8,6 +8,7 @@
 #include "core/fleet/holdings.h"
 #include "core/fleet/lecture_port.h"
 #include "core/relay/admission/ledger.h"
+#include "core/relay/admission/link_gauge.h"
 #include "core/relay/link_share.h"
 #include "core/wire/lecture_id.h"
 
@@ -96,6 +97,8 @@ class Host::Attachment final : private RelayHost {
 Host::Host(HostConfig config, HostDriver& driver)
     : config_(std::move(config)), driver_(driver), random_(config_.relay.seed), usher_(driver) {
   config_.relay.ledger = std::make_shared<Ledger>();
+  if (!config_.relay.link_gauge)
+    config_.relay.link_gauge = std::make_shared<LinkGauge>(config_.relay.egress_mbps);
   config_.relay.link = LinkShare::whole_link(config_.relay.egress_mbps);
 }
 

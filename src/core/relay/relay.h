@@ -16,6 +16,7 @@
 namespace holdfast::inline core {
 
 class Ledger;
+class LinkGauge;
 class TokenBucket;
 
 struct ListedContact {
@@ -43,6 +44,7 @@ struct RelayConfig {
   // On a host of several lectures, the limits above and the CPU's budget are the whole host's, and this
   // shares them out.
   std::shared_ptr<Ledger> ledger;
+  std::shared_ptr<LinkGauge> link_gauge;
   std::shared_ptr<TokenBucket> link;  // from LinkShare::whole_link()
   std::uint32_t booked_seats = 0;     // no other lecture's newcomer takes them
   std::uint32_t most_seats = UINT32_MAX;

@@ -25,11 +25,26 @@ constexpr double kSaturated = 0.95;
 constexpr double kRecoverySeconds = 40;
 // A longer sample spans a pause of the whole process, which says nothing of costs.
 constexpr double kLongestSampleSeconds = 2;
+constexpr double kTellingLoad = 0.4;
+constexpr double kFarOff = 1.8;
+constexpr double kNearlyFull = 0.9;
+// Seats leave room for a figure that is off by more than this.
+constexpr double kWaver = 1.1;
+// A larger step is taken for another program on the core, and becomes usual only as it lasts.
+constexpr double kPassing = 1.5;
+constexpr double kLastingSeconds = 30;
 constexpr std::uint32_t kLeastStep = 32;
 
 }  // namespace
 
-CpuGauge::CpuGauge(const CpuSample& first, std::uint32_t threads) : threads_(threads), last_(first) {}
+CpuGauge::CpuGauge(const CpuSample& first, std::uint32_t threads, double usual_slowness)
+    : threads_(threads),
+      last_(first),
+      slowness_(usual_slowness),
+      usual_slowness_(usual_slowness),
+      planned_slowness_(usual_slowness) {
+  readings_.fill({.slowness = usual_slowness});
+}
 
 void CpuGauge::add(const CpuSample& sample) {
   const double seconds = to_seconds(sample.at - last_.at);
@@ -48,9 +63,11 @@ void CpuGauge::add(const CpuSample& sample) {
     // Seats grow with the threads, so a busy relay would keep some for each if they all had this allowance.
     const double allowance =
         (kUpkeep + kLightLoad) * std::lerp(1.0, 1.0 / threads_, std::min(busy_ / kTargetBusy, 1.0));
-    const double slowness = ((busy_ - waste) / (1 - waste) + kLightLoad) / (expected + allowance);
+    const double slowness =
+        ((busy_ - waste) / (1 - waste) + kLightLoad * usual_slowness_) / (expected + allowance);
     learn({busy_ < kSaturated ? slowness : std::max(slowness, slowness_), std::pow(kUpkeep + expected, 2)},
           seconds);
+    plan(sample.viewers, expected, seconds);
   }
   last_ = sample;
 }
@@ -70,13 +87,29 @@ void CpuGauge::learn(Reading reading, double seconds) {
   slowness_ = std::max(median, slowness_ * std::pow(median / slowness_, step));
 }
 
+// Readings vary with what is on the screen. So that seats do not, they keep to the gloomiest, and rise only
+// when they are needed.
+void CpuGauge::plan(std::uint32_t viewers, double work, double seconds) {
+  const double filled = viewers / static_cast<double>(seats());
+  // A relay with a few viewers is mostly waking up, which says nothing of a full one.
+  const bool is_far_off = viewers >= kLeastStep && slowness_ > usual_slowness_ * kFarOff;
+  const bool is_telling = slowness_ * work > kTellingLoad || filled > kTellingLoad || is_far_off;
+  const bool is_slower = is_telling && slowness_ > usual_slowness_ * kWaver;
+  if (is_slower && slowness_ > usual_slowness_ * kPassing) {
+    usual_slowness_ *= std::pow(kPassing, seconds / kLastingSeconds);
+  } else if (is_slower || (filled > kNearlyFull && slowness_ < usual_slowness_)) {
+    usual_slowness_ = slowness_;
+  }
+  planned_slowness_ = is_slower ? slowness_ : usual_slowness_;
+}
+
 double CpuGauge::work(double viewers, double bytes_per_s, double handshakes_per_s) const {
   return (viewers * kViewerCost + bytes_per_s * kByteCost + handshakes_per_s * kHandshakeCost) / threads_;
 }
 
 std::uint32_t CpuGauge::seats() const {
   const double cap_mbps = last_.stream_cap_mbps > 0 ? last_.stream_cap_mbps : kDefaultMaxMbps;
-  return cpu_seats(threads_, cap_mbps, slowness_);
+  return cpu_seats(threads_, cap_mbps, planned_slowness_);
 }
 
 std::uint32_t CpuGauge::seats_for_now() const {

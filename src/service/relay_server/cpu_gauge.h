@@ -20,10 +20,11 @@ struct CpuSample {
 
 // How many viewers a relay's CPU can carry with the stream at its cap. The costs of a viewer, a byte and a
 // handshake stand in fixed proportions, and it measures one number: how much slower than that this machine is
-// now. How busy the relay is says little alone, since the screen may be still.
+// now. How busy the relay is says little alone, since the screen may be still. With too little load to tell,
+// it goes by what is usual for the host.
 class CpuGauge {
  public:
-  explicit CpuGauge(const CpuSample& first, std::uint32_t threads = 1);
+  explicit CpuGauge(const CpuSample& first, std::uint32_t threads = 1, double usual_slowness = 1);
 
   void add(const CpuSample& sample);
 
@@ -31,6 +32,8 @@ class CpuGauge {
   // How many may be seated before the next sample. Only a load shows what a viewer costs, so a rush comes in
   // by steps.
   [[nodiscard]] std::uint32_t seats_for_now() const;
+  // It follows what lasts under load, and is worth keeping across a restart.
+  [[nodiscard]] double usual_slowness() const { return usual_slowness_; }
   // Over the last sample: the share of time that the thread spent working or waiting for a core.
   [[nodiscard]] double busy() const { return busy_; }
   [[nodiscard]] double sent_mbps() const { return sent_mbps_; }
@@ -48,6 +51,7 @@ class CpuGauge {
 
   [[nodiscard]] double work(double viewers, double bytes_per_s, double handshakes_per_s) const;
   void learn(Reading reading, double seconds);
+  void plan(std::uint32_t viewers, double work, double seconds);
 
   std::uint32_t threads_;
   CpuSample last_;
@@ -55,7 +59,9 @@ class CpuGauge {
   Moment calmest_;
   double sent_mbps_ = 0;
   std::array<Reading, 5> readings_{};  // oldest first
-  double slowness_ = 1;
+  double slowness_;
+  double usual_slowness_;
+  double planned_slowness_;  // which the seats are counted for
 };
 
 }  // namespace holdfast::inline service

@@ -6,6 +6,7 @@
 #include <stdexcept>
 
 #include "core/wire/lecture_id.h"
+#include "service/relay_server/rehearsal.h"
 #include "service/server/log.h"
 #include "transport/net/contact.h"
 #include "transport/net/link_speed.h"
@@ -21,6 +22,12 @@ constexpr double kWirePerMessageByte = 1.06;
 constexpr double kLeastDownloadShare = 0.05;
 constexpr double kLeastDownloadMbps = 1;
 constexpr Duration kHungAfter = 2s;
+
+std::filesystem::path figures_file(const RelaySettings& settings) {
+  if (settings.server.state_dir.empty()) return {};
+  return std::filesystem::path(settings.server.state_dir) /
+         (settings.id ? fmt::format("relay-{}.host", *settings.id) : "relay.host");
+}
 
 Address fleet_address(const RelaySettings& settings, const std::deque<ServedStream>& streams) {
   std::vector<Address> encoders;
@@ -74,7 +81,9 @@ RelayServer::RelayServer(const RelaySettings& settings, ServerClock& clock, Rere
              static_cast<ViewerPorts::Listener&>(*this)),
       advertised_(advertised_place(settings, viewer_port())),
       log_(basics_.clock().now(), id_, fmt::to_string(fmt::join(settings.encoders, ", "))),
-      gauge_({.at = monotonic_now()}, settings.threads),
+      figures_(basics_.loop(), basics_.clock().now(), figures_file(settings),
+               {settings.threads, egress_mbps_, rehearse_slowness(settings.threads)}),
+      gauge_({.at = monotonic_now()}, settings.threads, figures_.slowness()),
       key_reader_(basics_.loop(), std::nullopt, read_keys(std::move(reread), settings.server.fleet_secret)),
       admin_(settings.server, relay_admin(settings.server, admin_hooks())) {
   if (contact().size() > kMaxContactBytes) {
@@ -92,7 +101,8 @@ RelayServer::RelayServer(const RelaySettings& settings, ServerClock& clock, Rere
                            .max_viewers = settings.max_viewers.value_or(WebTransportLimits().max_sessions),
                            .egress_mbps = egress_mbps_,
                            .fleet_secret = settings.server.fleet_secret,
-                           .unix_time = unix_time};
+                           .unix_time = unix_time,
+                           .link_gauge = figures_.link_gauge()};
   host_.emplace(HostConfig{config, drain_timeout_}, static_cast<HostDriver&>(*this));
   host_->set_cpu_budget({.seats = gauge_.seats(), .seats_for_now = gauge_.seats_for_now()});
   host_->set_listed_relays(neighbours_.addresses());
@@ -143,6 +153,7 @@ void RelayServer::run() {
             {{"relay", raw(id_)},
              {"contact", contact()},
              {"egress_mbps", egress_mbps_},
+             {"cpu_slowness", figures_.slowness()},
              {"fleet_port", fleet_port()},
              {"admin_port", admin_port()}});
   const ServerClock& clock = basics_.clock();
@@ -268,6 +279,7 @@ void RelayServer::measure_cpu(Instant now, const RelayStatus& status) {
                          .viewers = status.own.members + status.own.guests,
                          .stream_cap_mbps = status.stream_cap_mbps};
   gauge_.add(sample);
+  figures_.keep(now, gauge_.usual_slowness());
   dropper_.update(now, std::max(gauge_.busy(), gauge_.sent_mbps() * kWirePerMessageByte / egress_mbps_),
                   sample.viewers > status.capacity.seats);
   // The player's files need no ticket, so they get half of what the stream leaves of the link.

@@ -7,6 +7,7 @@
 
 #include "service/relay_server/cpu_gauge.h"
 #include "service/relay_server/frame_dropper.h"
+#include "service/relay_server/host_figures.h"
 #include "service/relay_server/relay_certificate.h"
 #include "service/relay_server/relay_log.h"
 #include "service/relay_server/served_stream.h"
@@ -85,6 +86,7 @@ class RelayServer final : private HostDriver, private ViewerPorts::Listener {
   std::optional<ViewerPorts> ports_;
   HostPort advertised_;
   RelayLog log_;
+  HostFigures figures_;
   CpuGauge gauge_;
   FrameDropper dropper_;
   bool terminated_ = false;

@@ -82,6 +82,29 @@ TEST_F(ALinkGauge, ForgetsAShortageOnceTheSameViewersAreWholeThoughTheScreenIsCa
   EXPECT_FALSE(gauge.mbps(now));
 }
 
+TEST_F(ALinkGauge, BelievesItsFigureFourTimesAsLongAfterEachTryThatFails) {
+  hear(4);
+  for (const Duration believed : {1min, 4min, 16min}) {
+    EXPECT_NEAR(gauge.mbps(now + believed).value_or(0), 25, 0.01);
+    EXPECT_NEAR(gauge.mbps(now + believed + 15s).value_or(0), 50, 0.1);
+    gauge.add(now += believed + 15s, {}, 0);
+    hear(4);
+  }
+  EXPECT_FALSE(gauge.was_full_lately(now + 61s)) << "it may fill the seats that it has";
+  sample = {.arrived_bytes = 600'000};
+  hear(10);
+  EXPECT_EQ(gauge.figure(), LinkGauge::Figure{});
+}
+
+TEST_F(ALinkGauge, SumsWhatAllTheLecturesOfAHostHear) {
+  const std::array<int, 4> lectures{};
+  sample = {.upward_queue = 40ms, .viewer_queues = {40ms}, .arrived_bytes = 312'500};
+  for (int round = 0; round < 6; ++round) {
+    for (const int& lecture : lectures) gauge.add(now += 25ms, sample, 0.3, &lecture);
+  }
+  EXPECT_NEAR(gauge.mbps(now).value_or(0), 100, 0.01);
+}
+
 TEST(ANewLinkGauge, HasNoDoubtBeforeItsFirstSample) {
   EXPECT_EQ(LinkGauge(1000).mbps(kLongAgo), std::nullopt);
 }

@@ -3,12 +3,12 @@
 #include <gtest/gtest.h>
 
 #include <algorithm>
+#include <set>
 #include <tuple>
 #include <utility>
 
 #include "core/base/random.h"
 #include "core/relay/admission/capacity.h"
-#include "kits/known_kit/known_issue.h"
 
 namespace holdfast {
 namespace {
@@ -151,10 +151,37 @@ TEST(CpuGauge, SeatsNoMoreOfARushThanItsCoreCarries) {
 
 TEST(CpuGauge, SeatsNoMoreOfARushThanAVerySlowCoreCarries) {
   Machine machine{.waste = 0.02, .viewer_cost = 2e-3, .byte_cost = 4.8e-9};
+  // It is 5.4 times as slow as usual, and a rehearsal may miss a third of that.
+  machine.gauge = CpuGauge(machine.sample, 1, 3.6);
   machine.run(20s);
   machine.sample.viewers = machine.gauge.seats_for_now();
-  const KnownIssue issue("short-of-cpu", "machine.demand");
   EXPECT_LT(machine.demand(kCap), 1);
+}
+
+TEST_P(CpuGaugeWithWaste, SeatsDoNotSwingWithTheLoadOnceTheHostIsKnown) {
+  Machine machine{.waste = GetParam()};
+  std::set<std::uint32_t> seats;
+  for (int lecture = 0; lecture < 4; ++lecture) {
+    machine.gauge = CpuGauge(machine.sample, 1, machine.gauge.usual_slowness());
+    seats.clear();
+    for (const std::uint32_t viewers : {0, 20, 200, 50, 150, 0}) {
+      for (const double stream : {kStill, kCap, kSlides}) {
+        machine.sample.viewers = viewers;
+        machine.stream = stream;
+        machine.run(10s);
+        seats.insert(machine.gauge.seats());
+      }
+    }
+  }
+  EXPECT_EQ(*seats.rbegin(), *seats.begin());
+  EXPECT_GT(*seats.begin(), 230);
+}
+
+TEST_P(CpuGaugeWithWaste, ARehearsalThatWasTooGloomyCostsNoSeatsForLong) {
+  Machine machine{.waste = GetParam(), .waiting = 100'000};
+  machine.gauge = CpuGauge(machine.sample, 1, 10);
+  machine.run(90s);
+  EXPECT_GT(machine.demand(kCap), kTargetBusy * 7 / 9);
 }
 
 TEST_P(CpuGaugeWithWaste, AFastMomentLetsFewOfAWaitingCrowdIn) {

@@ -24,7 +24,7 @@ Admission::Admission(const RelayConfig& config, const Stream& stream, Directory&
       directory_(directory),
       passes_(config),
       account_(config.ledger),
-      link_(config.egress_mbps),
+      link_(config.link_gauge ? config.link_gauge : std::make_shared<LinkGauge>(config.egress_mbps)),
       recent_free_seats_(kReviewsToTheRootAndBack) {}
 
 std::optional<wire::Refusal> Admission::judge(Instant now, const wire::Hello& hello, SeatPass pass,
@@ -122,7 +122,7 @@ Capacity Admission::capacity_with(std::size_t children, Ledger::Rank yields_to) 
 }
 
 std::uint32_t Admission::free_seats(std::size_t seated) const {
-  const bool is_overloaded = deepest_level() < kDeepestLevel || link_.was_full_lately(reviewed_at_);
+  const bool is_overloaded = deepest_level() < kDeepestLevel || link_->was_full_lately(reviewed_at_);
   return is_overloaded ? 0 : minus_or_zero(capacity_with(children_, Ledger::Rank::kOwed).seats, seated);
 }
 

@@ -38,7 +38,9 @@ class Admission {
 
   // `children` are all the relays that it feeds.
   void review(Instant now, std::size_t seated, std::size_t lossy, std::size_t children);
-  void measure_link(Instant now, const LinkGauge::Sample& sample) { link_.add(now, sample, cpu_.busy); }
+  void measure_link(Instant now, const LinkGauge::Sample& sample) {
+    link_->add(now, sample, cpu_.busy, this);
+  }
   void set_cpu_budget(CpuBudget budget) { cpu_ = budget; }
   void set_reachable(bool is_reachable) { is_reachable_ = is_reachable; }
   // For a drain.
@@ -47,8 +49,8 @@ class Admission {
 
   [[nodiscard]] double stream_cap_mbps() const;
   [[nodiscard]] Capacity capacity() const { return capacity_with(children_); }
-  [[nodiscard]] std::optional<double> slow_link_mbps() const { return link_.mbps(reviewed_at_); }
-  [[nodiscard]] bool may_be_viewers_link() const { return link_.may_be_viewers(); }
+  [[nodiscard]] std::optional<double> slow_link_mbps() const { return link_->mbps(reviewed_at_); }
+  [[nodiscard]] bool may_be_viewers_link() const { return link_->may_be_viewers(); }
   [[nodiscard]] std::uint32_t free_seats(std::size_t seated) const;
   // The free seats that it tells the fleet of.
   [[nodiscard]] std::uint32_t offered_seats(std::size_t seated) const {
@@ -86,7 +88,7 @@ class Admission {
   Reservations reservations_;
   Redirects redirects_;
   CpuBudget cpu_;
-  LinkGauge link_;
+  std::shared_ptr<LinkGauge> link_;
   std::size_t children_ = 0;
   std::size_t lossy_ = 0;
   boost::circular_buffer<std::uint32_t> recent_free_seats_;

@@ -2,7 +2,9 @@
 
 #include <algorithm>
 #include <cmath>
+#include <utility>
 
+#include "core/fleet/timing.h"
 #include "core/relay/admission/capacity.h"
 
 namespace holdfast::inline core {
@@ -21,8 +23,11 @@ constexpr std::size_t kCalmSamples = 10;
 constexpr std::size_t kFewestViewers = 4;
 // Seats leave this much of a link free, so one that is no further off changes nothing.
 constexpr double kNearlyAsTold = 0.8;
-// Only viewers can show that the link is quick again, and each try that fails is a jam for them.
+// Only viewers can show that the link is quick again, and each try that fails is a jam for them. So the
+// figure is then believed for longer, up to three days.
 constexpr Duration kBelieved = 60s;
+constexpr double kLongerBy = 4;
+constexpr std::uint32_t kMostFailedTries = 6;
 constexpr Duration kDoubling = 15s;
 constexpr double kMostDoublings = 16;
 
@@ -42,7 +47,18 @@ bool is_short(const LinkGauge::Sample& sample) {
 
 LinkGauge::LinkGauge(double told_mbps) : told_mbps_(told_mbps), readings_(kShortSamples) {}
 
-void LinkGauge::add(Instant now, const Sample& sample, double cpu_busy) {
+void LinkGauge::add(Instant now, const Sample& sample, double cpu_busy, const void* lecture) {
+  gathered_.upward_queue = std::max(gathered_.upward_queue, sample.upward_queue);
+  gathered_.viewer_queues.insert(gathered_.viewer_queues.end(), sample.viewer_queues.begin(),
+                                 sample.viewer_queues.end());
+  gathered_.arrived_bytes += sample.arrived_bytes;
+  gathered_.short_viewers += sample.short_viewers;
+  gathered_.whole_viewers += sample.whole_viewers;
+  if (readings_.empty() || now - readings_.back().at > 2 * kReportInterval) pacer_ = lecture;
+  if (lecture == pacer_) judge(now, std::exchange(gathered_, {}), cpu_busy);
+}
+
+void LinkGauge::judge(Instant now, const Sample& sample, double cpu_busy) {
   readings_.push_back({now, static_cast<double>(sample.arrived_bytes)});
   // A thread with no time to spare is as late for everyone as a full link is.
   const bool has_time = cpu_busy < kTargetBusy;
@@ -52,21 +68,33 @@ void LinkGauge::add(Instant now, const Sample& sample, double cpu_busy) {
   if (queued_ >= kJamSamples || short_ >= kShortSamples) {
     const double carried =
         queued_ >= kJamSamples ? arrived_mbps(kJamSamples) : arrived_mbps(kShortSamples, kShortageLag);
-    if (carried >= kNearlyAsTold * told_mbps_) return;
-    may_be_viewers_ = queued_ < kJamSamples && (may_be_viewers_ || !was_full_lately(now));
-    viewers_in_jam_ = std::max(was_full_lately(now) ? viewers_in_jam_ : 0, sample.viewer_queues.size());
-    carried_mbps_ = carried;
-    believed_until_ = now + kBelieved;
+    if (carried < kNearlyAsTold * told_mbps_) note_full(now, carried, sample.viewer_queues.size());
   } else if (calm_ >= kCalmSamples && has_recovered(now, sample)) {
-    believed_until_ = kLongAgo;
+    figure_ = {};
   }
+}
+
+void LinkGauge::note_full(Instant now, double carried_mbps, std::size_t viewers) {
+  const bool goes_on = was_full_lately(now);
+  const bool is_as_before =
+      std::max(carried_mbps, figure_.mbps) < kDisproof * std::min(carried_mbps, figure_.mbps);
+  const std::uint32_t tries = goes_on ? figure_.failed_tries : is_as_before ? figure_.failed_tries + 1 : 0;
+  figure_ = {.mbps = carried_mbps,
+             .full_at = now,
+             .failed_tries = tries,
+             .may_be_viewers = queued_ < kJamSamples && (figure_.may_be_viewers || !goes_on),
+             .viewers = std::max(goes_on ? figure_.viewers : 0, viewers)};
+}
+
+bool LinkGauge::was_full_lately(Instant now) const {
+  return now < figure_.full_at + kBelieved;
 }
 
 // A calm screen proves no rate. But a guess must not turn students away once those who were short are whole.
 bool LinkGauge::has_recovered(Instant now, const Sample& sample) const {
-  const bool have_most_stayed = 4 * sample.viewer_queues.size() >= 3 * viewers_in_jam_;
-  return (may_be_viewers_ && sample.short_viewers == 0 && have_most_stayed) ||
-         arrived_mbps(kCalmSamples) > kDisproof * mbps(now).value_or(HUGE_VAL);
+  const bool have_most_stayed = 4 * sample.viewer_queues.size() >= 3 * figure_.viewers;
+  return (figure_.may_be_viewers && sample.short_viewers == 0 && have_most_stayed) ||
+         arrived_mbps(kCalmSamples) > kDisproof * mbps(now).value_or(figure_.mbps);
 }
 
 double LinkGauge::arrived_mbps(std::size_t samples, std::size_t but_newest) const {
@@ -78,10 +106,12 @@ double LinkGauge::arrived_mbps(std::size_t samples, std::size_t but_newest) cons
 }
 
 std::optional<double> LinkGauge::mbps(Instant now) const {
-  if (was_full_lately(now)) return carried_mbps_;
-  const double doublings = to_seconds(now - believed_until_) / to_seconds(kDoubling);
-  if (believed_until_ == kLongAgo || doublings > kMostDoublings) return std::nullopt;
-  const double mbps = carried_mbps_ * std::exp2(doublings);
+  if (figure_.full_at == kLongAgo) return std::nullopt;
+  const double believed =
+      to_seconds(kBelieved) * std::pow(kLongerBy, std::min(figure_.failed_tries, kMostFailedTries));
+  const double doublings = (to_seconds(now - figure_.full_at) - believed) / to_seconds(kDoubling);
+  if (doublings > kMostDoublings) return std::nullopt;
+  const double mbps = figure_.mbps * std::exp2(std::max(doublings, 0.0));
   return mbps < told_mbps_ ? std::optional(mbps) : std::nullopt;
 }
 

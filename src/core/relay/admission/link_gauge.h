@@ -8,10 +8,10 @@
 
 namespace holdfast::inline core {
 
-// What a relay's own link carries, which shows only while that link is full. A queue that also delays what
+// What a host's own link carries, which shows only while that link is full. A queue that also delays what
 // the relay sends to its parent proves that at once. A link may drop packets with no such queue, so it is
 // also taken to be full when most viewers have gone short for some seconds, and none has had the whole
-// stream.
+// stream. All of a host's lectures report to one gauge, each once in a report's interval.
 class LinkGauge {
  public:
   // What has been heard since the last one.
@@ -23,14 +23,29 @@ class LinkGauge {
     std::size_t whole_viewers = 0;        // they have had every frame, with no more than a usual loss
   };
 
+  // What was carried when the link was last full. It may be kept across a restart.
+  struct Figure {
+    double mbps = 0;
+    Instant full_at = kLongAgo;
+    std::uint32_t failed_tries = 0;  // of the link since it was first found so slow
+    bool may_be_viewers = false;
+    std::size_t viewers = 0;
+
+    friend bool operator==(const Figure&, const Figure&) = default;
+  };
+
   explicit LinkGauge(double told_mbps);
 
-  void add(Instant now, const Sample& sample, double cpu_busy);
+  void recall(const Figure& figure) { figure_ = figure; }
+  [[nodiscard]] const Figure& figure() const { return figure_; }
+
+  // `lecture` only tells one reporter from another.
+  void add(Instant now, const Sample& sample, double cpu_busy, const void* lecture = nullptr);
   // Nothing while it has no reason to doubt what it was told.
   [[nodiscard]] std::optional<double> mbps(Instant now) const;
-  [[nodiscard]] bool was_full_lately(Instant now) const { return now < believed_until_; }
+  [[nodiscard]] bool was_full_lately(Instant now) const;
   // No queue has shown that the figure is of its own link, and not of one that all its viewers share.
-  [[nodiscard]] bool may_be_viewers() const { return may_be_viewers_; }
+  [[nodiscard]] bool may_be_viewers() const { return figure_.may_be_viewers; }
 
  private:
   struct Reading {
@@ -38,19 +53,20 @@ class LinkGauge {
     double arrived_bytes;
   };
 
+  void judge(Instant now, const Sample& sample, double cpu_busy);
+  void note_full(Instant now, double carried_mbps, std::size_t viewers);
   [[nodiscard]] bool has_recovered(Instant now, const Sample& sample) const;
   [[nodiscard]] double arrived_mbps(std::size_t samples, std::size_t but_newest = 0) const;
 
   double told_mbps_;
   boost::circular_buffer<Reading> readings_;
+  Sample gathered_;
+  const void* pacer_ = nullptr;  // the lecture whose samples end the rounds
   // Samples in a row.
   std::size_t queued_ = 0;
   std::size_t short_ = 0;
   std::size_t calm_ = 0;
-  double carried_mbps_ = 0;
-  bool may_be_viewers_ = false;
-  std::size_t viewers_in_jam_ = 0;
-  Instant believed_until_ = kLongAgo;
+  Figure figure_;
 };
 
 }  // namespace holdfast::inline core
