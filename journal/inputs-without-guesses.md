@@ -19,6 +19,9 @@ opened again, so no bookmark is needed. The cost is one connection for each segm
 
 With the sound listed apart, the two lists take turns by their timestamps. Turns by the count of discontinuities were thought through and dropped: one list may not mark its own.
 
+Lists from `ffmpeg` were not enough. The first run against MediaMTX showed no picture, for two reasons: it begins a list with `EXT-X-GAP` segments that do not exist, and a first segment that failed behind a good MP4 header
+was asked for again for ever. Both have tests now.
+
 **A limit.** If a live list of sound stops while the pictures go on, the class is told "disconnected" until it goes on or is closed. Nothing is lost.
 
 ## Live DASH

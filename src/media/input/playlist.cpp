@@ -78,6 +78,7 @@ class Parser {
     if (tag == "#EXT-X-MEDIA-SEQUENCE" && list_.segments.empty()) number_ = number_of(value);
     if (tag == "#EXT-X-ENDLIST" || (tag == "#EXT-X-PLAYLIST-TYPE" && value == "VOD")) list_.is_closed = true;
     if (tag == "#EXT-X-DISCONTINUITY") follows_joint_ = true;
+    if (tag == "#EXT-X-GAP") is_gap_ = true;
     if (tag == "#EXT-X-BYTERANGE") range_ = value;
     if (tag == "#EXT-X-STREAM-INF") variant_ = attributes_of(value);
     if (tag == "#EXT-X-MEDIA") on_rendition(attributes_of(value));
@@ -95,7 +96,8 @@ class Parser {
     Playlist::Part media = part_at(reference);
     set_range(media, std::exchange(range_, {}), range_end_);
     range_end_ = media.offset + media.bytes.value_or(0);
-    list_.segments.push_back({number_++, std::move(media), header_, std::exchange(follows_joint_, false)});
+    list_.segments.push_back({number_++, std::move(media), header_, std::exchange(follows_joint_, false),
+                              std::exchange(is_gap_, false)});
   }
 
   Playlist finish() {
@@ -136,6 +138,7 @@ class Parser {
   // For the next segment.
   std::int64_t number_ = 0;
   bool follows_joint_ = false;
+  bool is_gap_ = false;
   std::string range_;
   std::int64_t range_end_ = 0;
   Playlist::Part header_;

@@ -30,6 +30,7 @@ struct Playlist {
     Part media;
     Part header;  // with no URL if it needs none
     bool follows_joint = false;
+    bool is_gap = false;  // it has a number, and no media
   };
 
   // Only in a master playlist: the largest variant's list, and that of its sound if that is listed apart.

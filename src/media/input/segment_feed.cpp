@@ -120,6 +120,10 @@ int SegmentFeed::open_next() {
   if (next == nullptr && place_.list().is_closed) return AVERROR_EOF;
   if (next != nullptr && has_segment_ && (next->follows_joint || !next->header.is_same_as(*header_)))
     return AVERROR_EOF;
+  if (next != nullptr && next->is_gap) {
+    place_.advance();
+    return 0;
+  }
   const Instant now = monotonic_now();
   if (now < ask_at_) {
     std::this_thread::sleep_for(std::chrono::milliseconds(kFeedWaitMs));
@@ -132,7 +136,7 @@ int SegmentFeed::open_next() {
   auto opened = fetcher_.open(part);
   if (!opened) {
     // While the input is being opened, the operator would rather know at once.
-    if (!has_played_ || opened.error() == AVERROR_EXIT) return opened.error();
+    if ((is_first_run_ && !has_segment_) || opened.error() == AVERROR_EXIT) return opened.error();
     const Duration least = is_missing(opened.error()) ? 0s : kLeastRetrying;
     gives_up_at_ = std::min(gives_up_at_, now + std::max(least, in_hand_ - kTimeForNextSegment));
     if (now < gives_up_at_) {
@@ -147,7 +151,7 @@ int SegmentFeed::open_next() {
   bytes_left_ = part.bytes;
   header_ = next->header;
   if (is_header) return 0;
-  has_segment_ = has_played_ = true;
+  has_segment_ = true;
   place_.advance();
   return 0;
 }
@@ -178,7 +182,7 @@ bool SegmentFeed::begin_next_run() {
   part_.reset();
   header_.reset();
   given_ = 0;
-  has_segment_ = is_run_over_ = false;
+  has_segment_ = is_run_over_ = is_first_run_ = false;
   return place_.next() != nullptr || !place_.list().is_closed;
 }
 

@@ -65,7 +65,7 @@ class SegmentFeed final : public ByteFeed {
   std::size_t given_ = 0;                 // in this run
   bool has_segment_ = false;              // likewise
   bool is_run_over_ = false;
-  bool has_played_ = false;
+  bool is_first_run_ = true;
   std::int64_t packed_stamp_ = 0;
   Duration in_hand_{};
   Instant ask_at_ = kLongAgo;

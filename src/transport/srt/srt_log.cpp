@@ -3,6 +3,7 @@
 #include <srt/srt.h>
 
 #include <mutex>
+#include <string_view>
 
 #include "core/base/token_bucket.h"
 #include "transport/net/clock.h"
@@ -22,6 +23,8 @@ struct Route {
 
 void pass_on(void* opaque, int /*level*/, const char* /*file*/, int /*line*/, const char* /*area*/,
              const char* message) {
+  // The caller tells of that itself, and only once.
+  if (std::string_view(message).find("Peer rejected connection") != std::string_view::npos) return;
   Route& route = *static_cast<Route*>(opaque);
   const std::scoped_lock lock(route.mutex);
   if (route.budget.try_spend(monotonic_now(), 1)) route.log(std::string("libsrt") + message);

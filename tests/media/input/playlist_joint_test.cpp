@@ -211,6 +211,21 @@ TEST_F(PlaylistJoint, OfBareSoundBeginsAtTheTimeOfItsTag) {
   EXPECT_NEAR(packets, 60 + 94, 2);
 }
 
+// MediaMTX begins a list so.
+TEST_F(PlaylistJoint, OfGapsIsPassedOver) {
+  list("v", "#EXT-X-GAP\n#EXTINF:1,\ngap.ts\n" + pictures(1) + kEnd);
+  open(server.url + "v.m3u8");
+  EXPECT_EQ(read().pictures, 30);
+}
+
+TEST_F(PlaylistJoint, OfAnMp4WhoseFirstSegmentIsMissingIsPassedOver) {
+  make("v.m3u8",
+       "-f lavfi -i testsrc=s=64x64:r=30:d=3 -c:v libx264 -g 30 -hls_time 1 -hls_segment_type fmp4");
+  std::filesystem::remove(path("v0.m4s"));
+  open(server.url + "v.m3u8");
+  EXPECT_EQ(read().pictures, 2 * 30);
+}
+
 TEST_F(PlaylistJoint, IsReadThroughAKeyOfAes) {
   std::ofstream(path("key")) << "0123456789abcdef";
   std::ofstream(path("info")) << "key\n" << path("key") << "\n";
