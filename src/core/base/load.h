@@ -56,14 +56,14 @@ constexpr std::string_view how_to_raise(RefusalReason limit) {
 
 // A relay and all its descendants, summed.
 struct Load {
-  // How many of each list a message carries.
+  // How many claims a message carries.
   static constexpr std::size_t kMaxListed = 4;
 
   std::uint32_t relays = 0;
   std::uint32_t members = 0;
   std::uint32_t guests = 0;
   std::uint32_t free_seats = 0;
-  std::uint32_t displaced = 0;  // seats that are kept from newcomers, for those who were or are watching
+  std::uint32_t displaced = 0;  // seats that are owed to those who were or are watching
   std::uint32_t seatless = 0;   // those of them that are for viewers who wait with no seat at all
   std::uint32_t refusals = 0;   // since each relay started
   std::uint32_t freezes = 0;    // as told by viewers, since each relay started
@@ -71,9 +71,11 @@ struct Load {
   // Relays whose limit is their egress, or their CPU. That of the rest is max_viewers.
   std::uint32_t egress_bound = 0;
   std::uint32_t cpu_bound = 0;
-  std::uint32_t overloaded = 0;          // relays that leave frames out, because they cannot keep up
-  std::uint32_t lent = 0;                // seats of viewers that have their own elsewhere
-  std::vector<RelayId> first_with_room;  // the lowest ids of the relays that have a free seat, in order
+  std::uint32_t overloaded = 0;  // relays that leave frames out, because they cannot keep up
+  std::uint32_t lent = 0;        // seats of viewers that have their own elsewhere
+  // Viewers that were lost with a relay, and have not come back. It is the most that any relay reckons.
+  std::uint32_t missing = 0;
+  std::uint32_t newcomers = 0;  // admitted while some are missing
   // Marks of passes that are counted in `displaced`. One that two relays name is counted once.
   std::vector<std::uint32_t> claims;
 };

@@ -27,8 +27,7 @@ class Encoder::Core {
         port_(port),
         recorder_(recorder),
         random_(config_.seed),
-        directory_(random_.fork(1)),
-        children_(now, kRoot, config_.stream, random_.fork(2), cache_, directory_, port, recorder),
+        children_(now, kRoot, config_.stream, random_.fork(2), cache_, map_, port, recorder),
         life_(random_.fork(3).next() | 1U),
         tenure_(now, life_, config_, children_, port),
         peer_(now, life_, config_, port),
@@ -131,10 +130,11 @@ class Encoder::Core {
     const Tally tally = children_.tally(now, source_now, {}, kRootLagLimit);
     for (const auto& child : children_.list()) {
       if (!child->report()) continue;
+      const FleetMap::Known* known = map_.find(child->attach().relay);
       status.children.push_back(
           {.relay = child->attach().relay,
            .site = child->attach().site,
-           .contact = child->offer().relay == child->attach().relay ? child->offer().contact : "",
+           .contact = known == nullptr ? "" : known->card.contact,
            .load = child->report()->load,
            .counted = std::find(tally.cited.begin(), tally.cited.end(), child.get()) != tally.cited.end(),
            .round_trip = child->path().round_trip(),
@@ -279,7 +279,7 @@ class Encoder::Core {
   Recorder& recorder_;
   Random random_;
   FrameCache cache_;
-  Directory directory_;
+  FleetMap map_;
   Children children_;
   Roster roster_{children_};
   std::uint64_t life_;

@@ -49,9 +49,13 @@ bool Child::on_report(Instant now, const wire::Report& report) {
   on_stamps(now, report.stamp, report.echo);
   attach_.role = wire::ChildRole::kCounted;
   report_ = report;
-  if (offer_.relay == attach_.relay && report.load.relays == 1) offer_.free_seats = report.load.free_seats;
   if (now - referred_at_ > kReferralLag) expected_size_ = 1;
   return true;
+}
+
+void Child::on_map_page(const wire::MapPage& page, FleetMap& map) {
+  paste(page, branch_);
+  map_link_.hear(page, map);
 }
 
 void Child::on_receipt(Instant now, const wire::Receipt& receipt) {
@@ -140,7 +144,7 @@ void Child::stop_feeding() {
 }
 
 std::size_t Child::send_beacon(Instant now, const wire::StreamStatus& stream_status, const wire::Place& place,
-                               Directory& directory) {
+                               const FleetMap& map) {
   next_beacon_at_ = now + (is_follower() ? kFollowerBeaconInterval : kBeaconInterval);
   wire::Beacon beacon{.sequence = sender_.number_message(now),
                       .stamp = stamp(now),
@@ -149,8 +153,9 @@ std::size_t Child::send_beacon(Instant now, const wire::StreamStatus& stream_sta
                       .report_echo = report_ ? report_->stamp : Duration{},
                       .stream_status = stream_status,
                       .place = place};
-  if (is_counted() && beacons_++ % 2 == 0)
-    beacon.offers = directory.pick(wire::kMaxOffers, attach_.relay, locate(attach_.site, place.from_root));
+  if (is_counted() && (beacons_++ % 2 == 0 || !map_link_.has_said_all()))
+    beacon.map = map_link_.write(map.rows(), branch_, map,
+                                 kMaxMessageBytes - sizeof(SessionId) - wire::write(beacon).view().size());
   const wire::Writer message = wire::write(beacon);
   send(message.view(), {});
   if (is_leaving_) send(wire::write(wire::Dismissal{.handover = true}).view(), {});

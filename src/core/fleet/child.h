@@ -2,9 +2,9 @@
 
 #include <optional>
 
-#include "core/fleet/directory.h"
 #include "core/fleet/envelope.h"
 #include "core/fleet/frame_cache.h"
+#include "core/fleet/map_link.h"
 #include "core/fleet/timing.h"
 #include "core/repair/sender.h"
 #include "core/repair/sound_sender.h"
@@ -20,7 +20,7 @@ class Child final : private PieceSink {
   // False if the report is not the newest.
   bool on_report(Instant now, const wire::Report& report);
   void on_receipt(Instant now, const wire::Receipt& receipt);
-  void on_capacity_offer(const wire::CapacityOffer& capacity_offer) { offer_ = capacity_offer.offer; }
+  void on_map_page(const wire::MapPage& page, FleetMap& map);
   void on_frame(const SharedFrame& frame, const FrameCache& cache);
   // Starts whatever its progress shows that it lacks of the cache, unless that has been done.
   void backfill(const FrameCache& cache);
@@ -33,7 +33,7 @@ class Child final : private PieceSink {
   [[nodiscard]] bool is_beacon_due(Instant now) const { return now >= next_beacon_at_; }
   // Returns its size.
   std::size_t send_beacon(Instant now, const wire::StreamStatus& stream_status, const wire::Place& place,
-                          Directory& directory);
+                          const FleetMap& map);
   [[nodiscard]] Instant pieces_due() const { return sender_.deadline(); }
   // Returns its size.
   std::uint64_t send_burst(Instant now);
@@ -61,7 +61,8 @@ class Child final : private PieceSink {
   // Its progress is known, and is recent.
   [[nodiscard]] bool is_heard(Instant now) const { return progress_ && is_responsive(now); }
   [[nodiscard]] wire::Requests requests(Instant now) const;
-  [[nodiscard]] const wire::Offer& offer() const { return offer_; }
+  // The map's rows for it and its descendants.
+  [[nodiscard]] const std::vector<wire::MapRow>& branch() const { return branch_; }
   // The newest key is on its way to it.
   [[nodiscard]] bool awaits_key(const FrameCache& cache) const;
   [[nodiscard]] bool has_key(const FrameCache& cache) const;
@@ -100,7 +101,8 @@ class Child final : private PieceSink {
   FrameId replayed_to_{};
   bool is_fed_ = false;
   wire::Requests requests_;
-  wire::Offer offer_;
+  std::vector<wire::MapRow> branch_;
+  MapLink map_link_;
   Instant next_beacon_at_ = kNever;
   std::uint32_t beacons_ = 0;
   bool is_leaving_ = false;

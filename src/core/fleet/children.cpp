@@ -15,13 +15,13 @@ constexpr Duration kLongestHold = 1s;  // past the lag limit
 }  // namespace
 
 Children::Children(Instant now, RelayId self, std::string stream, Random random, const FrameCache& cache,
-                   Directory& directory, ServerPort& port, Recorder& recorder)
+                   FleetMap& map, ServerPort& port, Recorder& recorder)
     : began_at_(now),
       self_(self),
       stream_(std::move(stream)),
       random_(random),
       cache_(cache),
-      directory_(directory),
+      map_(map),
       port_(port),
       recorder_(recorder),
       names_(random.fork(1)) {}
@@ -54,13 +54,11 @@ bool Children::on_message(Instant now, const Address& from, const Envelope& enve
     child.backfill(cache_);
     child.send_sound(now, cache_);
   });
-  wire::dispatch<wire::CapacityOffer>(
-      message, [&](const wire::CapacityOffer& capacity_offer) { child.on_capacity_offer(capacity_offer); });
+  wire::dispatch<wire::MapPage>(message, [&](const wire::MapPage& page) { child.on_map_page(page, map_); });
   wire::dispatch<wire::Report>(message, [&](const wire::Report& report) {
     is_new_report = child.on_report(now, report);
     if (!is_new_report) return;
     recorder_.record({.kind = EventKind::kReportHeard, .session = child.session(), .report = report.number});
-    if (child.is_heard(now) && !is_starved(*child.progress())) directory_.add(now, child.offer());
   });
   deadline_ = std::min(deadline_, deadline_of(child));
   return is_new_report;
@@ -202,7 +200,7 @@ void Children::send_beacon(Instant now, Child& child, const wire::StreamStatus& 
   // A relay that has only just been starved may be the first of all, and the bridge the next.
   if (stream_status.run != Run{} || child.progress()->silence > 2 * kStarvedAfter)
     place.bridge = welcome_.bridge;
-  const std::size_t bytes = child.send_beacon(now, stream_status, place, directory_);
+  const std::size_t bytes = child.send_beacon(now, stream_status, place, map_);
   sent_bytes_ += bytes;
   note_sent_to(child, bytes);
 }
@@ -217,6 +215,7 @@ void Children::poll(Instant now, const wire::StreamStatus& stream_status, const 
   if (self_ == kRoot && now >= next_tidy_at_) {
     next_tidy_at_ = now + 20ms;
     if (Child* misplaced = misplaced_child(now, children_, voters_)) misplaced->ask_to_move();
+    map_.chart(rows(now));
   }
   for (std::size_t at = children_.size(); at-- > 0;) {
     if (children_[at]->lease_end() <= now) dismiss(*children_[at]);
@@ -341,13 +340,14 @@ wire::Requests Children::requests(Instant now, wire::Requests own) const {
   return own;
 }
 
-wire::Offer Children::pick_capacity_offer(Instant now, wire::Offer own) {
-  std::uint64_t seen = own.free_seats;
+// A relay that has just changed its parent is in two branches.
+std::vector<wire::MapRow> Children::rows(Instant now, std::vector<wire::MapRow> own) const {
   for (const auto& child : children_) {
-    if (!child->is_responsive(now) || child->offer().free_seats == 0) continue;
-    seen += child->offer().free_seats;
-    if (random_.below(seen) < child->offer().free_seats) own = child->offer();
+    if (child->is_counted() && child->is_responsive(now))
+      own.insert(own.end(), child->branch().begin(), child->branch().end());
   }
+  std::ranges::stable_sort(own, {}, &wire::MapRow::relay);
+  own.erase(std::ranges::unique(own, {}, &wire::MapRow::relay).begin(), own.end());
   return own;
 }
 

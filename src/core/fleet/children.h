@@ -22,7 +22,7 @@ struct Tally {
 class Children {
  public:
   Children(Instant now, RelayId self, std::string stream, Random random, const FrameCache& cache,
-           Directory& directory, ServerPort& port, Recorder& recorder);
+           FleetMap& map, ServerPort& port, Recorder& recorder);
 
   // Returns true if it was a new report.
   bool on_message(Instant now, const Address& from, const Envelope& envelope);
@@ -65,8 +65,8 @@ class Children {
   [[nodiscard]] Load load(Instant now) const;
   // Adds the children's requests to `own`, except those for a key that is already on its way to them.
   [[nodiscard]] wire::Requests requests(Instant now, wire::Requests own) const;
-  // `own` or a child's offer, drawn in proportion to the free seats.
-  wire::Offer pick_capacity_offer(Instant now, wire::Offer own);
+  // The map's rows for all its descendants and `own`, in the order of their ids.
+  [[nodiscard]] std::vector<wire::MapRow> rows(Instant now, std::vector<wire::MapRow> own = {}) const;
   [[nodiscard]] const ChildList& list() const { return children_; }
   [[nodiscard]] bool counts_any() const;
   // Of the relays among them.
@@ -92,7 +92,7 @@ class Children {
   std::string stream_;
   Random random_;
   const FrameCache& cache_;
-  Directory& directory_;
+  FleetMap& map_;
   ServerPort& port_;
   Recorder& recorder_;
   ChildList children_;  // in the order of their ids

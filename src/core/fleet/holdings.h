@@ -45,9 +45,8 @@ inline Load& operator+=(Load& sum, const Load& more) {
   sum.cpu_bound += more.cpu_bound;
   sum.overloaded += more.overloaded;
   sum.lent += more.lent;
-  sum.first_with_room.insert(sum.first_with_room.end(), more.first_with_room.begin(),
-                             more.first_with_room.end());
-  keep_lowest(sum.first_with_room);
+  sum.missing = std::max(sum.missing, more.missing);
+  sum.newcomers += more.newcomers;
   for (const std::uint32_t mark : more.claims) {
     if (std::ranges::find(sum.claims, mark) == sum.claims.end()) {
       sum.claims.push_back(mark);

@@ -4,6 +4,7 @@
 #include <span>
 #include <vector>
 
+#include "core/base/random.h"
 #include "core/fleet/child.h"
 
 // The shape of the relay tree. A small fleet stays flat, for the least delay.

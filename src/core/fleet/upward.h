@@ -16,7 +16,7 @@ inline std::uint32_t peer_label(const Address& address) {
 }
 
 // Everything that a server sends toward the encoders passes here, is recorded, and is kept within the promise
-// of 60 messages a second to any one server and 130 in all. Reports and capacity offers have a pace of their
+// of 60 messages a second to any one server and 130 in all. Reports and pages of the map have a pace of their
 // own, and the allowances leave room for them.
 class Upward {
  public:

@@ -4,7 +4,7 @@
 #include <utility>
 
 #include "core/base/neighbours.h"
-#include "core/fleet/directory.h"
+#include "core/fleet/fleet_map.h"
 #include "core/fleet/holdings.h"
 #include "core/fleet/lecture_port.h"
 #include "core/relay/admission/ledger.h"
@@ -44,6 +44,7 @@ void add_lecture(RelayStatus& sum, const RelayStatus& more) {
   sum.connections += more.connections;
   sum.only_counted += more.only_counted;
   sum.drained = sum.drained && more.drained;
+  sum.awaits_permit = sum.awaits_permit || more.awaits_permit;
 }
 
 }  // namespace
@@ -149,7 +150,7 @@ void Host::apply_plan(Instant now, Lecture& lecture) {
   relay.set_listed_relays(neighbours_in(plan));
   if (!is_planned_here(plan) && !lecture.attachment->drain.has_begun()) {
     lecture.attachment->drain.begin(now, config_.drain_timeout);
-    relay.drain(now);
+    relay.drain(now, config_.drain_timeout);
   }
 }
 
@@ -365,7 +366,7 @@ void Host::set_reachable(bool is_reachable) {
 void Host::begin_drain(Instant now) {
   if (drain_.has_begun()) return;
   drain_.begin(now, config_.drain_timeout);
-  wake_all([&](Relay& relay, const LecturePlan& /*plan*/) { relay.drain(now); });
+  wake_all([&](Relay& relay, const LecturePlan& /*plan*/) { relay.drain(now, config_.drain_timeout); });
 }
 
 RelayStatus Host::status(Instant now) const {

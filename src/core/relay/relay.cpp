@@ -76,8 +76,8 @@ void Relay::set_reachable(bool is_reachable) {
   trunk_->admission().set_reachable(is_reachable);
 }
 
-void Relay::drain(Instant now) {
-  trunk_->drain(now);
+void Relay::drain(Instant now, Duration timeout) {
+  trunk_->drain(now, timeout);
 }
 
 RelayStatus Relay::status(Instant now) const {

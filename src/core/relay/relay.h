@@ -62,13 +62,15 @@ struct RelayStatus {
   bool starved = false;   // nothing of the leading encoder reaches it by any path
   bool has_spare_parent = false;
   bool draining = false;
-  bool drained = false;                    // and nobody would lose anything if it stopped now
+  bool awaits_permit = false;  // the other relays lack the seats for its viewers, so it still serves as usual
+  bool drained = false;        // and nobody would lose anything if it stopped now
   std::optional<RefusalReason> rejection;  // why the root will not have it
   RelayId parent = kRoot;
   Address parent_address;
   SourceState source{};
   Duration common_age{};
   Capacity capacity;
+  std::uint32_t held_seats = 0;          // of its free ones, those that no newcomer may take
   std::optional<double> slow_link_mbps;  // what its link carries, if that is less than it was told
   bool may_be_viewers_link = false;      // that figure may be of a link that all its viewers share
   Load own;
@@ -126,8 +128,9 @@ class Relay {
   // While it is not, as when its certificate has expired, the fleet counts none of its seats and sends nobody
   // to it. It still admits whoever gets through.
   void set_reachable(bool is_reachable);
-  // Admits nobody more, and hands viewers and child relays over. status() says when that is done.
-  void drain(Instant now);
+  // Hands child relays over, and asks the root for a permit. Once it has one, or `timeout` is near, it admits
+  // nobody more and hands its viewers over. status() says when that is done.
+  void drain(Instant now, Duration timeout = {});
 
   [[nodiscard]] RelayStatus status(Instant now) const;
 

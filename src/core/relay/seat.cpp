@@ -199,7 +199,7 @@ Term Seat::claim_term(Instant now) {
 void Seat::notify(Instant now) {
   const Stream& stream = context_.stream;
   wire::Notice notice{.relay = context_.relay,
-                      .site = context_.directory.here().site,
+                      .site = context_.map.here().site,
                       .epoch = stream.cache.epoch(),
                       .source = stream.stream_status.source,
                       .source_now = stream.clock.at(now),
@@ -222,27 +222,18 @@ void Seat::notify(Instant now) {
   if (is_news) news_until_ = now + kNewsRepeated;
   next_notice_at_ = now + (now < news_until_ ? kKeepAlive : kNoticeInterval);
   const bool is_looking = notice.leave || gate().report().wants_offers;
-  // A new viewer knows few relays, and is stuck for good if it loses them all.
+  // A new viewer has spares to find, and the map comes between the offers.
   if (now >=
       offered_at_ + (is_looking ? kNoticeInterval : std::min((now - admitted_at_) / 4, kOffersInterval))) {
     offered_at_ = now;
-    notice.offers = offers();
+    notice.offers = context_.signposts.to_spares(home_site_);
+    notice.audience = context_.admission->audience();
+  } else if (gate().report().settled && !is_news && now >= admitted_at_ + kNoticeInterval) {
+    notice.offers = context_.signposts.sheet(viewer(), relays_told_);
   }
   notice.sequence = sender_.number_message(now);
   notice.echo = sender_.echo();
   send(wire::write(notice).view(), {});
-}
-
-// A viewer that is away from home is shown the way back.
-std::vector<wire::Offer> Seat::offers() const {
-  Directory& directory = context_.directory;
-  std::vector<wire::Offer> offers = directory.pick(3, context_.relay);
-  if (home_site_ != directory.here().site && offers.size() > 1) {
-    if (const std::optional<wire::Offer> home = directory.pick_in(home_site_)) offers[1] = *home;
-  }
-  if (context_.contact != nullptr)
-    offers.push_back({.relay = context_.relay, .contact = *context_.contact, .location = directory.here()});
-  return offers;
 }
 
 void Seat::on_burst(const CutFrame& frame, std::size_t bytes, bool is_repair) {

@@ -1,7 +1,7 @@
 #pragma once
 
-#include "core/fleet/directory.h"
 #include "core/relay/admission/admission.h"
+#include "core/relay/admission/signposts.h"
 #include "core/relay/delivery/feed.h"
 #include "core/relay/membership/membership.h"
 #include "core/relay/relay_host.h"
@@ -13,10 +13,10 @@ namespace holdfast::inline core {
 struct SeatContext {
   RelayId relay;
   const Stream& stream;
-  Directory& directory;
+  const FleetMap& map;
+  Signposts signposts;
   RelayHost& host;
   Recorder& recorder;
-  const std::string* contact = nullptr;  // its own, which changes as certificates rotate
   const Admission* admission = nullptr;
   Membership* membership = nullptr;
   std::uint64_t sent_bytes = 0;
@@ -80,7 +80,6 @@ class Seat final : private PieceSink {
     return context_.membership->hear(now, attendee_, report);
   }
   void welcome(Instant now);
-  [[nodiscard]] std::vector<wire::Offer> offers() const;
   void notify(Instant now);
 
   SeatContext& context_;
@@ -102,6 +101,7 @@ class Seat final : private PieceSink {
   Instant next_notice_at_ = kLongAgo;
   Instant news_until_ = kLongAgo;
   Instant offered_at_ = kLongAgo;
+  std::size_t relays_told_ = 0;
   Term claimed_term_{};
   Instant claimed_at_ = kLongAgo;
 };

@@ -2,9 +2,10 @@
 
 namespace holdfast::inline core {
 
-Section::Section(const RelayConfig& config, const Stream& stream, Directory& directory, Admission& admission,
+Section::Section(const RelayConfig& config, const Stream& stream, const FleetMap& map, Admission& admission,
                  RelayHost& host, Recorder& recorder)
-    : context_{config.id, stream, directory, host, recorder, &config.contact, &admission, &membership_},
+    : context_{config.id, stream,   map,        {map, config.id, Random(config.seed).fork(1)},
+               host,      recorder, &admission, &membership_},
       membership_(stream, Notary(config.fleet_secret, config.stream), recorder),
       viewers_(config, context_, admission, membership_) {}
 

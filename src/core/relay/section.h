@@ -8,7 +8,7 @@ namespace holdfast::inline core {
 // One lecture's viewers on one thread: their connections, seats and membership. It only reads the Stream.
 class Section {
  public:
-  Section(const RelayConfig& config, const Stream& stream, Directory& directory, Admission& admission,
+  Section(const RelayConfig& config, const Stream& stream, const FleetMap& map, Admission& admission,
           RelayHost& host, Recorder& recorder);
 
   [[nodiscard]] ViewerConnections& viewers() { return viewers_; }

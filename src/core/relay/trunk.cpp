@@ -8,22 +8,22 @@
 namespace holdfast::inline core {
 namespace {
 
-std::vector<wire::Offer> offers_of(const std::vector<ListedContact>& listed) {
-  std::vector<wire::Offer> offers;
-  offers.reserve(listed.size());
-  for (const auto& [id, site, contact] : listed) offers.push_back({id, 1, contact, locate(site, {})});
-  return offers;
+std::vector<wire::MapCard> cards_of(const std::vector<ListedContact>& listed) {
+  std::vector<wire::MapCard> cards;
+  cards.reserve(listed.size());
+  for (const auto& [id, site, contact] : listed) cards.push_back({id, locate(site, {}).site, contact});
+  return cards;
 }
 
 }  // namespace
 
 Trunk::Trunk(Instant now, RelayConfig config, RelayHost& host, Recorder& recorder)
     : config_(std::move(config)),
-      directory_(Random(config_.seed).fork(1), offers_of(config_.listed)),
-      admission_(config_, stream_, directory_),
-      section_(config_, stream_, directory_, admission_, host, recorder),
-      tree_(now, config_, stream_, directory_, *this, host, recorder),
-      box_office_(config_, stream_, directory_, admission_, tree_, section_) {
+      map_(cards_of(config_.listed)),
+      admission_(config_, stream_, map_),
+      section_(config_, stream_, map_, admission_, host, recorder),
+      tree_(now, config_, stream_, map_, *this, host, recorder),
+      box_office_(config_, stream_, map_, admission_, tree_, section_) {
   box_office_.update_welcome(now);
 }
 
@@ -37,9 +37,9 @@ void Trunk::on_server_message(Instant now, const Address& from, ByteView message
   if (tree_.on_message(now, from, message)) requests_changed_ = true;
 }
 
-void Trunk::drain(Instant now) {
+void Trunk::drain(Instant now, Duration timeout) {
   tree_.uplink().check_lease(now);
-  box_office_.drain(now);
+  box_office_.drain(now, timeout);
 }
 
 Instant Trunk::poll(Instant now) {
@@ -79,7 +79,7 @@ void Trunk::review(Instant now) {
     section_.on_members_lost(now);
     tree_.children().dismiss_counted();
   }
-  box_office_.offer_seats(now);
+  box_office_.tell_of_seats(now);
   send_report(now);
 }
 

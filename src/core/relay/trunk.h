@@ -15,7 +15,7 @@ class Trunk final : private TreeNode::Listener {
   // Every input comes through these, so that a relay that stood still past its lease acts on nothing old.
   ViewerConnections& viewers(Instant now);
   void on_server_message(Instant now, const Address& from, ByteView message);
-  void drain(Instant now);
+  void drain(Instant now, Duration timeout);
   Instant poll(Instant now);
 
   [[nodiscard]] RelayStatus status(Instant now) const;
@@ -39,7 +39,7 @@ class Trunk final : private TreeNode::Listener {
 
   RelayConfig config_;
   Stream stream_;
-  Directory directory_;
+  FleetMap map_;
   Admission admission_;
   Section section_;
   TreeNode tree_;

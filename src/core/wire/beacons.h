@@ -1,5 +1,6 @@
 #pragma once
 
+#include "core/wire/map_page.h"
 #include "core/wire/offers.h"
 #include "core/wire/sessions.h"
 
@@ -123,7 +124,7 @@ struct Beacon {
   Duration report_echo{};  // the stamp of the newest report that it has heard, if any
   StreamStatus stream_status;
   Place place;
-  std::vector<Offer> offers;
+  MapPage map;
 
   static void fields(auto& io, auto& self) {
     io.number(self.sequence);
@@ -133,7 +134,7 @@ struct Beacon {
     io.duration(self.report_echo);
     StreamStatus::fields(io, self.stream_status);
     Place::fields(io, self.place);
-    io.list(self.offers, kMaxOffers, [&](auto& offer) { located_offer_fields(io, offer); });
+    MapPage::fields(io, self.map);
   }
 };
 

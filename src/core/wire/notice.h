@@ -28,6 +28,7 @@ struct Notice {
   bool member = false;
   bool no_key = false;  // the viewer needs a key, and none can be made
   std::vector<Offer> offers;
+  Audience audience;  // it comes with offers
 
   static void fields(auto& io, auto& self) {
     io.number(self.sequence);
@@ -44,6 +45,7 @@ struct Notice {
     Statement::fields(io, self.statement);
     io.flags(self.starved, self.cut_off, self.leave, self.too_slow, self.keyed, self.member, self.no_key);
     offer_list(io, self.offers);
+    io.tagged(20, self.audience);
   }
 };
 

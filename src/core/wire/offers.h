@@ -7,13 +7,15 @@
 namespace holdfast::inline core::wire {
 
 inline constexpr std::size_t kMaxOffers = 4;
+// A viewer's map has room for so many. It could not dial more in the time that a student would wait.
+inline constexpr std::size_t kRelaysOfAViewer = 128;
 
 struct Location {
   std::uint16_t site = 0;  // a hash of its name, and never zero
   Duration from_root{};    // the round trip, down the tree
 };
 
-// A relay that had room a moment ago.
+// A row of the map, as a viewer is told it. With no free seats it only says where the relay is.
 struct Offer {
   RelayId relay{};
   std::uint32_t free_seats = 0;
@@ -32,10 +34,16 @@ void offer_list(auto& io, auto& offers) {
   io.list(offers, kMaxOffers, [&](auto& offer) { Offer::fields(io, offer); });
 }
 
-void located_offer_fields(auto& io, auto& offer) {
-  Offer::fields(io, offer);
-  io.duration(offer.location.from_root);
-}
+// The most viewers that the fleet has had lately. Viewers keep it, for a fleet that has lost its memory.
+struct Audience {
+  std::uint32_t epoch = 0;  // the low half
+  std::uint32_t viewers = 0;
+
+  static void fields(auto& io, auto& self) {
+    io.fixed(self.epoch);
+    io.number(self.viewers);
+  }
+};
 
 void load_fields(auto& io, auto& load) {
   io.number(load.relays);
@@ -51,15 +59,8 @@ void load_fields(auto& io, auto& load) {
   io.number(load.cpu_bound);
   io.number(load.overloaded);
   io.number(load.lent);
-  io.list(load.first_with_room, Load::kMaxListed, [&](auto& relay) { io.number(relay); });
+  io.number(load.missing);
+  io.number(load.newcomers);
 }
-
-// One relay of the sender's subtree, itself included, that others may send viewers to.
-struct CapacityOffer {
-  static constexpr std::uint8_t kType = 24;
-  Offer offer;
-
-  static void fields(auto& io, auto& self) { located_offer_fields(io, self.offer); }
-};
 
 }  // namespace holdfast::inline core::wire

@@ -91,7 +91,7 @@ void RelayLog::observe_capacity(Instant now, const RelayStatus& status) {
          {"count", refused},
          {"viewers", status.own.members + status.own.guests},
          {"seats", capacity.seats},
-         {"held_seats", status.fleet.displaced},
+         {"held_seats", status.held_seats},
          {"limit", lacked_key ? "key frames" : limit_name(capacity.limit)},
          {"cure", lacked_key ? "bring back the other encoder or the voters" : how_to_raise(capacity.limit)}});
   };

@@ -52,9 +52,9 @@ class Root : public testing::Test, private ServerPort {
 
   Instant now{10s};
   FrameCache cache{kEpoch};
-  Directory directory{Random(1)};
+  FleetMap map;
   NullRecorder recorder;
-  Children children{now, kRoot, "lecture", Random(2), cache, directory, *this, recorder};
+  Children children{now, kRoot, "lecture", Random(2), cache, map, *this, recorder};
   std::vector<SessionId> dismissed;
   std::vector<FrameId> fed;
 };

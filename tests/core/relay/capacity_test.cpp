@@ -22,19 +22,6 @@ TEST(Capacity, IsTheLowestLimitAndNamesIt) {
   EXPECT_EQ(capacity_of(limits), (Capacity{500, RefusalReason::kSeats}));
 }
 
-TEST(Decision, GivesHeldSeatsOnlyToThoseWhoWereWatching) {
-  constexpr bool kWatcher = true;
-  constexpr bool kNewcomer = false;
-  Room room{.free_here = 2, .held_here = 2, .free_in_fleet = 5, .held_in_fleet = 5};
-  EXPECT_EQ(decide(room, kWatcher), Decision::kAdmit);
-  EXPECT_EQ(decide(room, kNewcomer), Decision::kRefuse);
-  room.free_in_fleet = 6;
-  EXPECT_EQ(decide(room, kNewcomer), Decision::kRedirect);
-  room.free_here = 3;
-  EXPECT_EQ(decide(room, kNewcomer), Decision::kAdmit);
-  EXPECT_EQ(decide({.free_in_fleet = 1, .held_in_fleet = 9}, kWatcher), Decision::kRedirect);
-}
-
 // Ten viewers watch at the first relay. The second has `room` seats.
 struct LosingCapacity {
   static constexpr std::size_t kViewers = 10;

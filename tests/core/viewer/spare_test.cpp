@@ -456,7 +456,6 @@ TEST_F(FullFleet, IsNotDialedRoundAndRoundByAWatcherThatIsSentBackToItsRelay) {
 }
 
 TEST_F(FullFleet, IsNotDialedRoundAndRoundByAJoinerThatIsOfferedASeatOutOfReach) {
-  const KnownIssue issue("redial-loop", "dial.viewer == joiner");
   start(3, {.max_viewers = 1});
   fleet.add_viewer(2);
   fleet.run(3s);

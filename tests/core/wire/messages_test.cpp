@@ -88,8 +88,7 @@ TEST(Message, WithAFieldPastItsLimitIsRefused) {
   EXPECT_FALSE(is_read<wire::Piece>(bytes_of(wire::Piece{.frame_bytes = kMaxFrameBytes + 1})));
   EXPECT_FALSE(is_read<wire::Piece>(bytes_of(wire::Piece{.sequence = ~0ULL})));
   EXPECT_FALSE(is_read<wire::Grant>(bytes_of(wire::Grant{.stamp = Duration::max()})));
-  EXPECT_FALSE(
-      is_read<wire::Refusal>(Bytes{wire::Refusal::kType, raw(RefusalReason::kElsewhere) + 1, 0, 0}));
+  EXPECT_FALSE(is_read<wire::Refusal>(Bytes{wire::Refusal::kType, raw(RefusalReason::kElsewhere) + 1, 0, 0}));
 }
 
 TEST(Message, TheFullestReportOfAWeekLongStreamKeepsTo256Bytes) {
@@ -115,7 +114,8 @@ TEST(Message, TheFullestReportOfAWeekLongStreamKeepsTo256Bytes) {
                                      .cpu_bound = kRelays,
                                      .overloaded = kRelays,
                                      .lent = kViewers,
-                                     .first_with_room = std::vector(Load::kMaxListed, RelayId{0xfffffffe}),
+                                     .missing = kViewers,
+                                     .newcomers = kViewers,
                                      .claims = std::vector<std::uint32_t>(Load::kMaxListed)}};
   EXPECT_LE(sizeof(SessionId) + bytes_of(report).size(), 256U);
 }

@@ -12,11 +12,10 @@ namespace holdfast {
 
 // Calls `Use<Messages...>` with every message of the protocol.
 template <template <typename...> typename Use>
-using EveryMessage =
-    Use<wire::Hello, wire::Refusal, wire::Piece, wire::Sound, wire::Notice, wire::Feedback, wire::Goodbye,
-        wire::WaitAck, wire::Attach, wire::Rejection, wire::Grant, wire::Referral, wire::Dismissal,
-        wire::Beacon, wire::Report, wire::Receipt, wire::CapacityOffer, wire::VoteRequest, wire::KeyConsent,
-        wire::SlotNews, wire::PeerHello>;
+using EveryMessage = Use<wire::Hello, wire::Refusal, wire::Piece, wire::Sound, wire::Notice, wire::Feedback,
+                         wire::Goodbye, wire::WaitAck, wire::Attach, wire::Rejection, wire::Grant,
+                         wire::Referral, wire::Dismissal, wire::Beacon, wire::Report, wire::Receipt,
+                         wire::MapPage, wire::VoteRequest, wire::KeyConsent, wire::SlotNews, wire::PeerHello>;
 
 // Walks a message as a Writer does, and sets each field to what `change` makes of it, within its limit.
 class FieldSetter {
@@ -64,6 +63,9 @@ class FieldSetter {
 
   template <typename List, typename Each>
   void list(List& values, std::size_t limit, Each each) {
+    // A page of the map is filled by its bytes, so its lists are never all at their limits.
+    if constexpr (std::is_same_v<typename List::value_type, wire::MapRow>) limit = 6;
+    if constexpr (std::is_same_v<typename List::value_type, wire::MapCard>) limit = 2;
     values.resize(change_(values.size()) % (limit + 1));
     for (auto& value : values) each(value);
   }

@@ -61,10 +61,8 @@ TEST(Seats, ThatAreOfferedButHeldSendNobodyRoundInCircles) {
   EXPECT_EQ(run.failures(), "");
 }
 
-// About one seed in a hundred shows it, and any change of timing picks another.
 TEST(Seats, AreFoundByAFarViewerForWhomOneIsHeld) {
   const SimulatedRun run(known_case("crowded-door"), 85);
-  const KnownIssue issue("false-full", "seats.lost", KnownIssue::kSometimes);
   run.expect_all_checks();
 }
 

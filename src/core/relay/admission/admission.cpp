@@ -4,28 +4,31 @@
 #include <utility>
 
 #include "core/base/saturating.h"
+#include "core/relay/admission/policy.h"
 
 namespace holdfast::inline core {
 namespace {
 
 constexpr Duration kRetryAfter = 3s;
-constexpr std::size_t kOffers = 3;
-// The fleet's sums are up to this many reviews old.
-constexpr std::size_t kReviewsToTheRootAndBack = 6;
+// Of the last review's refusals, in the running figure.
+constexpr double kNewsWeight = 0.1;
 // Capacity leaves more slack than this, so a figure that wavers moves nobody.
 constexpr double kToleratedExcess = 1.1;
+// Nor does a figure for the CPU that dips for less than this.
+constexpr Duration kToleratedDip = 1s;
 constexpr double kBytesPerMbit = 1e6 / 8;
 
 }  // namespace
 
-Admission::Admission(const RelayConfig& config, const Stream& stream, Directory& directory)
+Admission::Admission(const RelayConfig& config, const Stream& stream, const FleetMap& map)
     : config_(config),
       stream_(stream),
-      directory_(directory),
+      map_(map),
+      random_(Random(config.seed).fork(4)),
+      signposts_(map, config.id, random_.fork(1)),
       passes_(config),
       account_(config.ledger),
-      link_(config.link_gauge ? config.link_gauge : std::make_shared<LinkGauge>(config.egress_mbps)),
-      recent_free_seats_(kReviewsToTheRootAndBack) {}
+      link_(config.link_gauge ? config.link_gauge : std::make_shared<LinkGauge>(config.egress_mbps)) {}
 
 std::optional<wire::Refusal> Admission::judge(Instant now, const wire::Hello& hello, SeatPass pass,
                                               std::size_t seated) {
@@ -35,31 +38,45 @@ std::optional<wire::Refusal> Admission::judge(Instant now, const wire::Hello& he
   const bool is_watcher = pass != SeatPass{};
   const bool is_owed_to_others = has_seat_elsewhere(hello) && are_all_owed(seated);
   if (is_owed_to_others && hello.borrows) return wire::Refusal{RefusalReason::kUnavailable};
-  Room its_room = room(seated);
-  if (is_watcher)
-    its_room.free_here = minus_or_zero(its_room.free_here, reservations_.closed_to(pass.holder));
-  const Decision decision = decide(its_room, is_watcher && !hello.by_choice && !is_owed_to_others);
-  if (decision != Decision::kAdmit && hello.by_choice) return wire::Refusal{RefusalReason::kUnavailable};
-  // Before it has heard of any encoder, it cannot know that the others are full too.
-  if (decision != Decision::kAdmit && stream_.stream_status.fleet.relays == 0)
-    return wire::Refusal{capacity().limit, kRetryAfter, directory_.pick_blindly(kOffers, config_.id)};
-  if (decision == Decision::kRefuse) return wire::Refusal{capacity().limit, kRetryAfter};
-  if (decision == Decision::kRedirect)
-    return wire::Refusal{capacity().limit, kRetryAfter, offers_past(is_watcher ? 0 : its_room.held_in_fleet)};
+  const bool is_owed = is_watcher && !hello.by_choice && !is_owed_to_others;
+  const std::uint32_t closed = is_watcher ? reservations_.closed_to(pass.holder) : 0;
+  if (free_seats(seated) <= closed + (is_owed ? 0 : held_seats(seated)))
+    return hello.by_choice ? wire::Refusal{RefusalReason::kUnavailable} : turn_away(now, hello, is_watcher);
   if (!is_watcher && (must_newcomers_wait(now) || seated >= cpu_.seats_for_now))
     return wire::Refusal{RefusalReason::kUnavailable, kRetryAfter};
   open_seats_ = minus_or_zero(open_seats_, 1);
   if (has_seat_elsewhere(hello) && is_watcher) {
     reservations_.remove(pass.holder);
   } else {
-    reservations_.on_admitted(now, pass.holder, is_watcher);
+    reservations_.on_admitted(pass.holder, is_watcher);
   }
   post(seated + 1);
   return std::nullopt;
 }
 
+// With no offers it says that the whole fleet is full, which only a fresh map can show.
+wire::Refusal Admission::turn_away(Instant now, const wire::Hello& hello, bool is_watcher) {
+  const wire::StreamStatus& stream_status = stream_.stream_status;
+  const Signposts::Seats seats = is_watcher ? &wire::MapRow::free_seats : &wire::MapRow::open_seats;
+  wire::Refusal refusal{.reason = capacity().limit, .retry_after = kRetryAfter, .audience = audience()};
+  const double seekers = is_watcher ? stream_status.fleet.seatless : seekers_;
+  if (hello.was_refused && seats_elsewhere(seats) > 0 && map_.is_fresh(now) &&
+      random_.unit() >= chance_of_a_try(seats_elsewhere(seats), seekers))
+    return refusal;
+  refusal.offers = signposts_.to_room(wire::kMaxOffers - 1, seats);
+  if (refusal.offers.empty() && !map_.is_fresh(now))
+    refusal.offers = signposts_.blindly(wire::kMaxOffers - 1);
+  refusal.seats_are_lent = !hello.was_refused && stream_status.fleet.lent > 0;
+  return refusal;
+}
+
+std::uint64_t Admission::seats_elsewhere(Signposts::Seats seats) const {
+  std::uint64_t sum = 0;
+  for (const wire::MapRow& row : map_.rows()) sum += row.relay == config_.id ? 0 : row.*seats;
+  return sum;
+}
+
 bool Admission::must_newcomers_wait(Instant now) const {
-  if (reservations_.is_counting_returns(now)) return true;
   // Out of touch with the fleet, it gives away only the seats that it knew were owed to nobody.
   const bool stood_still = now - reviewed_at_ > kCutOffAfter;
   return (reservations_.is_blind() || stood_still) && open_seats_ == 0;
@@ -70,10 +87,15 @@ void Admission::review(Instant now, std::size_t seated, std::size_t lossy, std::
   children_ = children;
   if (seated > 0) reservations_.on_viewer_heard(now);
   reservations_.review(now, stream_.is_cut_off(now) ? nullptr : &stream_.stream_status);
-  recent_free_seats_.push_back(free_seats(seated));
+  const std::uint32_t refusals = stream_.stream_status.fleet.refusals;
+  // The sum leaps when a relay comes back with its old count.
+  const double news = std::min<double>(
+      minus_or_zero(refusals, std::exchange(fleet_refusals_, refusals)) / to_seconds(kReportInterval),
+      4 * seekers_ + 10);
+  seekers_ = std::lerp(seekers_, news, kNewsWeight);
   reviewed_at_ = now;
-  if (const Room here = room(seated); !reservations_.is_blind())
-    open_seats_ = minus_or_zero(here.free_here, here.held_here);
+  if (excess(seated) == 0) fitted_at_ = now;
+  if (!reservations_.is_blind()) open_seats_ = free_seats(seated) - held_seats(seated);
   const auto whole_host = account_.lock();
   post(seated);
 }
@@ -91,7 +113,7 @@ void Admission::post(std::size_t seated) {
                           .cpu = Ledger::Claim::kWholeCpu / std::max(cpu_.seats, 1U)},
                  .trunks = static_cast<std::uint32_t>(children_),
                  .seated = static_cast<std::uint32_t>(seated),
-                 .owed = std::min(room(seated).held_here - booked_by_others(seated), free_seats(seated)),
+                 .owed = owed_here(seated),
                  .booked = closed_ ? 0 : config_.booked_seats});
 }
 
@@ -132,30 +154,24 @@ bool Admission::has_room_for_child(std::size_t seated) const {
 }
 
 std::uint32_t Admission::surplus(std::size_t seated) const {
+  const bool may_be_dip =
+      capacity().limit == RefusalReason::kCpu && reviewed_at_ - fitted_at_ <= kToleratedDip;
+  return may_be_dip ? 0 : excess(seated);
+}
+
+std::uint32_t Admission::excess(std::size_t seated) const {
   const std::uint32_t seats = capacity().seats;
   const double tolerated = seats * (deepest_level() < kDeepestLevel ? 1 : kToleratedExcess);
   return static_cast<double>(seated) > tolerated ? minus_or_zero(seated, seats) : 0;
 }
 
+// No more are sent looking than its share of the seats that there are to find.
 std::size_t Admission::to_move(std::size_t seated) const {
-  return closed_ || stream_.stream_status.fleet.free_seats > 0 ? surplus(seated) : 0;
-}
-
-// The fleet's sums are a moment old, so a relay's share of what is owed follows the most seats that it has
-// had free since then. Newcomers could otherwise take them all before the next count.
-double Admission::share_of(std::uint64_t owed, std::size_t seated) const {
-  std::uint32_t most = free_seats(seated);
-  for (const std::uint32_t free_then : recent_free_seats_) most = std::max(most, free_then);
-  const double whole = std::max({stream_.stream_status.fleet.free_seats, most, 1U});
-  return static_cast<double>(owed * most) / whole;
-}
-
-// Every relay that returns misses the same viewers. It holds seats for them all unless the fleet has twice as
-// many free.
-std::uint32_t Admission::awaited(std::size_t seated) const {
-  const std::uint32_t missing = reservations_.missing(stream_.stream_status.fleet, seated);
-  const auto share = static_cast<std::uint32_t>(std::ceil(share_of(std::uint64_t{2} * missing, seated)));
-  return std::min({missing, share, free_seats(seated)});
+  const std::uint32_t over = surplus(seated);
+  const Load& fleet = stream_.stream_status.fleet;
+  return closed_
+             ? over
+             : static_cast<std::size_t>(std::ceil(over * chance_of_a_try(fleet.free_seats, fleet.displaced)));
 }
 
 // From newcomers only. Losses waver, and one who was watching must find the seat that it had.
@@ -164,66 +180,50 @@ std::uint32_t Admission::kept_empty(std::size_t seated) const {
   return std::min(capacity().seats - with_losses.seats, free_seats(seated));
 }
 
-// If enough relays are listed, the first hold a seat each. Otherwise all round their shares up but the first.
-// That still leaves enough, and it has a seat for a newcomer whenever the fleet has.
-std::uint32_t Admission::held_for(std::uint32_t owed, std::size_t seated) const {
-  const std::vector<RelayId>& listed = stream_.stream_status.fleet.first_with_room;
-  const auto before = std::ranges::count_if(listed, [&](RelayId id) { return id < config_.id; });
-  if (owed <= listed.size()) return std::cmp_less(before, owed) ? 1 : 0;
-  const double share = share_of(owed, seated);
-  const bool is_first = listed.size() > 1 && listed.front() == config_.id;
-  return static_cast<std::uint32_t>(is_first ? std::floor(share) : std::ceil(share));
-}
-
-// For one who may take none of the seats that are `owed`. When few others are free, only the first relay with
-// room is sure to have one of them.
-std::vector<wire::Offer> Admission::offers_past(std::uint32_t owed) {
-  const Load& fleet = stream_.stream_status.fleet;
-  if (owed <= fleet.first_with_room.size() || fleet.first_with_room.empty() ||
-      fleet.free_seats >= owed + fleet.relays)
-    return directory_.pick(kOffers, config_.id);
-  std::vector<wire::Offer> offers = directory_.pick(SIZE_MAX, config_.id);
-  std::ranges::stable_partition(
-      offers, [&](const wire::Offer& each) { return each.relay == fleet.first_with_room.front(); });
-  offers.resize(std::min(offers.size(), kOffers));
-  return offers;
+std::uint32_t Admission::share_of(std::uint32_t owed, std::size_t seated) const {
+  return owed == 0 ? 0 : share_of_owed(map_.rows(), config_.id, free_seats(seated), owed);
 }
 
 // It has free seats, and holds them all for viewers who have none.
 bool Admission::are_all_owed(std::size_t seated) const {
   const std::uint32_t owed = std::max(stream_.stream_status.fleet.seatless, reservations_.seatless());
-  return free_seats(seated) > 0 && free_seats(seated) <= held_for(owed, seated);
+  return free_seats(seated) > 0 && free_seats(seated) <= share_of(owed, seated);
 }
 
-Room Admission::room(std::size_t seated) const {
+std::uint32_t Admission::owed_here(std::size_t seated) const {
   const Load& fleet = stream_.stream_status.fleet;
   // Alone, it knows better than the root.
-  const bool is_alone = fleet.relays <= 1;
-  const std::uint32_t owed =
-      std::max(is_alone ? 0 : fleet.displaced, reservations_.named() + kept_empty(seated));
+  const std::uint32_t by_root = fleet.relays <= 1 ? 0 : std::max(fleet.displaced, fleet.missing);
+  const std::uint32_t share = share_of(
+      std::max({by_root, reservations_.named() + kept_empty(seated), reservations_.missing(fleet, seated)}),
+      seated);
   // No other relay holds a seat for a claim that it has not heard of.
-  const std::uint32_t share = held_for(owed, seated);
   const std::uint32_t with_new = std::min(share + reservations_.just_left(), reservations_.named());
-  return {.free_here = free_seats(seated),
-          .held_here =
-              std::max({share, with_new, awaited(seated), kept_empty(seated)}) + booked_by_others(seated),
-          .free_in_fleet = fleet.free_seats + fleet.lent,
-          .held_in_fleet = owed};
+  return std::min(std::max({share, with_new, kept_empty(seated)}), free_seats(seated));
+}
+
+std::uint32_t Admission::held_seats(std::size_t seated) const {
+  return std::min(owed_here(seated) + booked_by_others(seated), free_seats(seated));
+}
+
+wire::MapRow Admission::row(std::size_t seated) const {
+  if (!is_reachable_ || config_.max_viewers == 0) return {.relay = config_.id, .is_shut = true};
+  const std::uint32_t free = free_seats(seated);
+  return {.relay = config_.id, .free_seats = free, .open_seats = free - held_seats(seated)};
 }
 
 Load Admission::load(Instant /*now*/, std::size_t seated) const {
   const RefusalReason limit = capacity().limit;
-  return {
-      .relays = 1,
-      .free_seats = offered_seats(seated),
-      .displaced = std::max(reservations_.named(), awaited(seated)) + surplus(seated) + kept_empty(seated),
-      .seatless = reservations_.seatless(),
-      .refusals = refusals_,
-      .egress_bound = limit == RefusalReason::kEgress ? 1U : 0U,
-      .cpu_bound = limit == RefusalReason::kCpu ? 1U : 0U,
-      .overloaded = deepest_level() < kDeepestLevel ? 1U : 0U,
-      .first_with_room = offered_seats(seated) > 0 ? std::vector{config_.id} : std::vector<RelayId>{},
-      .claims = reservations_.marks()};
+  Load load{.relays = 1,
+            .free_seats = is_reachable_ ? free_seats(seated) : 0,
+            .displaced = surplus(seated) + kept_empty(seated),
+            .refusals = refusals_,
+            .egress_bound = limit == RefusalReason::kEgress ? 1U : 0U,
+            .cpu_bound = limit == RefusalReason::kCpu ? 1U : 0U,
+            .overloaded = deepest_level() < kDeepestLevel ? 1U : 0U,
+            .missing = reservations_.missing(stream_.stream_status.fleet, seated)};
+  reservations_.add_load(load);
+  return load;
 }
 
 }  // namespace holdfast::inline core

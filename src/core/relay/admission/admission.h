@@ -1,15 +1,14 @@
 #pragma once
 
-#include <boost/circular_buffer.hpp>
 #include <optional>
 
-#include "core/fleet/directory.h"
+#include "core/fleet/fleet_map.h"
 #include "core/relay/admission/capacity.h"
 #include "core/relay/admission/ledger.h"
 #include "core/relay/admission/link_gauge.h"
 #include "core/relay/admission/passes.h"
-#include "core/relay/admission/redirects.h"
 #include "core/relay/admission/reservations.h"
+#include "core/relay/admission/signposts.h"
 #include "core/relay/relay.h"
 #include "core/relay/stream.h"
 #include "core/wire/viewer_messages.h"
@@ -21,19 +20,16 @@ inline bool has_seat_elsewhere(const wire::Hello& hello) {
   return hello.has_seat && !hello.report.settled;
 }
 
-// Gathers what capacity_of() and decide() need to know, and words their answers.
+// Decides who gets one of a lecture's seats on this host, by the host's ledger and the fleet's map.
 class Admission {
  public:
-  Admission(const RelayConfig& config, const Stream& stream, Directory& directory);
+  Admission(const RelayConfig& config, const Stream& stream, const FleetMap& map);
 
   [[nodiscard]] const Passes& passes() const { return passes_; }
-  // Nothing if it is admitted. A refusal with offers is a redirect. `pass` is genuine, or none.
+  // Nothing if it is admitted. `pass` is genuine, or none.
   std::optional<wire::Refusal> judge(Instant now, const wire::Hello& hello, SeatPass pass,
                                      std::size_t seated);
   void on_turned_away() { ++refusals_; }
-  void on_redirected(Instant now, const wire::Hello& hello) {
-    if (redirects_.was_in_vain(now, hello)) on_turned_away();
-  }
   [[nodiscard]] Reservations& reservations() { return reservations_; }
 
   // `children` are all the relays that it feeds.
@@ -52,10 +48,13 @@ class Admission {
   [[nodiscard]] std::optional<double> slow_link_mbps() const { return link_->mbps(reviewed_at_); }
   [[nodiscard]] bool may_be_viewers_link() const { return link_->may_be_viewers(); }
   [[nodiscard]] std::uint32_t free_seats(std::size_t seated) const;
-  // The free seats that it tells the fleet of.
-  [[nodiscard]] std::uint32_t offered_seats(std::size_t seated) const {
-    return is_reachable_ ? free_seats(seated) : 0;
+  // Those of them that no newcomer may take.
+  [[nodiscard]] std::uint32_t held_seats(std::size_t seated) const;
+  [[nodiscard]] wire::Audience audience() const {
+    return {wire::epoch_tag(stream_.stream_status.run.epoch), stream_.stream_status.recent_audience};
   }
+  // What it tells the map of its seats.
+  [[nodiscard]] wire::MapRow row(std::size_t seated) const;
   [[nodiscard]] bool has_room_for_child(std::size_t seated) const;
   // What that many seats leave of the link, but no less than the children's own streams need.
   [[nodiscard]] double mbps_for_children(std::size_t seated) const;
@@ -70,33 +69,37 @@ class Admission {
                                        Ledger::Rank yields_to = Ledger::Rank::kTaken) const;
   [[nodiscard]] std::uint32_t booked_by_others(std::size_t seated) const;
   void post(std::size_t seated);
-  [[nodiscard]] double share_of(std::uint64_t owed, std::size_t seated) const;
-  [[nodiscard]] std::uint32_t held_for(std::uint32_t owed, std::size_t seated) const;
+  wire::Refusal turn_away(Instant now, const wire::Hello& hello, bool is_watcher);
+  [[nodiscard]] std::uint64_t seats_elsewhere(Signposts::Seats seats) const;
+  [[nodiscard]] std::uint32_t share_of(std::uint32_t owed, std::size_t seated) const;
+  [[nodiscard]] std::uint32_t owed_here(std::size_t seated) const;
   [[nodiscard]] bool are_all_owed(std::size_t seated) const;
-  [[nodiscard]] std::uint32_t awaited(std::size_t seated) const;
   [[nodiscard]] std::uint32_t kept_empty(std::size_t seated) const;
-  [[nodiscard]] std::vector<wire::Offer> offers_past(std::uint32_t owed);
-  [[nodiscard]] Room room(std::size_t seated) const;
+  [[nodiscard]] std::uint32_t excess(std::size_t seated) const;
+  // An excess that has lasted.
   [[nodiscard]] std::uint32_t surplus(std::size_t seated) const;
   [[nodiscard]] bool must_newcomers_wait(Instant now) const;
 
   const RelayConfig& config_;
   const Stream& stream_;
-  Directory& directory_;
+  const FleetMap& map_;
+  Random random_;
+  Signposts signposts_;
   Passes passes_;
   Ledger::Account account_;
   Reservations reservations_;
-  Redirects redirects_;
   CpuBudget cpu_;
   std::shared_ptr<LinkGauge> link_;
   std::size_t children_ = 0;
   std::size_t lossy_ = 0;
-  boost::circular_buffer<std::uint32_t> recent_free_seats_;
   Instant reviewed_at_ = kLongAgo;
+  Instant fitted_at_ = kLongAgo;
   std::uint32_t open_seats_ = 0;  // to newcomers, when it last knew
   bool closed_ = false;
   bool is_reachable_ = true;
   std::uint32_t refusals_ = 0;
+  std::uint32_t fleet_refusals_ = 0;  // at the last review
+  double seekers_ = 0;                // how many the fleet refuses in a second
 };
 
 }  // namespace holdfast::inline core

@@ -5,7 +5,8 @@
 namespace holdfast::inline core {
 namespace {
 
-constexpr Duration kCapacityOfferInterval = 520ms;
+// With no permit, the viewers have the end of the timeout to take what seats there are.
+constexpr Duration kLastCall = 5s;
 // Children may have the whole link for this long, which viewers have in hand.
 constexpr Duration kLongestBurstToChildren = 60ms;
 // With no encoder, no other relay takes a viewer over. By then its session has ended too.
@@ -14,17 +15,18 @@ constexpr Duration kNothingToServeAfter = 3s;
 }  // namespace
 
 void BoxOffice::review(Instant now) {
+  map_.add({config_.id, locate(config_.site, {}).site, config_.contact});
+  close_if_permitted(now);
   admission_.review(now, seated(), own_load(now).lossy, tree_.children().list().size());
   update_welcome(now);
 }
 
 void BoxOffice::update_welcome(Instant now) {
   const Uplink& uplink = tree_.uplink();
-  tree_.children().set_welcome(
-      {.counted = !admission_.is_closed() && uplink.is_attached() && !uplink.is_failing(now),
-       .only_referred = stream_.is_cut_off(now),
-       .spares = admission_.has_room_for_child(seated()),
-       .followers = true});
+  tree_.children().set_welcome({.counted = !is_draining() && uplink.is_attached() && !uplink.is_failing(now),
+                                .only_referred = stream_.is_cut_off(now),
+                                .spares = !is_draining() && admission_.has_room_for_child(seated()),
+                                .followers = true});
 }
 
 // A starved relay's viewers need nothing, and wait for the encoder that it may be feeding.
@@ -35,24 +37,39 @@ void BoxOffice::share_link(Instant now) {
       config_.egress_mbps * kBytesPerMbit * to_seconds(kLongestBurstToChildren));
 }
 
-void BoxOffice::offer_seats(Instant now) {
-  if (now < next_capacity_offer_at_) return;
-  next_capacity_offer_at_ = now + kCapacityOfferInterval;
-  const wire::Offer own{config_.id, admission_.offered_seats(seated()), config_.contact, directory_.here()};
-  tree_.uplink().send_capacity_offer(tree_.children().pick_capacity_offer(now, own));
+void BoxOffice::tell_of_seats(Instant now) {
+  wire::MapRow own = admission_.row(seated());
+  own.card = map_.find(config_.id)->mark;
+  // In steps, so that jitter makes no news.
+  constexpr Duration kStep = 2ms;
+  own.from_root_ms =
+      static_cast<std::uint16_t>(std::min<Duration>(map_.here().from_root, 1s) / kStep * kStep / 1ms);
+  own.is_starved = stream_.may_lack_lecture(now);
+  if (is_draining()) {
+    own.drain = admission_.is_closed() ? wire::Drain::kUnderWay : wire::Drain::kAsked;
+    own.seated = static_cast<std::uint32_t>(seated());
+  }
+  tree_.uplink().send_map_page(now, tree_.children().rows(now, {own}));
 }
 
 void BoxOffice::fill_in(Instant now, wire::Report& report) const {
   report.load = tree_.children().load(now);
   report.load += own_load(now);
   keep_lowest(report.load.claims);
-  report.takes_children = admission_.has_room_for_child(seated());
+  report.takes_children = !is_draining() && admission_.has_room_for_child(seated());
 }
 
-void BoxOffice::drain(Instant now) {
-  admission_.close();
+void BoxOffice::drain(Instant now, Duration timeout) {
+  closes_at_ = std::min(closes_at_, now + timeout - kLastCall);
+  close_if_permitted(now);
   update_welcome(now);
   tree_.children().ask_relays_to_move();
+}
+
+void BoxOffice::close_if_permitted(Instant now) {
+  const wire::MapRow* own = map_.row(config_.id);
+  const bool is_permitted = own != nullptr && own->drain == wire::Drain::kPermitted;
+  if (is_draining() && (is_permitted || seated() == 0 || now >= closes_at_)) admission_.close();
 }
 
 Load BoxOffice::own_load(Instant now) const {
@@ -66,11 +83,13 @@ void BoxOffice::describe(Instant now, RelayStatus& status) const {
   status.slow_link_mbps = admission_.slow_link_mbps();
   status.may_be_viewers_link = admission_.may_be_viewers_link();
   status.own = own_load(now);
-  status.draining = admission_.is_closed();
+  status.held_seats = admission_.held_seats(seated());
+  status.draining = is_draining();
+  status.awaits_permit = is_draining() && !admission_.is_closed();
   const bool is_empty = seated() + status.only_counted + status.children == 0 && !status.owes_release;
   status.drained = status.draining && (is_empty || now - stream_.heard_at > kNothingToServeAfter);
-  // A copy, so that looking does not change the relay's own draws.
-  for (wire::Offer& offer : Directory(directory_).pick(3, config_.id)) {
+  Signposts signposts(map_, config_.id, Random(now.time_since_epoch().count()));
+  for (wire::Offer& offer : signposts.to_room(wire::kMaxOffers - 1)) {
     status.other_relays.push_back(std::move(offer.contact));
   }
 }

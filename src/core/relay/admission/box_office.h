@@ -10,14 +10,9 @@ namespace holdfast::inline core {
 // drain.
 class BoxOffice {
  public:
-  BoxOffice(const RelayConfig& config, const Stream& stream, const Directory& directory, Admission& admission,
+  BoxOffice(const RelayConfig& config, const Stream& stream, FleetMap& map, Admission& admission,
             TreeNode& tree, const Section& section)
-      : config_(config),
-        stream_(stream),
-        directory_(directory),
-        admission_(admission),
-        tree_(tree),
-        section_(section) {}
+      : config_(config), stream_(stream), map_(map), admission_(admission), tree_(tree), section_(section) {}
 
   // Before each report.
   void review(Instant now);
@@ -25,24 +20,26 @@ class BoxOffice {
   void update_welcome(Instant now);
   // Before the children are served.
   void share_link(Instant now);
-  // Sends an offer of seats upward, if one is due.
-  void offer_seats(Instant now);
+  // Sends its own row of the map upward, with its descendants'.
+  void tell_of_seats(Instant now);
   void fill_in(Instant now, wire::Report& report) const;
-  void drain(Instant now);
+  void drain(Instant now, Duration timeout);
   // After the tree and the section have described themselves.
   void describe(Instant now, RelayStatus& status) const;
 
  private:
+  void close_if_permitted(Instant now);
+  [[nodiscard]] bool is_draining() const { return closes_at_ != kNever; }
   [[nodiscard]] Load own_load(Instant now) const;
   [[nodiscard]] std::size_t seated() const { return section_.seats().size(); }
 
   const RelayConfig& config_;
   const Stream& stream_;
-  const Directory& directory_;
+  FleetMap& map_;
   Admission& admission_;
   TreeNode& tree_;
   const Section& section_;
-  Instant next_capacity_offer_at_ = kLongAgo;
+  Instant closes_at_ = kNever;  // in a drain, even with no permit
 };
 
 }  // namespace holdfast::inline core

@@ -30,10 +30,4 @@ Capacity capacity_of(const Limits& limits) {
   return lowest;
 }
 
-Decision decide(const Room& room, bool was_watching) {
-  if (room.free_here > (was_watching ? 0 : room.held_here)) return Decision::kAdmit;
-  const bool fleet_has_room = room.free_in_fleet > (was_watching ? 0 : room.held_in_fleet);
-  return fleet_has_room ? Decision::kRedirect : Decision::kRefuse;
-}
-
 }  // namespace holdfast::inline core

@@ -4,7 +4,7 @@
 
 #include "core/base/load.h"
 
-// How many viewers a relay takes, and who gets a seat. All are pure functions.
+// How many viewers a relay takes. All are pure functions.
 namespace holdfast::inline core {
 
 // In seconds, on one thread of a server of today.
@@ -25,16 +25,5 @@ struct Limits {
 };
 
 Capacity capacity_of(const Limits& limits);
-
-struct Room {
-  std::uint32_t free_here = 0;
-  std::uint32_t held_here = 0;      // of those, for viewers who lost their seats
-  std::uint32_t free_in_fleet = 0;  // or only lent, so that they will soon be free
-  std::uint32_t held_in_fleet = 0;
-};
-
-enum class Decision : std::uint8_t { kAdmit, kRedirect, kRefuse };
-
-Decision decide(const Room& room, bool was_watching);
 
 }  // namespace holdfast::inline core

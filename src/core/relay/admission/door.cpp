@@ -53,6 +53,7 @@ void Door::on_hello(Instant now, ViewerConnection& connection, const wire::Hello
   if (!attendance_.accept_hello(now, hello)) return;
   connection.newest_hello = hello.report.number;
   connection.viewer = hello.viewer;
+  admission_.reservations().on_told_of_audience(hello.audience);
   if (connection.pass == SeatPass{} && admission_.passes().is_valid(hello.pass)) connection.pass = hello.pass;
   if (hello.waits && connection.seat) {
     const bool lacks_key = connection.seat->feed().lacks_key();
@@ -82,7 +83,6 @@ void Door::on_hello(Instant now, ViewerConnection& connection, const wire::Hello
   } else if (is_of_use(now, hello)) {
     admit(now, connection, hello);
   } else {
-    if (connection.pass != SeatPass{}) admission_.reservations().on_returning(now);
     refuse(now, connection, hello, {RefusalReason::kUnavailable});
   }
 }
@@ -135,11 +135,12 @@ void Door::acknowledge_wait(Instant now, ViewerConnection& connection, const wir
     if (hello.has_seat && !hello.stalled) reservations.remove(connection.pass.holder);
     if (!hello.has_seat || (hello.stalled && !hello.borrows && is_of_use(now, hello))) {
       reservations.on_waiting(now, connection.pass.holder, connection.id,
-                              has_seat_elsewhere(hello) || table_.by_viewer.contains(hello.viewer));
+                              has_seat_elsewhere(hello) || table_.by_viewer.contains(hello.viewer),
+                              hello.is_queued_elsewhere);
     }
   }
   wire::WaitAck ack = attendance_.standing(now, hello);
-  ack.site = context_.directory.here().site;
+  ack.site = context_.map.here().site;
   ack.ready = !admission_.is_closed() && !context_.stream.is_cut_off(now) && !is_overbooked();
   static constexpr std::array<std::uint8_t, kMaxMessageBytes> kZeros{};
   if (hello.padded) ack.padding = ByteView(kZeros).subspan(wire::write(ack).view().size());
@@ -200,7 +201,8 @@ void Door::refuse(Instant now, ViewerConnection& connection, const wire::Hello& 
                   wire::Refusal refusal) {
   // A relay that is cut off may be on the starved side of a split.
   if (refusal.reason == RefusalReason::kUnavailable && context_.stream.is_cut_off(now))
-    refusal.offers = context_.directory.pick_blindly(3, context_.relay);
+    refusal.offers = context_.signposts.blindly(wire::kMaxOffers - 1);
+  refusal.request = hello.sequence_base;
   send(connection, refusal);
   // This one may change at any moment, so each repeat of the request is judged afresh.
   if (refusal.reason == RefusalReason::kUnavailable) return;
@@ -208,7 +210,7 @@ void Door::refuse(Instant now, ViewerConnection& connection, const wire::Hello& 
   connection.refusal = refusal;
   if (connection.pass != SeatPass{} && !hello.borrows) {
     admission_.reservations().on_waiting(now, connection.pass.holder, connection.id,
-                                         has_seat_elsewhere(hello));
+                                         has_seat_elsewhere(hello), hello.is_queued_elsewhere);
   }
   if (refusal.offers.empty()) {
     admission_.on_turned_away();
@@ -216,7 +218,8 @@ void Door::refuse(Instant now, ViewerConnection& connection, const wire::Hello& 
         {.kind = EventKind::kTurnedAway, .viewer = hello.viewer, .count = raw(refusal.reason)});
   } else {
     ++redirects_;
-    admission_.on_redirected(now, hello);
+    // A viewer that cannot reach the seats that it is told of gives up by itself, and asks again.
+    if (hello.was_refused) admission_.on_turned_away();
     context_.recorder.record({.kind = EventKind::kRedirected, .viewer = hello.viewer});
   }
 }

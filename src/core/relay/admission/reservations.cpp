@@ -21,7 +21,9 @@ constexpr Duration kFleetGathers = 500ms;
 // With a hub on the way, and a report or two lost.
 constexpr Duration kToTheRootAndBack = 1s;
 constexpr Duration kFirstMoments = 2s;
-constexpr Duration kBetweenReturns = 1s;
+// One that has lost all its relays may have to find another by WebSocket, which a browser can put off for 5
+// s.
+constexpr Duration kSearchLife = 8s;
 
 }  // namespace
 
@@ -29,8 +31,13 @@ void Reservations::add(ViewerId holder, Reservation reservation) {
   if (named_.size() < kMaxReservations || named_.contains(holder)) named_[holder] = reservation;
 }
 
-void Reservations::on_waiting(Instant now, ViewerId holder, ConnectionId connection, bool has_seat) {
-  add(holder, {now, kReservationLife, connection, !has_seat});
+void Reservations::on_waiting(Instant now, ViewerId holder, ConnectionId connection, bool has_seat,
+                              bool is_queued_elsewhere) {
+  add(holder, {.renewed_at = now,
+               .life = kReservationLife,
+               .connection = connection,
+               .is_seatless = !has_seat,
+               .is_queued_elsewhere = is_queued_elsewhere});
 }
 
 void Reservations::on_hung_up(ViewerId holder, ConnectionId connection) {
@@ -54,13 +61,15 @@ std::uint32_t Reservations::closed_to(ViewerId holder) const {
   return own != named_.end() && own->second.is_reloading ? 0 : reloading_;
 }
 
-void Reservations::on_returning(Instant now) {
-  if (is_blind_ || is_counting_returns(now)) returned_at_ = now;
+void Reservations::on_told_of_audience(wire::Audience audience) {
+  if (audience.epoch != wire::epoch_tag(epoch_) && audience.viewers > told_.viewers && heeds_viewers_) {
+    told_ = audience;
+    expected_ = std::max(expected_, told_.viewers);
+  }
 }
 
-void Reservations::on_admitted(Instant now, ViewerId holder, bool was_watching) {
+void Reservations::on_admitted(ViewerId holder, bool was_watching) {
   if (was_watching) {
-    on_returning(now);
     remove(holder);
   } else {
     ++newcomers_admitted_;
@@ -95,7 +104,9 @@ void Reservations::review(Instant now, const wire::StreamStatus* stream_status) 
   just_left_ = static_cast<std::uint32_t>(std::ranges::count_if(named_, [&](const auto& each) {
     return !each.second.connection && now - each.second.renewed_at < kToTheRootAndBack;
   }));
-  if (stream_status != nullptr && has_lapsed({back_since_, kReservationLife})) expected_ = 0;
+  if (stream_status == nullptr) return;
+  if (has_lapsed({expected_since_, kSearchLife})) expected_ = 0;
+  if (expected_ == 0 && stream_status->fleet.missing == 0) newcomers_admitted_ = 0;
 }
 
 void Reservations::watch_fleet(Instant now, const wire::StreamStatus* stream_status) {
@@ -106,34 +117,42 @@ void Reservations::watch_fleet(Instant now, const wire::StreamStatus* stream_sta
     return;
   }
   informed_at_ = now;
-  if (!knows_audience_) knows_audience_ = stream_status->recent_audience > 0;
-  if (!is_blind_ && !is_counting_returns(now)) knows_audience_ = true;
   back_since_ = std::min(back_since_, now);
   const bool is_gathering = now - back_since_ < kFleetGathers;
-  if (is_gathering) expected_ = stream_status->recent_audience;
+  const bool has_lost_relay =
+      std::exchange(relays_, stream_status->fleet.relays) > stream_status->fleet.relays;
+  epoch_ = stream_status->run.epoch;
+  if (told_.epoch == wire::epoch_tag(epoch_)) told_ = {};
+  // Viewers are heeded once, and only by a new fleet, so that one that lies can hold seats for no longer.
+  const bool is_told =
+      std::exchange(heeds_viewers_, heeds_viewers_ && told_.viewers == 0) && told_.viewers > 0;
+  if (std::max(now - *started_at_, stream_status->source_now) > kLongestFault) heeds_viewers_ = false;
+  if (is_gathering || has_lost_relay || is_told) {
+    expected_ = std::max(stream_status->recent_audience, told_.viewers);
+    expected_since_ = now;
+  } else if (expected_ == 0) {
+    told_ = {};
+  }
   const bool is_empty_house =
       expected_ == 0 && std::max(now - *started_at_, stream_status->source_now) < kFirstMoments;
   is_blind_ = is_gathering && !is_empty_house && (is_blind_ || back_since_ == now);
 }
 
-bool Reservations::is_counting_returns(Instant now) const {
-  const bool is_young = now - started_at_.value_or(now) < kLongestFault;
-  return is_young && !knows_audience_.value_or(false) && now - returned_at_ < kBetweenReturns;
-}
-
-std::vector<std::uint32_t> Reservations::marks() const {
-  std::vector<std::uint32_t> marks;
-  marks.reserve(named_.size());
-  for (const auto& [holder, reservation] : named_)
-    marks.push_back(static_cast<std::uint32_t>(raw(holder) ^ raw(holder) >> 32));
-  keep_lowest(marks);
-  return marks;
+void Reservations::add_load(Load& load) const {
+  for (const auto& [holder, reservation] : named_) {
+    if (reservation.is_queued_elsewhere) continue;
+    ++load.displaced;
+    if (reservation.is_seatless) ++load.seatless;
+    load.claims.push_back(static_cast<std::uint32_t>(raw(holder) ^ raw(holder) >> 32));
+  }
+  keep_lowest(load.claims);
+  load.newcomers = newcomers_admitted_;
 }
 
 // The fleet's count is a moment old, and so may lack those that are seated here.
 std::uint32_t Reservations::missing(const Load& fleet, std::size_t seated) const {
   const std::size_t present = std::max<std::size_t>(fleet.members + fleet.guests, seated);
-  return minus_or_zero(expected_, minus_or_zero(present, newcomers_admitted_));
+  return minus_or_zero(expected_, minus_or_zero(present, std::max(fleet.newcomers, newcomers_admitted_)));
 }
 
 }  // namespace holdfast::inline core

@@ -10,23 +10,24 @@
 namespace holdfast::inline core {
 
 // The viewers that a relay knows to have lost their seats. Those that wait at it or that vanished from it are
-// known by their passes. After an absence of its own it knows only how many the fleet is missing.
+// known by their passes. Of those that were lost with a relay, it knows only how many the fleet is missing.
 class Reservations {
  public:
   // The longest fault after which viewers are promised their seats, and their wait to ask again.
   static constexpr Duration kLongestFault = 35s;
 
   // A viewer that waits renews its reservation with each hello, and gives it up with that connection.
-  void on_waiting(Instant now, ViewerId holder, ConnectionId connection, bool has_seat);
+  void on_waiting(Instant now, ViewerId holder, ConnectionId connection, bool has_seat,
+                  bool is_queued_elsewhere);
   void on_hung_up(ViewerId holder, ConnectionId connection);
   // A seat is held no longer than it was used, so that taking seat after seat gains nothing.
   void on_vanished(Instant now, ViewerId holder, Duration used);
   // Its page is reloading, so at first no other viewer gets that seat, whatever its pass.
   void on_reloading(Instant now, ViewerId holder, Duration used);
   void remove(ViewerId holder) { named_.erase(holder); }
-  // One who was watching asks for a seat, though there may be no stream to give it yet.
-  void on_returning(Instant now);
-  void on_admitted(Instant now, ViewerId holder, bool was_watching);
+  // By a viewer. If every server has restarted, nobody else knows that there was one.
+  void on_told_of_audience(wire::Audience audience);
+  void on_admitted(ViewerId holder, bool was_watching);
   void on_viewer_heard(Instant now) { heard_at_ = now; }
   // Only a stream status that is fresh says who is missing.
   void review(Instant now, const wire::StreamStatus* stream_status);
@@ -38,12 +39,9 @@ class Reservations {
   [[nodiscard]] std::uint32_t closed_to(ViewerId holder) const;
   // The seats that were left here so lately that the fleet's sums may lack them.
   [[nodiscard]] std::uint32_t just_left() const { return just_left_; }
-  // For Load::claims.
-  [[nodiscard]] std::vector<std::uint32_t> marks() const;
   [[nodiscard]] std::uint32_t missing(const Load& fleet, std::size_t seated) const;
-  // Every server has restarted, so only the viewers that are still coming back know that there was an
-  // audience.
-  [[nodiscard]] bool is_counting_returns(Instant now) const;
+  // Adds those that the fleet hears of only from this relay.
+  void add_load(Load& load) const;
   // It has been out of touch with the fleet, and has yet to learn whether seats are owed.
   [[nodiscard]] bool is_blind() const { return is_blind_; }
 
@@ -54,6 +52,7 @@ class Reservations {
     std::optional<ConnectionId> connection;
     bool is_seatless = false;
     bool is_reloading = false;
+    bool is_queued_elsewhere = false;
   };
 
   void add(ViewerId holder, Reservation reservation);
@@ -69,8 +68,11 @@ class Reservations {
   std::optional<Instant> started_at_;
   Instant informed_at_ = kLongAgo;
   Instant back_since_ = kNever;
-  Instant returned_at_ = kLongAgo;
-  std::optional<bool> knows_audience_;  // from the first stream status, or once no more viewers come back
+  Instant expected_since_ = kLongAgo;
+  std::uint32_t relays_ = 0;  // at the last review
+  Epoch epoch_{};
+  wire::Audience told_;  // of an earlier epoch
+  bool heeds_viewers_ = true;
   bool is_blind_ = true;
   std::uint64_t refusals_ = 0;            // the fleet's, at the last review
   std::uint32_t expected_ = 0;            // the fleet's audience before the absence

@@ -2,7 +2,7 @@
 
 namespace holdfast::inline core {
 
-TreeNode::TreeNode(Instant now, RelayConfig& config, Stream& stream, Directory& directory, Listener& listener,
+TreeNode::TreeNode(Instant now, RelayConfig& config, Stream& stream, FleetMap& map, Listener& listener,
                    ServerPort& port, Recorder& recorder)
     : config_(config),
       stream_(stream),
@@ -10,9 +10,9 @@ TreeNode::TreeNode(Instant now, RelayConfig& config, Stream& stream, Directory& 
       port_(port),
       slots_(now, config),
       upward_(port, recorder),
-      children_(now, config.id, config.stream, Random(config.seed).fork(2), stream.cache, directory, port,
+      children_(now, config.id, config.stream, Random(config.seed).fork(2), stream.cache, map, port,
                 recorder),
-      uplink_(config, slots_, stream, directory, *this, upward_, port, recorder),
+      uplink_(config, slots_, stream, map, *this, upward_, port, recorder),
       voter_(now, config.id) {
   config_.encoders = slots_.holders();
 }

@@ -21,7 +21,7 @@ class TreeNode final : private Uplink::Listener {
     virtual void on_sound(Instant now) = 0;
   };
 
-  TreeNode(Instant now, RelayConfig& config, Stream& stream, Directory& directory, Listener& listener,
+  TreeNode(Instant now, RelayConfig& config, Stream& stream, FleetMap& map, Listener& listener,
            ServerPort& port, Recorder& recorder);
 
   // True if it may have changed what the children request.

@@ -22,12 +22,12 @@ constexpr Duration kStandInSilence = 300ms;
 
 }  // namespace
 
-Uplink::Uplink(const RelayConfig& config, const EncoderSlots& encoder_slots, Stream& stream,
-               Directory& directory, Listener& listener, Upward& upward, ServerPort& port, Recorder& recorder)
+Uplink::Uplink(const RelayConfig& config, const EncoderSlots& encoder_slots, Stream& stream, FleetMap& map,
+               Listener& listener, Upward& upward, ServerPort& port, Recorder& recorder)
     : config_(config),
       encoder_slots_(encoder_slots),
       stream_(stream),
-      directory_(directory),
+      map_(map),
       listener_(listener),
       upward_(upward),
       port_(port),
@@ -145,7 +145,7 @@ void Uplink::on_counted_beacon(Instant now) {
   }
   place_ = beacon.place;
   known_relays_.add(place_.top_relay);
-  directory_.move_to(locate(config_.site, place_.from_root));
+  map_.move_to(locate(config_.site, place_.from_root));
   stream_.lag_limit = std::clamp(place_.lag_limit, kLeastLagLimit, kRootLagLimit - kLagMarginPerHop);
   // Beacons may get through a link that frames do not.
   if (stream_.cache.newest_spine() >= awaited_spine_) {
@@ -162,8 +162,9 @@ void Uplink::on_counted_beacon(Instant now) {
         parent_ == kRoot ? reported_at_ : std::min(counted_at_ - kCutOffAfter, reported_at_);
     if (now - awaited_since_ < stream_.lag_limit) stream_.fresh_until = counted_->echoed_at() + kCutOffAfter;
   }
-  if (!is_fresh(now, *counted_) || place_.starved) return;
-  for (const wire::Offer& offer : beacon.offers) directory_.add(now, offer);
+  map_pages_.hear(beacon.map, map_);
+  if (is_fresh(now, *counted_) && (!place_.cut_off || parent_ == kRoot))
+    map_.read(now, stream_.session, beacon.map);
 }
 
 void Uplink::begin_epoch(Epoch epoch) {
@@ -516,8 +517,9 @@ wire::Writer Uplink::seal_report(Instant now, wire::Report& report, std::uint32_
   return message;
 }
 
-void Uplink::send_capacity_offer(wire::Offer offer) {
-  upward_.send_uncharged(counted_->address(), stream_.session, wire::CapacityOffer{std::move(offer)});
+void Uplink::send_map_page(Instant now, std::span<const wire::MapRow> branch) {
+  if (const auto page = map_pages_.next(now, stream_.session, config_.id, branch, map_))
+    upward_.send_uncharged(counted_->address(), stream_.session, *page);
 }
 
 }  // namespace holdfast::inline core

@@ -5,7 +5,7 @@
 
 #include "core/base/random.h"
 #include "core/fleet/delivery_share.h"
-#include "core/fleet/directory.h"
+#include "core/fleet/map_link.h"
 #include "core/fleet/parent_link.h"
 #include "core/relay/relay.h"
 #include "core/relay/stream.h"
@@ -35,7 +35,7 @@ class Uplink {
     virtual void on_sound(Instant now) = 0;
   };
 
-  Uplink(const RelayConfig& config, const EncoderSlots& encoder_slots, Stream& stream, Directory& directory,
+  Uplink(const RelayConfig& config, const EncoderSlots& encoder_slots, Stream& stream, FleetMap& map,
          Listener& listener, Upward& upward, ServerPort& port, Recorder& recorder);
 
   // Returns false if the message is not from a parent.
@@ -60,7 +60,8 @@ class Uplink {
     cite();
     send_in_session(port_, counted_->address(), stream_.session, message.view());
   }
-  void send_capacity_offer(wire::Offer offer);
+  // The next page of the rows of its branch, if one is due.
+  void send_map_page(Instant now, std::span<const wire::MapRow> branch);
 
   [[nodiscard]] bool is_attached() const { return counted_.has_value(); }
   // It has had a counted session for a while, and is not being counted.
@@ -117,7 +118,8 @@ class Uplink {
   const RelayConfig& config_;
   const EncoderSlots& encoder_slots_;
   Stream& stream_;
-  Directory& directory_;
+  FleetMap& map_;
+  UpwardPages map_pages_;
   Listener& listener_;
   Upward& upward_;
   ServerPort& port_;

@@ -3,12 +3,10 @@
 #include <algorithm>
 #include <ranges>
 
-#include "core/base/ids.h"
+#include "core/wire/offers.h"
 
 namespace holdfast::inline core {
 namespace {
-
-constexpr std::size_t kMaxContacts = 32;
 
 std::string_view address_of(std::string_view contact) {
   return contact.substr(0, contact.find('#'));
@@ -46,11 +44,22 @@ void ContactBook::add(Instant now, const std::string& contact, std::uint16_t sit
   if (known != entries_.end()) {
     entry = *known;
     entries_.erase(known);
-  } else if (entries_.size() == kMaxContacts) {
-    entries_.erase(entries_.end() - (entries_.back().contact == home_ ? 2 : 1));
+  } else if (entries_.size() == wire::kRelaysOfAViewer) {
+    entries_.erase(entries_.end() - (is_same_relay(entries_.back().contact, home_) ? 2 : 1));
   }
-  entries_.insert(entries_.begin(),
-                  {contact, site == 0 ? entry.site : site, now, entry.dialed_at, entry.redirected_at});
+  entries_.insert(entries_.begin(), {contact, site == 0 ? entry.site : site, now, entry.dialed_at,
+                                     entry.redirected_at, entry.tried_as_spare_at});
+}
+
+void ContactBook::learn(const std::string& contact, std::uint16_t site) {
+  const auto known =
+      std::ranges::find_if(entries_, [&](const Entry& each) { return is_same_relay(each.contact, contact); });
+  if (known != entries_.end()) {
+    if (is_pinned(contact)) known->contact = contact;
+    known->site = site;
+  } else if (!contact.empty() && entries_.size() < wire::kRelaysOfAViewer) {
+    entries_.push_back({contact, site});
+  }
 }
 
 void ContactBook::put_first(Instant now, const std::string& contact, std::uint16_t site) {
@@ -82,6 +91,12 @@ std::string ContactBook::with_pins(const std::string& contact) const {
 
 bool ContactBook::may_lack_pins(const Entry& entry) const {
   return is_pinned(home_) && !is_pinned(entry.contact);
+}
+
+void ContactBook::on_tried_as_spare(Instant now, const std::string& contact) {
+  for (Entry& entry : entries_) {
+    if (entry.contact == contact) entry.tried_as_spare_at = now;
+  }
 }
 
 Instant ContactBook::site_dialed_at(std::uint16_t site) const {

@@ -11,7 +11,7 @@
 
 namespace holdfast::inline core {
 
-// The relays that a viewer knows of, the most lately offered first.
+// The viewer's map of the fleet: the relays that it knows of, the most lately offered first.
 class ContactBook {
  public:
   struct Entry {
@@ -20,12 +20,15 @@ class ContactBook {
     Instant offered_at = kLongAgo;
     std::array<Instant, 2> dialed_at{kLongAgo, kLongAgo};  // by carrier
     Instant redirected_at = kLongAgo;                      // when the viewer was last sent there
+    Instant tried_as_spare_at = kLongAgo;
   };
 
   // The first is its home, which is never forgotten.
   explicit ContactBook(const std::vector<std::string>& contacts);
 
   void add(Instant now, const std::string& contact, std::uint16_t site = 0);
+  // From the map, which does not say that it has room.
+  void learn(const std::string& contact, std::uint16_t site);
   // It is also the next to be dialed.
   void put_first(Instant now, const std::string& contact, std::uint16_t site = 0);
   // That relay does not carry the lecture. If it was the home, the first of the others now is.
@@ -38,6 +41,7 @@ class ContactBook {
   // that needs them.
   [[nodiscard]] std::string with_pins(const std::string& contact) const;
   [[nodiscard]] bool may_lack_pins(const Entry& entry) const;
+  void on_tried_as_spare(Instant now, const std::string& contact);
   [[nodiscard]] Instant site_dialed_at(std::uint16_t site) const;
   // When its site was last tried, and when it was.
   using Turn = std::pair<Instant, Instant>;

@@ -21,6 +21,13 @@ class DialBudget {
     return unanswered_.back().at + 2s * (1 << 2 * std::min<std::ptrdiff_t>(count - kFreeDials, 3));
   }
 
+  // For a viewer with no other carrier, which can never stop. It keeps the delay to a few seconds.
+  [[nodiscard]] Instant next_lone_dial_at(Instant now) const {
+    const auto count = std::ranges::count_if(unanswered_, [&](const Dial& dial) { return dial.counts(now); });
+    if (count == 0 || is_network_proven_) return kLongAgo;
+    return unanswered_.back().at + kMemory / 8 / (1 << (8 - std::min<std::ptrdiff_t>(count, 8)));
+  }
+
   void on_dialed(Instant now, ConnectionId id) {
     std::erase_if(unanswered_, [&](const Dial& dial) { return !dial.counts(now); });
     unanswered_.push_back({id, now});

@@ -28,6 +28,10 @@ constexpr Duration kFar = 90ms;
 // A counter that falls silent by itself is left sooner than this.
 constexpr Duration kOwnOutage = 2500ms;
 
+// When no relay has been heard for half of this time, it dials its whole map in each such span. Whichever
+// relays are up, it then finds one before it is stuck. Until then, the fault is more likely its own link's.
+constexpr Duration kSweep = 8s;
+
 // A connection that does not answer may be to a process that has since restarted.
 bool is_live(Instant now, const Link& link) {
   return link.state == State::kDialing ? now - link.since < kRecent : link.answers(now);
@@ -38,6 +42,16 @@ bool is_open(const Link& link) {
 }
 
 }  // namespace
+
+// New pins show a relay that has just started, which is all that a viewer with no WebSocket can go by.
+void Dialer::add_contact(const std::string& contact) {
+  if (config_.has_websocket || contacts_.renewed(contact).contact == contact) {
+    contacts_.add(kLongAgo, contact);
+  } else {
+    contacts_.put_first(kLongAgo, contact);
+    budget_.on_network_proven();
+  }
+}
 
 // While nothing at all is heard, WebSocket does most of the trying, since browsers punish it less.
 void Dialer::search(Instant now) {
@@ -68,7 +82,14 @@ void Dialer::search(Instant now) {
   // only a dial finds a relay on the other side of a split, or one that has restarted.
   const bool is_heard = feeder != nullptr && now - feeder->heard_at < Link::kSilence;
   const Duration starved_wait = std::clamp<Duration>((now - searches_from_) / 16, 2 * kRace, 4 * kRace);
-  search_.step(now, is_heard ? starved_wait : kRace, is_heard ? starved_wait : 4 * kRace);
+  heard_at_ = std::min(heard_at_, now);
+  for (const Link& link : links_.all()) {
+    if (is_open(link)) heard_at_ = std::max(heard_at_, link.heard_at);
+  }
+  const bool sweeps = config_.has_websocket && now - heard_at_ > kSweep / 2;
+  const Duration turn = std::clamp<Duration>(
+      kSweep / std::max(std::ssize(contacts_.entries()), std::ptrdiff_t{1}), kRace / 2, 4 * kRace);
+  search_.step(now, is_heard ? starved_wait : kRace, is_heard ? starved_wait : sweeps ? turn : 4 * kRace);
   alarm_.set(search_.at);
 }
 
@@ -205,8 +226,11 @@ void Dialer::find_spare(Instant now, const SpareChoice& choose) {
                !is_linked(now, entry.contact, carrier);
       });
   if (offered.empty()) return;
+  // Of equals, each has its turn, since few may be ready.
+  std::ranges::stable_sort(offered, {}, &ContactBook::Entry::tried_as_spare_at);
   const std::string contact = choose(offered, carrier);
   if (contact.empty()) return;
+  contacts_.on_tried_as_spare(now, contact);
   dial(now, contact, carrier);
   if (now - spare_.at > kLongestWait) spare_.count = 0;
   spare_.step(now, kRace, kLongestWait);
@@ -242,8 +266,7 @@ bool Dialer::works(Instant now, Carrier carrier) const {
 }
 
 bool Dialer::may_use_webtransport(Instant now, bool is_blind) {
-  // With no other carrier, a delayed handshake is better than none.
-  if (!config_.has_websocket) return true;
+  if (!config_.has_websocket) return !is_blind || alarm_.reached(now, budget_.next_lone_dial_at(now));
   return config_.has_webtransport && alarm_.reached(now, budget_.next_dial_at(now, is_blind));
 }
 
@@ -258,7 +281,9 @@ bool Dialer::dial_other(Instant now, Carrier carrier) {
   // While UDP works, a handshake that hangs shows a relay that is down, and another would be punished too.
   const bool spares_budget = carrier == kWebTransport && config_.has_websocket && works(now, kWebTransport);
   const auto turn = [&](const ContactBook::Entry& entry) -> std::optional<ContactBook::Turn> {
-    if (is_linked(now, entry.contact, carrier)) return std::nullopt;
+    if (is_linked(now, entry.contact, carrier) ||
+        (now < guided_.until && entry.redirected_at < guided_.from - kRecent))
+      return std::nullopt;
     if (carrier == kWebTransport && config_.has_websocket && contacts_.may_lack_pins(entry))
       return std::nullopt;
     // Once both carriers have failed, the relay is more likely at fault than either.
@@ -292,8 +317,8 @@ void Dialer::make_room(Instant now) {
   // request.
   while (std::ranges::count_if(links_.all(), is_open) >= most) {
     links_.close(*std::ranges::min_element(links_.all(), {}, [&](const Link& link) {
-      return std::tuple(!is_open(link), link.state == State::kSeated, link.counts_viewer, link.answers(now),
-                        link.state, link.since);
+      return std::tuple(!is_open(link), link.state == State::kSeated, links_.may_have_taken_seat(link),
+                        link.counts_viewer, link.answers(now), link.state, link.since);
     }));
   }
 }

@@ -23,6 +23,8 @@ class Dialer {
   }
   // It was dialed only so that it would open.
   [[nodiscard]] bool is_spent(const Link& link) const { return link.id == sure_socket_; }
+  // From the join endpoint.
+  void add_contact(const std::string& contact);
   void on_network_proven() { budget_.on_network_proven(); }
   // For a connection that has just opened. If there would be too many, it closes the one of least use.
   void make_room(Instant now);
@@ -31,6 +33,12 @@ class Dialer {
   void begin_search(Instant from) {
     search_ = {.at = from};
     searches_from_ = from;
+    guided_ = {};
+  }
+  // A relay has just said where the seats are, so until then no other is worth a dial.
+  void follow_offers(Instant now, Instant until) {
+    begin_search(now);
+    guided_ = {now, until};
   }
   void spare_feeder_until(Instant until) { redial_feeder_at_ = until; }
   void search(Instant now);
@@ -73,6 +81,11 @@ class Dialer {
     Instant until = kNever;
   };
 
+  struct Guided {
+    Instant from = kLongAgo;
+    Instant until = kLongAgo;
+  };
+
   void race_first_handshake(Instant now);
   void offset_failed_sockets(Instant now);
   [[nodiscard]] bool works(Instant now, Carrier carrier) const;
@@ -88,6 +101,8 @@ class Dialer {
   DialBudget budget_;
   Instant redial_feeder_at_ = kLongAgo;
   Instant searches_from_ = kLongAgo;
+  Instant heard_at_ = kNever;  // from any relay, or else when it first searched
+  Guided guided_;
   Backoff search_;
   Backoff redial_;
   Reset reset_;

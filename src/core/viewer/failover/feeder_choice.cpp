@@ -51,6 +51,7 @@ void FeederChoice::poll(Instant now) {
     // So far the other relay has been first with each frame.
     if (!is_stalled(now, *feeder)) link.seat.fed_at = now;
     set_.feed_from(link);
+    changed_at_ = now;
   }
   for (Link& link : set_.all()) {
     if (link.state == State::kSeated && &link != set_.feeder() && !is_worth_its_seat(now, link))
@@ -82,6 +83,9 @@ bool FeederChoice::is_better(Instant now, const Link& link, const Link& feeder) 
 bool FeederChoice::is_worth_its_seat(Instant now, const Link& link) {
   const Link& feeder = *set_.feeder();
   if (is_stalled(now, feeder)) return true;
+  // A relay soon takes back a silent seat that is only on trial, so the new feeder must first hear that it is
+  // one.
+  if (feeder.seat.arrivals.answered_at() <= changed_at_ && !is_silent(now, link)) return true;
   // The next counter would have to send another key.
   if (counter_.is_at(link) && !counter_.is_keyed() &&
       !alarm_.reached(now, link.seat.key_piece_at + Link::kPatience))

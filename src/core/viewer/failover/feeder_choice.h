@@ -37,6 +37,7 @@ class FeederChoice {
   Dialer& dialer_;
   const Counter& counter_;
   Alarm& alarm_;
+  Instant changed_at_ = kLongAgo;  // the feeder
 };
 
 }  // namespace holdfast::inline core

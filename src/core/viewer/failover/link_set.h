@@ -19,6 +19,10 @@ class LinkSet {
   [[nodiscard]] Link* feeder() const { return feeder_; }
   [[nodiscard]] bool is_at_feeder(const Link& link) const;
   [[nodiscard]] bool is_at_seat(const Link& link) const;
+  // It asks where the viewer has a seat, so closing it could give that seat up.
+  [[nodiscard]] bool may_have_taken_seat(const Link& link) const {
+    return link.state == Link::State::kAsking && is_at_seat(link);
+  }
   Link* find(ConnectionId id);
 
   // No round trip of this viewer's can be shorter than the least of these.

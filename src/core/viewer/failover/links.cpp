@@ -62,6 +62,7 @@ void Links::on_wait_ack(Instant now, Link& link, const wire::WaitAck& ack) {
   // From afar, the answer to the newest hello follows that to an earlier one.
   const Duration ping = ack.hello == link.hello ? now - link.hello_at : link.round_trip;
   if (ack.hello == link.hello) {
+    if (ping < Link::kPatience) refusals_.on_witness(now);
     const bool is_own_link_clear = feeder != nullptr && feeder->is_prompt(now);
     const Duration rise = is_own_link_clear && !std::exchange(link.is_timed, true) ? Link::kSilence : 20ms;
     set_.note_round_trip(ping);
@@ -72,6 +73,11 @@ void Links::on_wait_ack(Instant now, Link& link, const wire::WaitAck& ack) {
   link.on_answer(now);
   link.site = ack.site;
   link.is_ready = ack.ready;
+  if (ack.cut_off || ack.starved) {
+    if (queue_ == link.id) queue_ = {};
+  } else if (!set_.any([&](const Link& each) { return is_queued_at(now, each); })) {
+    queue_ = link.id;
+  }
   link.counts_viewer = ack.member;
   link.is_probed = link.is_probed || !ack.padding.empty() || link.carrier == Carrier::kWebSocket;
   counter_.on_wait_ack(now, link, ack);
@@ -101,8 +107,14 @@ void Links::on_notice(Instant now, Link& link, const wire::Notice& notice) {
   link.site = notice.site;
   link.counts_viewer = notice.member;
   if (home_site_ == 0) home_site_ = notice.site;
-  for (const wire::Offer& offer : std::views::reverse(notice.offers))
-    dialer_.contacts().add(now, offer.contact, offer.location.site);
+  for (const wire::Offer& offer : std::views::reverse(notice.offers)) {
+    if (offer.free_seats > 0 || offer.relay == notice.relay) {
+      dialer_.contacts().add(now, offer.contact, offer.location.site);
+    } else {
+      dialer_.contacts().learn(offer.contact, offer.location.site);
+    }
+  }
+  if (notice.audience.viewers > 0) audience_ = notice.audience;
   counter_.on_notice(now, link, notice);
   if (link.state == State::kAsking) {
     if (!notice.keyed) dialer_.on_new_seat();
@@ -136,6 +148,7 @@ void Links::on_refusal(Instant now, Link& link, const wire::Refusal& refusal) {
   if (refusal.reason == RefusalReason::kElsewhere) return on_sent_elsewhere(now, link, refusal);
   if (link.state != State::kAsking) return;
   link.on_answer(now);
+  if (refusal.request == link.sequence_base && now - link.since < Link::kPatience) refusals_.on_witness(now);
   FeederChoice::put_off(now, link);
   // It has nothing to give just now, which may change at any moment.
   if (refusal.reason == RefusalReason::kUnavailable) {
@@ -154,12 +167,11 @@ void Links::on_refusal(Instant now, Link& link, const wire::Refusal& refusal) {
     }
     return;
   }
-  // It may ask again on the same connection, since nothing costs a full relay more than handshakes. Those to
-  // other relays stay while it has a seat, or a chain of redirects would dial them again and again.
+  if (refusal.audience.viewers > 0) audience_ = refusal.audience;
+  // Its connections stay while it searches, since nothing costs a full relay more than handshakes.
   set_.close_if([&](const Link& other) {
     return &other != &link && other.state == State::kWaiting && !counter_.needs(other) &&
-           ((other.refused_at != kLongAgo && set_.feeder() == nullptr && !other.holds_seat) ||
-            is_same_relay(other.contact, link.contact));
+           is_same_relay(other.contact, link.contact);
   });
   set_.wait(now, link);
   link.refused_at = now;
@@ -168,7 +180,27 @@ void Links::on_refusal(Instant now, Link& link, const wire::Refusal& refusal) {
   if (need_ != Need::kNothing) link.next_hello_at = now + (counter_.needs(link) ? kCounterPing : kPing);
   alarm_.set(now);
   refusals_.on_refusal(now, refusal, need_ == Need::kFrames);
-  dialer_.begin_search(refusal.offers.empty() ? now + Link::kRefusalMemory + kPing : now);
+  // The map may lack the other side of a split.
+  const Instant doubted_at = now + Link::kRefusalMemory + kPing;
+  if (!refusal.offers.empty() && refusal.offers.front().free_seats > 0) {
+    dialer_.follow_offers(now, doubted_at);
+  } else {
+    dialer_.begin_search(refusal.offers.empty() ? doubted_at : now);
+  }
+}
+
+// One who holds a refusal waits at the relay that gave it.
+void Links::keep_one_place() {
+  Instant last = kLongAgo;
+  for (const Link& link : set_.all()) last = std::max(last, link.refused_at);
+  set_.close_if([&](const Link& link) {
+    return link.state == State::kWaiting && link.refused_at != kLongAgo && link.refused_at < last &&
+           !link.holds_seat && !counter_.needs(link);
+  });
+}
+
+bool Links::is_queued_at(Instant now, const Link& link) const {
+  return link.id == queue_ && !set_.is_at_seat(link) && link.answers(now);
 }
 
 // Another relay may be on the side of a split that can make keys.
@@ -228,11 +260,14 @@ void Links::poll(Instant now) {
   choice_.poll(now);
   if (const Link* feeder = set_.feeder()) kbps_ = feeder->seat.notice.kbps;
   counter_.poll(now, reports_ + 1);
+  refusals_.watch_feeder(now);
   if (refusals_.is_pending() &&
       (set_.feeder() == nullptr || (need_ == Need::kFrames && choice_.is_stalled(now, *set_.feeder()))))
     refusals_.hold(now);
+  if (refusals_.answer() && now < refusals_.retry_at()) keep_one_place();
   set_.close_if([&](const Link& link) {
-    return alarm_.reached(now, std::max(link.heard_at, link.seat.woken_at) + kGiveUp);
+    return !set_.may_have_taken_seat(link) &&
+           alarm_.reached(now, std::max(link.heard_at, link.seat.woken_at) + kGiveUp);
   });
 
   const Need before = std::exchange(need_, find_need(now));
@@ -249,12 +284,17 @@ void Links::poll(Instant now) {
   } else if (alarm_.reached(now, refusals_.retry_at())) {
     if (before == Need::kNothing || refusals_.is_asking_anew() || (need_ == Need::kSeat && before != need_))
       begin_search(now);
-    ask_next(now);
-    dialer_.search(now);
+    if (!refusals_.makes_do(now)) {
+      ask_next(now);
+      dialer_.search(now);
+    }
     if (need_ == Need::kFrames) dialer_.probe_silence(now);
-  } else if (pass_ != SeatPass{} && !set_.any([&](const Link& link) { return link.answers(now); })) {
+  } else {
+    // A dial to a seat that it was told of may open after the answer was due.
+    if (refusals_.answer() == RefusalReason::kUnavailable) ask_next(now);
     // A connection that answers is its place in the queue.
-    dialer_.search(now);
+    if (pass_ != SeatPass{} && !set_.any([&](const Link& link) { return link.answers(now); }))
+      dialer_.search(now);
   }
   if (set_.feeder() != nullptr && set_.feeder()->answers(now)) {
     spares_.fill(now, home_site_);
@@ -300,6 +340,14 @@ void Links::ask_next(Instant now) {
   for (Link& link : set_.all()) {
     if (link.state != State::kWaiting) continue;
     const bool is_offered_since = dialer_.contacts().renewed(link.contact).redirected_at > link.refused_at;
+    if (now < refusals_.retry_at() && !(is_offered_since && link.refused_at == kLongAgo)) continue;
+    // The last relay to refuse it would have named this one if anything had changed there.
+    const bool is_outdated = set_.feeder() == nullptr && link.refused_at != kLongAgo && !link.holds_seat &&
+                             !counter_.needs(link) && link.refused_at < refusals_.refused_at() &&
+                             set_.any([&](const Link& other) {
+                               return other.refused_at == refusals_.refused_at() && other.answers(now);
+                             });
+    if (is_outdated && !is_offered_since) continue;
     if (alarm_.reached(now, link.refused_at + (is_offered_since ? 2 * Link::kStall : Link::kRefusalMemory)))
       waiting.push_back(&link);
   }
@@ -357,24 +405,28 @@ void Links::say_hello(Instant now, Link& link) {
     return each.state == State::kSeated &&
            now - std::max(each.heard_at, each.seat.woken_at) < Link::kPatience;
   });
-  const wire::Hello hello{.stream = config_.stream,
-                          .viewer = config_.id,
-                          .sequence_base = link.sequence_base,
-                          .round_trip = link.round_trip,
-                          .kbps = kbps_,
-                          .source_now = hears_feeder && !feeder->seat.notice.starved
-                                            ? feeder->seat.source_now(now)
-                                            : SourceTime{},
-                          .home_site = home_site_,
-                          .pass = pass_,
-                          .waits = waits,
-                          .padded = waits && !link.is_probed && link.carrier == Carrier::kWebTransport,
-                          .has_seat = has_seat,
-                          .stalled = need_ == Need::kFrames || !(waits || by_choice || need_ == Need::kMove),
-                          .by_choice = by_choice,
-                          .borrows = need_ != Need::kMove && hears_feeder && !feeder->seat.notice.starved &&
-                                     now - feeder->heard_at < Link::kStall,
-                          .report = next_report(now, link)};
+  const wire::Hello hello{
+      .stream = config_.stream,
+      .viewer = config_.id,
+      .sequence_base = link.sequence_base,
+      .round_trip = link.round_trip,
+      .kbps = kbps_,
+      .source_now =
+          hears_feeder && !feeder->seat.notice.starved ? feeder->seat.source_now(now) : SourceTime{},
+      .home_site = home_site_,
+      .pass = pass_,
+      .waits = waits,
+      .padded = waits && !link.is_probed && link.carrier == Carrier::kWebTransport,
+      .has_seat = has_seat,
+      .stalled = need_ == Need::kFrames || !(waits || by_choice || need_ == Need::kMove),
+      .by_choice = by_choice,
+      .borrows = need_ != Need::kMove && hears_feeder && !feeder->seat.notice.starved &&
+                 now - feeder->heard_at < Link::kStall,
+      .is_queued_elsewhere =
+          link.id != queue_ && set_.any([&](const Link& each) { return is_queued_at(now, each); }),
+      .was_refused = refusals_.answer().has_value(),
+      .audience = hears_feeder && !feeder->seat.notice.starved ? wire::Audience{} : audience_,
+      .report = next_report(now, link)};
   host_.send(link.id, wire::write(hello).view());
   // Repeats thin out, since some 22 unanswered messages shut a browser's congestion window. Thousands may be
   // waiting at a full relay, and must not ask faster when it slows down.

@@ -25,7 +25,7 @@ class Links {
   void on_key_piece(Instant now, const Link& link, const wire::FrameTag& key);
   // The viewer's own code did not run for a while, so the silence so far says nothing about the relay.
   void on_woken(Instant now, Instant slept_from);
-  void add_contact(const std::string& contact) { dialer_.contacts().add(kLongAgo, contact); }
+  void add_contact(const std::string& contact) { dialer_.add_contact(contact); }
   void on_network_proven() { dialer_.on_network_proven(); }
   void leave(bool may_return);
 
@@ -57,6 +57,8 @@ class Links {
   Need find_need(Instant now);
   void begin_search(Instant now);
   void ask_next(Instant now);
+  void keep_one_place();
+  [[nodiscard]] bool is_queued_at(Instant now, const Link& link) const;
   bool speaks(Instant now, const Link& link);
   void say_hello(Instant now, Link& link);
 
@@ -75,6 +77,8 @@ class Links {
   std::uint64_t reports_ = 0;
   std::uint64_t verified_at_search_ = 0;
   SeatPass pass_;
+  ConnectionId queue_{};  // to the one relay that tells the fleet if it is owed a seat
+  wire::Audience audience_;
   std::uint16_t home_site_ = 0;
   std::uint32_t kbps_ = 0;
   bool left_ = false;

@@ -23,6 +23,10 @@ bool is_lack_of_room(RefusalReason reason) {
   return reason == RefusalReason::kSeats || reason == RefusalReason::kEgress || reason == RefusalReason::kCpu;
 }
 
+bool is_about_seats(RefusalReason reason) {
+  return is_lack_of_room(reason) || reason == RefusalReason::kUnavailable;
+}
+
 }  // namespace
 
 void Refusals::on_search(Instant now) {
@@ -38,7 +42,11 @@ void Refusals::on_search(Instant now) {
 void Refusals::on_refusal(Instant now, const wire::Refusal& refusal, bool is_stalled) {
   // Offered seats may be gone before the viewer gets there, or be held for others, so a chain of redirects
   // has an end.
-  const bool is_final = refusal.offers.empty();
+  const bool is_final = refusal.offers.empty() && !refusal.seats_are_lent;
+  refused_at_ = now;
+  full_until_ = is_final && set_.feeder() != nullptr ? now + draw_wait(refusal.retry_after) : kLongAgo;
+  // It is not told that the lecture is full while it knows of a seat that it has yet to reach.
+  const RefusalReason reason = refusal.offers.empty() ? refusal.reason : RefusalReason::kUnavailable;
   note_no_room(now, refusal);
   const Instant first_at = refused_ ? refused_->at : now;
   // After a hiccup, those who watch hold second seats for a moment. So a first request is made once more.
@@ -46,7 +54,7 @@ void Refusals::on_refusal(Instant now, const wire::Refusal& refusal, bool is_sta
       !answer_ && is_lack_of_room(refusal.reason) && now < asked_at_ + Link::kRefusalMemory;
   const Instant final_at = asks_again ? now + Link::kRefusalMemory + Link::kStall : now;
   if (is_final || redirects_ > 0)
-    refused_ = {refusal.reason, first_at, is_final ? final_at : redirects_end_at_, refusal.retry_after};
+    refused_ = {reason, first_at, is_final ? final_at : redirects_end_at_, refusal.retry_after};
   if (is_final) return;
   // Relays with a last seat or two may go on offering each other, so a second try goes where there is room.
   // So does the first in a stall, since the relay's other viewers are after the same seats.
@@ -55,12 +63,16 @@ void Refusals::on_refusal(Instant now, const wire::Refusal& refusal, bool is_sta
     std::ranges::stable_sort(offers, std::greater{},
                              [](const wire::Offer& offer) { return std::min(offer.free_seats, kFewSeats); });
   }
-  for (const wire::Offer& offer : std::views::reverse(offers))
-    contacts_.put_first(now, contacts_.with_pins(offer.contact), offer.location.site);
+  for (const wire::Offer& offer : std::views::reverse(offers)) {
+    const std::string contact = contacts_.with_pins(offer.contact);
+    offer.free_seats > 0 ? contacts_.put_first(now, contact, offer.location.site)
+                         : contacts_.add(now, contact, offer.location.site);
+  }
   if (redirects_++ > 0 || is_stalled) return;
   redirects_end_at_ = now + Link::kPatience;
   // The fleet was full a moment ago, and this offer is newer.
-  if (refused_ && is_lack_of_room(refused_->reason)) refused_->final_at = redirects_end_at_;
+  if (refused_ && is_about_seats(refused_->reason))
+    refused_ = {reason, first_at, redirects_end_at_, refusal.retry_after};
 }
 
 // A relay that fails again and again ends each search with a few old pictures, and those are no answer.
@@ -110,10 +122,14 @@ void Refusals::hold(Instant now) {
   final_at = std::max(final_at, woken_at_ + kChanceOfASeat);
   if (const Link* feeder = set_.feeder()) {
     // It has a seat at a relay that is well, so the others' lack of room is not what it is waiting for.
-    if (is_lack_of_room(refused_->reason) && feeder->answers(now) && !feeder->seat.notice.starved &&
-        !feeder->is_giving_up() && !feeder->drops_large_packets()) {
-      refused_.reset();
-      return;
+    if (is_about_seats(refused_->reason) && has_sound_feeder()) {
+      if (feeder->answers(now)) {
+        refused_.reset();
+        return;
+      }
+      // A jam on its own link silences every relay, and the seat is then still its own. It gives that up only
+      // if another relay was quick to answer while this one had long been silent.
+      if (witnessed_at_ < served_at_ + Link::kPatience) return;
     }
     const Instant served_at = std::max(feeder->since, feeder->seat.finished_key_at);
     final_at = std::max({final_at, served_at + kChanceOfASeat, refused_->at + 2 * Link::kSilence});
@@ -131,15 +147,38 @@ void Refusals::hold(Instant now) {
       set_.leave(*set_.feeder());
     }
   }
-  const bool takes_advice = config_.retry_max == Duration{};
-  const Duration least =
-      takes_advice ? std::clamp<Duration>(refused_->advised_wait * 2 / 3, 1s, 60s) : config_.retry_min;
-  const Duration most = takes_advice ? 2 * least : config_.retry_max;
-  retry_at_ = now + least + from_seconds(to_seconds(most - least) * random_.unit());
+  retry_at_ = now + draw_wait(refused_->advised_wait);
   must_record_asking_ = true;
   no_room_since_ = kLongAgo;
   answer_ = std::exchange(refused_, std::nullopt)->reason;
   recorder_.record({.kind = EventKind::kRefused, .viewer = config_.id, .count = raw(*answer_)});
+}
+
+Duration Refusals::draw_wait(Duration advised) {
+  const bool takes_advice = config_.retry_max == Duration{};
+  const Duration least = takes_advice ? std::clamp<Duration>(advised * 2 / 3, 1s, 60s) : config_.retry_min;
+  const Duration most = takes_advice ? 2 * least : config_.retry_max;
+  return least + from_seconds(to_seconds(most - least) * random_.unit());
+}
+
+// One that only asks the viewer to leave has the stream to give it.
+bool Refusals::has_sound_feeder() const {
+  const Link* feeder = set_.feeder();
+  return feeder != nullptr && !feeder->seat.notice.starved &&
+         (!feeder->seat.notice.cut_off || !feeder->is_giving_up());
+}
+
+void Refusals::watch_feeder(Instant now) {
+  if (set_.feeder() == nullptr) return;
+  const Instant answered_at = set_.feeder()->seat.arrivals.answered_at();
+  if (std::exchange(answered_at_, answered_at) != answered_at)
+    served_at_ = std::min(now, set_.feeder()->heard_at);
+}
+
+bool Refusals::makes_do(Instant now) {
+  return has_sound_feeder() && !set_.feeder()->drops_large_packets() && !alarm_.reached(now, full_until_) &&
+         !alarm_.reached(now,
+                         std::min(set_.feeder()->heard_at + Link::kSilence, served_at_ + Link::kPatience));
 }
 
 void Refusals::record_asking(Instant now) {

@@ -8,8 +8,8 @@
 
 namespace holdfast::inline core {
 
-// Follows a viewer's redirects, takes a refusal as its answer when nothing else is left, and says when it may
-// ask again.
+// Follows the offers that come with refusals, takes a refusal as its answer when nothing else is left, and
+// says when it may ask again.
 class Refusals {
  public:
   Refusals(const ViewerConfig& config, const Playout& playout, LinkSet& set, ContactBook& contacts,
@@ -28,6 +28,13 @@ class Refusals {
   void on_no_key(Instant now);
   void on_woken(Instant now, Instant slept_from);
   void on_seated(Instant now);
+  // Some relay has answered at once, so the viewer's own link is clear.
+  void on_witness(Instant now) { witnessed_at_ = now; }
+  // At each poll.
+  void watch_feeder(Instant now);
+  // The fleet is full, and its own relay still serves it, so it asks no other for a while.
+  bool makes_do(Instant now);
+  [[nodiscard]] Instant refused_at() const { return refused_at_; }
 
   // In this life of its page, or the last.
   [[nodiscard]] bool has_watched() const {
@@ -55,6 +62,8 @@ class Refusals {
     Duration advised_wait;
   };
 
+  [[nodiscard]] Duration draw_wait(Duration advised);
+  [[nodiscard]] bool has_sound_feeder() const;
   void note_no_room(Instant now, const wire::Refusal& refusal);
   void record_asking(Instant now);
 
@@ -70,6 +79,11 @@ class Refusals {
   std::uint32_t redirects_ = 0;
   std::optional<Refused> refused_;
   std::optional<RefusalReason> answer_;  // a refusal that it has taken as final, until it has a seat
+  Instant refused_at_ = kLongAgo;
+  Instant witnessed_at_ = kLongAgo;
+  Instant full_until_ = kLongAgo;
+  Instant answered_at_ = kLongAgo;  // the newest of its messages that its feeder is known to have heard
+  Instant served_at_ = kLongAgo;    // when that last grew
   Instant asked_at_ = kLongAgo;
   Instant woken_at_ = kLongAgo;
   Instant retry_at_ = kLongAgo;
