@@ -27,7 +27,8 @@ void Counter::poll(Instant now, std::uint64_t next_report) {
       tenure.is_given_up = !is_able(now, tenure);
     }
   }
-  if (has_witness && (ledger_.current() == nullptr || (!feeder->is_giving_up() && may_move())))
+  if (feeder != nullptr &&
+      (ledger_.current() == nullptr || (has_witness && !feeder->is_giving_up() && may_move())))
     ledger_.open(now, feeder->contact, next_report);
 }
 
