@@ -110,7 +110,18 @@ TEST_F(Members, OneThatTrailsOrSkipsASpineFrameIsDemotedInTime) {
 }
 
 TEST_F(Members, OneWhoseLeaseIsOutIsDemotedEvenIfThereIsNothingToTrail) {
-  lease = wire::kLease;
+  lease = 1s;
+  const Attendee& viewer = seat(ids(1, 9, 17, 25));
+  review();
+  now += lease;
+  review();
+  ASSERT_TRUE(viewer.is_member());
+  now += kReportInterval;
+  review();
+  EXPECT_FALSE(viewer.is_member());
+}
+
+TEST_F(Members, OneThatIsSilentIsDemotedHoweverLongALeaseItGave) {
   const Attendee& viewer = seat(ids(1, 9, 17, 25));
   review();
   now += wire::kLease;

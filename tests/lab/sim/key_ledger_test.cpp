@@ -10,7 +10,8 @@ TEST(KeyLedger, HoldsWhereADrainMeetsALostRelay) {
     const Scenario scenario = load_scenario(HOLDFAST_SOURCE_DIR "/tests/lab/" + name + ".json");
     const SimulatedRun run(scenario, scenario.seeds.front());
     EXPECT_FALSE(run.events(EventKind::kHandedOver).empty()) << name;
-    EXPECT_THAT(run.failures(), testing::Not(testing::ContainsRegex("no_key|references|checksums|common\\.")));
+    EXPECT_THAT(run.failures(), testing::Not(testing::ContainsRegex(
+                                    "no_key|references|checksums|common\\.|key_frames|merging|evicted")));
   }
 }
 

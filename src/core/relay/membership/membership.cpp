@@ -37,7 +37,8 @@ bool Membership::hear(Instant now, Attendee& viewer, const wire::ViewerReport& r
     viewer.leased_until_ = kLongAgo;
     viewer.credited_key_ = {};
   }
-  viewer.leased_until_ = std::max(viewer.leased_until_, viewer.met_at_ + report.lease);
+  viewer.leased_until_ =
+      std::max(viewer.leased_until_, std::min(viewer.met_at_ + report.lease, now + wire::kLease));
   settle_claim(now, viewer);
   if (has_withdrawn) let_go(now, viewer);
   return true;
