@@ -22,7 +22,8 @@ std::unique_ptr<Source> open_synthetic_source(const SyntheticFlags& flags, ReadS
   if (!settings.audio_input.empty()) throw std::runtime_error("encoder.audio_input needs encoder.input too");
   if (!settings.save_stream.empty())
     throw std::runtime_error("--save-stream needs an input: the synthetic stream is not AV1");
-  const SyntheticStream stream = flags.scenario.empty() ? SyntheticStream{} : read_scenario(flags.scenario);
+  const SyntheticStream stream =
+      flags.scenario.empty() ? SyntheticStream{} : read_scenario(flags.scenario, settings.server.stream);
   return std::make_unique<SyntheticSource>(stream.screen, flags.seed.value_or(stream.seed), monotonic_now(),
                                            shown_for(settings));
 }

@@ -15,7 +15,7 @@ struct SyntheticStream {
   std::uint64_t seed = 1;
 };
 
-using ReadScenario = SyntheticStream (*)(const std::string& file);
+using ReadScenario = SyntheticStream (*)(const std::string& file, const std::string& stream);
 
 // `holdfast encoder`. Only the lab has a `read_scenario`, so run_program() sends --scenario there.
 std::function<int()> declare_encoder(CLI::App& app, ReadScenario read_scenario);

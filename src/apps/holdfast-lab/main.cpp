@@ -4,9 +4,10 @@
 
 namespace {
 
-holdfast::SyntheticStream read_scenario(const std::string& file) {
+holdfast::SyntheticStream read_scenario(const std::string& file, const std::string& stream) {
   const holdfast::Scenario scenario = holdfast::load_scenario(file);
-  return {scenario.stream, scenario.seeds.front()};
+  const auto own = std::ranges::find(scenario.lectures, stream, &holdfast::LectureSpec::name);
+  return {own == scenario.lectures.end() ? scenario.stream : own->stream, scenario.seeds.front()};
 }
 
 }  // namespace

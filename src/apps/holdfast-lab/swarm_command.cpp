@@ -40,6 +40,10 @@ std::function<int()> declare(CLI::App& app) {
       ->allow_extra_args(false);
   app.add_option("--ticket", swarm.fleet.ticket, "A course ticket, from `holdfast ticket --bare`")
       ->envname("HOLDFAST_TICKET");
+  app.add_option("--lecture-tickets", swarm.fleet.lecture_tickets,
+                 "One for each of the scenario's lectures, in its order")
+      ->delimiter(',')
+      ->envname("HOLDFAST_LECTURE_TICKETS");
   app.add_option("--ca-file", swarm.fleet.ca_file, "Trust these CAs, and not the system's");
   app.add_option("--seed", flags->seed, "Default: the scenario's first")
       ->check(CLI::Range(std::int64_t{0}, INT64_MAX));

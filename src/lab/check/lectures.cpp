@@ -51,7 +51,11 @@ class Sorter {
       }
     }
     if (lectures_.empty()) return;
-    for (const StoredLog& log : records.logs) of(log.owner.lecture).logs.push_back(log);
+    for (const StoredLog& log : records.logs) {
+      // Servers may carry more than the run's lectures, such as each stream's next one.
+      if (log.owner.role == NodeRole::kViewers || places_.contains(log.owner.lecture))
+        of(log.owner.lecture).logs.push_back(log);
+    }
     // A simulation's threads open relays' logs in any order.
     for (LectureRecords& lecture : lectures_) {
       std::ranges::stable_sort(lecture.records.logs, {}, [](const StoredLog& log) {

@@ -15,7 +15,7 @@ struct LectureRecords {
   Records records;
 };
 
-// By the lab's notes, or else by the logs. Throws if a viewer or a log is of a lecture that the notes lack.
+// By the lab's notes, or else by the logs. Throws if a viewer is of a lecture that the notes lack.
 std::vector<LectureRecords> split_by_lecture(const Records& records);
 
 // Whose frames and sound are whose, for what a lecture's own encoders never made.

@@ -8,6 +8,7 @@
 #include "lab/swarm/directory.h"
 #include "lab/swarm/run_clock.h"
 #include "lab/swarm/server_gate.h"
+#include "lab/world/timetable.h"
 #include "transport/net/event_loop.h"
 
 namespace holdfast::inline lab {
@@ -18,6 +19,7 @@ struct SwarmCommons {
   const SwarmDirectory& directory;
   RunClock clock;
   std::deque<ServerGate> gates;  // in the order of World::relays()
+  std::vector<PlacedLecture> timetable = place_timetable(world);
 };
 
 // What all the viewers of one thread share.

@@ -39,11 +39,17 @@ SwarmDirectory::SwarmDirectory(const World& world, const FleetAccess& access, st
     : world_(world),
       homes_(std::move(homes)),
       query_(access.ticket.empty() ? "" : "?ticket=" + access.ticket),
+      lecture_tickets_(access.lecture_tickets),
       ca_file_(access.ca_file),
       client_(access.ca_file) {
   if (access.relays.size() != world.relays().size()) {
     throw std::runtime_error(fmt::format("--relay: the scenario has {} relays, and {} are named",
                                          world.relays().size(), access.relays.size()));
+  }
+  if (lecture_tickets_.size() != world.scenario().lectures.size()) {
+    throw std::runtime_error(
+        fmt::format("--lecture-tickets: the scenario names {} lectures, and {} are given",
+                    world.scenario().lectures.size(), lecture_tickets_.size()));
   }
   for (const std::string& relay : access.relays) {
     WebTarget join = parse_relay(relay, "/join");
@@ -57,7 +63,7 @@ SwarmDirectory::SwarmDirectory(const World& world, const FleetAccess& access, st
                       "https:// first",
                       relay));
     }
-    entries_.push_back({std::move(join)});
+    entries_.emplace_back().join = std::move(join);
   }
   for (Entry& entry : entries_) {
     const Instant give_up = monotonic_now() + kPatience;
@@ -144,13 +150,15 @@ std::vector<std::string> SwarmDirectory::contacts(const std::vector<RelayId>& re
   return found;
 }
 
-std::optional<Destination> SwarmDirectory::find(std::string_view contact) const {
+std::optional<Destination> SwarmDirectory::find(std::string_view contact, std::uint32_t lecture) const {
   const auto parsed = parse_contact(contact);
   const std::scoped_lock lock(mutex_);
   for (std::size_t position = 0; parsed && position < entries_.size(); ++position) {
     const WebTarget& watch = entries_[position].watch;
-    if (watch.place == parsed->place)
-      return Destination{world_.relays()[position].id, *parsed, watch, !would_expose_ticket(watch)};
+    if (watch.place != parsed->place) continue;
+    Destination found{world_.relays()[position].id, *parsed, watch, !would_expose_ticket(watch)};
+    if (world_.names_lectures()) found.watch.path = "/watch?ticket=" + lecture_tickets_[lecture];
+    return found;
   }
   return std::nullopt;
 }

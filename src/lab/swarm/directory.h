@@ -16,6 +16,8 @@ struct FleetAccess {
   std::vector<std::string> relays;  // `HOST:PORT` or `https://HOST:PORT`, in the order of World::relays()
   std::string ticket;
   std::string ca_file;
+  // One for each of a scenario's `lectures`. `ticket` is then for a stream that every relay carries.
+  std::vector<std::string> lecture_tickets;
 };
 
 // Where a contact leads.
@@ -36,9 +38,11 @@ class SwarmDirectory {
 
   [[nodiscard]] std::vector<std::string> contacts(const std::vector<RelayId>& relays) const;
   // Nothing if it names no relay of the world.
-  [[nodiscard]] std::optional<Destination> find(std::string_view contact) const;
-  // The name that the relays give their stream.
-  [[nodiscard]] const std::string& stream() const { return stream_; }
+  [[nodiscard]] std::optional<Destination> find(std::string_view contact, std::uint32_t lecture = 0) const;
+  // The name that the relays give that lecture's stream.
+  [[nodiscard]] const std::string& stream(std::uint32_t lecture = 0) const {
+    return world_.names_lectures() ? world_.lectures()[lecture].name : stream_;
+  }
   // At any relay.
   [[nodiscard]] bool has_websocket() const { return has_websocket_; }
   [[nodiscard]] const std::string& ca_file() const { return ca_file_; }
@@ -61,6 +65,7 @@ class SwarmDirectory {
   const World& world_;
   std::set<RelayId> homes_;
   std::string query_;
+  std::vector<std::string> lecture_tickets_;
   std::string ca_file_;
   std::string stream_;
   bool has_websocket_ = false;

@@ -33,11 +33,15 @@ class LiveSchedule final : Observer {
   [[nodiscard]] std::uint32_t newest_maker(std::uint32_t lecture) const override;
   [[nodiscard]] RelayId hub() const override { return questions_.hub(); }
 
+  void read_key_frames(std::optional<std::uint32_t> lecture);
+
+  const World& world_;
   Schedule schedule_;
   const RunClock& clock_;
   std::filesystem::path records_;
   Questions questions_;
-  std::size_t keys_seen_ = 0;
+  // For each lecture whose keys an event waits for. None stands for any lecture.
+  std::map<std::optional<std::uint32_t>, std::size_t> keys_seen_;
 };
 
 bool names_hub(const FaultSpec& event);

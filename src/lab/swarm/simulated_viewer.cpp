@@ -79,7 +79,8 @@ bool SimulatedViewer::drain(TrueTime now) {
 }
 
 void SimulatedViewer::dial(ConnectionId id, std::string_view contact, Carrier carrier) {
-  const std::optional<Destination> destination = device_.thread.swarm.directory.find(contact);
+  const std::optional<Destination> destination =
+      device_.thread.swarm.directory.find(contact, device_.plan.lecture);
   if (destination && (carrier == Carrier::kWebTransport || destination->has_websocket)) {
     const auto open = carrier == Carrier::kWebTransport ? open_webtransport : open_websocket;
     connections_.push_back({id, open(now(), id, *destination, device_, *this)});
@@ -101,7 +102,9 @@ void SimulatedViewer::hang_up(ConnectionId id) {
 }
 
 std::vector<std::string> SimulatedViewer::contacts() {
-  return device_.thread.swarm.directory.contacts(device_.plan.contacts);
+  const SwarmCommons& swarm = device_.thread.swarm;
+  return swarm.directory.contacts(
+      first_contacts(device_.plan, swarm.timetable[device_.plan.lecture].placement));
 }
 
 void SimulatedViewer::on_born(ViewerId id) {

@@ -46,7 +46,9 @@ class SimulatedViewer final : LabViewer {
   void send(ConnectionId id, ByteView message) override;
   void hang_up(ConnectionId id) override;
   std::vector<std::string> contacts() override;
-  [[nodiscard]] std::string stream_name() const override { return device_.thread.swarm.directory.stream(); }
+  [[nodiscard]] std::string stream_name() const override {
+    return device_.thread.swarm.directory.stream(device_.plan.lecture);
+  }
   [[nodiscard]] bool has_websocket() const override { return device_.thread.swarm.directory.has_websocket(); }
   void on_born(ViewerId id) override;
   void on_vanished() override;

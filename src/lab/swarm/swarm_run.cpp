@@ -89,8 +89,6 @@ class Progress {
 
 void run_swarm(const World& world, const SwarmRunOptions& options, std::ostream& out,
                std::ostream& progress) {
-  if (world.names_lectures())
-    throw std::runtime_error("lectures: a swarm watches only one: use `holdfast sim`");
   if (!options.viewer_events_only) refuse_server_events(world.scenario());
   if (options.hubs == nullptr && std::ranges::any_of(world.scenario().events, names_hub)) {
     throw std::runtime_error("events: a swarm cannot see which relay is the `hub`; pass --hubs-from-stdin");

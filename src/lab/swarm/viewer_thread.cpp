@@ -1,6 +1,7 @@
 #include "lab/swarm/viewer_thread.h"
 
 #include "lab/swarm/warm_up.h"
+#include "lab/world/notes.h"
 
 namespace holdfast::inline lab {
 namespace {
@@ -13,16 +14,16 @@ constexpr std::size_t kBusyRound = 128;
 
 ViewerThread::ViewerThread(SwarmCommons& swarm, const std::vector<std::uint32_t>& viewers, RecordStore* store,
                            std::span<std::atomic<Standing>> standings)
-    : commons_(swarm),
-      recorder_(store != nullptr ? store->open_log({NodeRole::kViewers}, wall_)
-                                 : std::make_unique<NullRecorder>()),
-      wake_at_(viewers.size()) {
+    : commons_(swarm), wake_at_(viewers.size()) {
   for (const std::uint32_t index : viewers) {
     const ViewerPlan& plan = swarm.world.viewers()[index];
     SharedLink* shared_link =
         plan.group ? &groups_.try_emplace(*plan.group, swarm.world.groups()[*plan.group]).first->second
                    : nullptr;
-    const SimulatedViewer::Outputs outputs{*recorder_, store, standings[index], wake_at_[viewers_.size()]};
+    std::unique_ptr<Recorder>& log = logs_[plan.lecture];
+    const LogOwner owner{.role = NodeRole::kViewers, .lecture = noted_id(swarm.world, plan.lecture)};
+    if (!log) log = store != nullptr ? store->open_log(owner, wall_) : std::make_unique<NullRecorder>();
+    const SimulatedViewer::Outputs outputs{*log, store, standings[index], wake_at_[viewers_.size()]};
     by_index_[index] = &viewers_.emplace_back(commons_, plan, shared_link, outputs);
   }
   thread_ = std::thread([this] {

@@ -42,7 +42,7 @@ class ViewerThread {
 
   ThreadCommons commons_;
   WallClock wall_;
-  std::unique_ptr<Recorder> recorder_;
+  std::map<std::uint32_t, std::unique_ptr<Recorder>> logs_;  // by lecture
   std::map<std::uint32_t, SharedLink> groups_;
   std::vector<TrueTime> wake_at_;
   std::deque<SimulatedViewer> viewers_;

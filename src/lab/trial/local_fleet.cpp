@@ -7,8 +7,10 @@
 #include <fstream>
 #include <limits>
 
+#include "core/wire/lecture_id.h"
 #include "lab/swarm/interrupt.h"
 #include "lab/swarm/warm_up.h"
+#include "lab/world/timetable.h"
 #include "service/access/secrets.h"
 #include "transport/net/addresses.h"
 
@@ -36,15 +38,26 @@ void step_wall_clock(Process& server, Duration step) {
 
 std::string LocalFleet::name_of(Party server) const {
   if (!server.is_encoder()) return fmt::format("relay-{}", server.index);
-  return world_.encoder_count() == 1 ? "encoder" : fmt::format("encoder-{}", server.index + 1);
+  const Lecture& lecture = world_.lectures()[server.lecture()];
+  return (world_.names_lectures() ? lecture.name + "-" : "") +
+         (lecture.encoders == 1 ? "encoder" : fmt::format("encoder-{}", server.slot() + 1));
 }
 
 LocalFleet::LocalFleet(const World& world, FleetOptions options)
     : world_(world), options_(std::move(options)), servers_(plan(world)), switch_(world, fleet_addresses()) {
   options_.environment.push_back("HOLDFAST_FLEET_SECRET=" + make_secret());
-  for (const auto& [party, server] : servers_) start(party);
+  for (auto& [party, server] : servers_) {
+    const TrueTime from = party.is_encoder() ? world.lectures()[party.lecture()].from : TrueTime{};
+    if (from > TrueTime{}) {
+      server.dead_until = from;
+    } else {
+      start(party);
+    }
+  }
   const Instant deadline = monotonic_now() + kStartTime;
-  for (const auto& [party, server] : servers_) await(party, deadline);
+  for (const auto& [party, server] : servers_) {
+    if (server.process) await(party, deadline);
+  }
 }
 
 std::map<Party, LocalFleet::Server> LocalFleet::plan(const World& world) {
@@ -76,20 +89,59 @@ FleetConfig LocalFleet::write_config() const {
   relays.reserve(world_.relays().size());
   for (const RelayPlan& relay : world_.relays())
     relays.push_back({raw(relay.id), world_.scenario().sites[relay.site].name});
-  return {encoders, relays};
+  if (!world_.names_lectures()) return {encoders, relays};
+  for (ListedRelay& relay : relays)
+    relay.advertise = loopback(servers_.at(Party::relay(RelayId{relay.id})).viewer_port);
+  std::vector<StreamSettings> streams;
+  for (const PlacedLecture& placed : place_timetable(world_)) {
+    const auto lecture = static_cast<std::uint32_t>(streams.size());
+    StreamSettings& stream = streams.emplace_back(StreamSettings{world_.lectures()[lecture].name});
+    for (std::uint32_t slot = 0; slot < world_.encoder_count(lecture); ++slot)
+      stream.encoders.push_back(format_address(switch_.public_address(Party::encoder(slot, lecture))));
+    for (const RelayId relay : placed.placement.relays) stream.carriers.push_back(raw(relay));
+  }
+  return {{loopback_address(silent_port_.port())}, relays, kFrontDoorStream, streams};
+}
+
+std::vector<std::string> LocalFleet::encoder_arguments(Party party) const {
+  const Lecture& lecture = world_.lectures()[party.lecture()];
+  const TrueTime screen_started =
+      screen_started_ + lecture.from - Duration{1s} * lecture.first_frame / lecture.stream.fps;
+  std::vector<std::string> arguments{"encoder", fmt::format("--id={}", party.slot() + 1),
+                                     "--listen=" + loopback(servers_.at(party).fleet_port),
+                                     fmt::format("--max-mbps={}", lecture.max_mbps),
+                                     fmt::format("--screen-started-us={}", screen_started.count())};
+  if (lecture.playout_ms) arguments.push_back(fmt::format("--playout-ms={}", *lecture.playout_ms));
+  if (world_.names_lectures())
+    append(arguments,
+           {"--stream=" + lecture.name, fmt::format("--seed={}", world_.content_seed(party.lecture()))});
+  append(arguments, options_.encoder_arguments);
+  return arguments;
+}
+
+// Either encoder may be down, so each is told once it is up.
+TrueTime LocalFleet::end_lectures(TrueTime now) {
+  TrueTime next = kForever;
+  for (const auto& [party, server] : servers_) {
+    if (!party.is_encoder() || ending_.contains(party)) continue;
+    const Lecture& lecture = world_.lectures()[party.lecture()];
+    if (now < lecture.until) next = std::min(next, lecture.until);
+    if (now < lecture.until || !is_running(party)) continue;
+    Launch launch{.program = options_.program,
+                  .arguments = {"lecture", "end", format_lecture_id(lecture.id), "--stream=" + lecture.name,
+                                "--admin=" + loopback(server.admin_port), config_.flag()},
+                  .environment = options_.environment};
+    if (!options_.logs.empty()) launch.log = options_.logs / (name_of(party) + "-end.log");
+    ending_[party] = std::make_unique<Process>(launch);
+  }
+  return next;
 }
 
 void LocalFleet::start(Party party) {
   Server& server = servers_.at(party);
   Launch launch{.program = options_.program, .environment = options_.environment};
   if (party.is_encoder()) {
-    launch.arguments = {"encoder", fmt::format("--id={}", party.index + 1),
-                        "--listen=" + loopback(server.fleet_port),
-                        fmt::format("--max-mbps={}", world_.scenario().max_mbps),
-                        fmt::format("--screen-started-us={}", screen_started_.count())};
-    if (const auto playout_ms = world_.scenario().playout_ms)
-      launch.arguments.push_back(fmt::format("--playout-ms={}", *playout_ms));
-    append(launch.arguments, options_.encoder_arguments);
+    launch.arguments = encoder_arguments(party);
   } else {
     const RelayPlan& relay = world_.relay(RelayId{party.index});
     launch.arguments = {"relay",
@@ -125,7 +177,9 @@ void LocalFleet::await(Party party, Instant deadline) {
 void LocalFleet::read_news(Party party, Duration timeout) {
   Server& server = servers_.at(party);
   const std::optional<std::string> line = server.process->read_line(timeout);
-  if (!line || !line->starts_with(party.is_encoder() ? R"({"ready")" : R"({"attached")")) return;
+  if (!line ||
+      !line->starts_with(party.is_encoder() || world_.names_lectures() ? R"({"ready")" : R"({"attached")"))
+    return;
   server.up = true;
   // Its machine's clocks stay wrong across a restart.
   if (server.drift_ppm != 0) server.process->signal(SIGRTMIN, server.drift_ppm);
@@ -173,7 +227,7 @@ void LocalFleet::restart_gently(Party party) {
 }
 
 TrueTime LocalFleet::tend(TrueTime now) {
-  TrueTime next = kForever;
+  TrueTime next = end_lectures(now);
   for (auto& [party, server] : servers_) {
     if (server.paused_until && now >= *server.paused_until) {
       server.paused_until.reset();

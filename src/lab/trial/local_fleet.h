@@ -12,6 +12,9 @@
 
 namespace holdfast::inline lab {
 
+// With several lectures, the stream of [fleet]. It has no encoder, and only lets a swarm find every relay.
+inline constexpr const char* kFrontDoorStream = "trial.front-door";
+
 struct FleetOptions {
   std::filesystem::path program = holdfast_program();
   std::filesystem::path records;  // the servers keep none if it is empty
@@ -33,8 +36,8 @@ struct ServerUsage {
 // It belongs to one thread.
 class LocalFleet {
  public:
-  // Returns once every relay is attached. Throws std::runtime_error, with the server's own complaint, if one
-  // does not come up.
+  // Returns once every relay is attached, or is ready if there are several lectures. Throws
+  // std::runtime_error, with the server's own complaint, if one does not come up.
   LocalFleet(const World& world, FleetOptions options);
 
   // HOST:PORT of each relay's page, in the order of World::relays(). A restart keeps it.
@@ -44,8 +47,8 @@ class LocalFleet {
   void apply(const Fault& fault, const RunClock& clock);
   // SIGTERM: the server hands over its work and exits, and tend() starts it again.
   void restart_gently(Party party);
-  // Ends the kills and pauses whose time is up, and notices servers that have ended. Call it often, and at
-  // the time that it returns.
+  // Begins and ends lectures, ends the kills and pauses whose time is up, and notices servers that have
+  // ended. Call it often, and at the time that it returns.
   TrueTime tend(TrueTime now);
   // Whether the server runs now, and has been attached since it started.
   [[nodiscard]] bool is_up(Party server) const { return servers_.at(server).up; }
@@ -56,7 +59,8 @@ class LocalFleet {
   [[nodiscard]] Address admin_address(Party server) const {
     return loopback_address(servers_.at(server).admin_port.port());
   }
-  // `encoder`, `encoder-1`, `encoder-2` or `relay-N`.
+  // `encoder`, `encoder-1`, `encoder-2` or `relay-N`. With several lectures, an encoder's begins with its
+  // lecture's.
   [[nodiscard]] std::string name_of(Party server) const;
 
   // One line for each server that ended unasked. It stays down.
@@ -86,6 +90,9 @@ class LocalFleet {
   [[nodiscard]] std::map<Party, Address> fleet_addresses() const;
   [[nodiscard]] FleetConfig write_config() const;
   void start(Party party);
+  [[nodiscard]] std::vector<std::string> encoder_arguments(Party party) const;
+  // Returns when the next is due to end.
+  TrueTime end_lectures(TrueTime now);
   void await(Party party, Instant deadline);
   void read_news(Party party, Duration timeout);
   void bury(Server& server, const Ending& ending);
@@ -96,8 +103,10 @@ class LocalFleet {
   TrueTime screen_started_ = WallClock().now();
   std::map<Party, Server> servers_;
   FleetSwitch switch_;
+  PortLock silent_port_;  // where the front door's encoder would be
   FleetConfig config_ = write_config();
   std::vector<std::string> crashes_;
+  std::map<Party, std::unique_ptr<Process>> ending_;  // `holdfast lecture end`, by the encoder that it tells
 };
 
 }  // namespace holdfast::inline lab

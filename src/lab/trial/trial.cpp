@@ -1,6 +1,6 @@
 #include "lab/trial/trial.h"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include <fstream>
 #include <nlohmann/json.hpp>
@@ -26,10 +26,16 @@ constexpr Duration kSwarmPatience = 60s;
 constexpr double kRecordBytesPerViewerSecond = 5000;
 // Past these one machine measures only itself.
 constexpr std::size_t kMaxRelays = 250;
+constexpr std::size_t kMaxLectures = 64;
 constexpr std::size_t kMaxViewers = 20000;
 
-void refuse_unfit(const World& world) {
-  if (world.names_lectures()) throw std::runtime_error("lectures: a trial runs only one: use `holdfast sim`");
+void refuse_unfit(const World& world, const TrialOptions& options) {
+  if (world.lectures().size() > kMaxLectures)
+    throw std::runtime_error(
+        fmt::format("lectures: a trial runs at most {}: use `holdfast sim`", kMaxLectures));
+  if (world.names_lectures() && !options.input.empty())
+    throw std::runtime_error(
+        "--input: the scenario has several lectures, and each has a synthetic stream of its own");
   if (std::ranges::count(world.scenario().events, Disruption::kSource, &FaultSpec::kind) > 0)
     throw std::runtime_error("events: a trial cannot take an encoder's source away: use `holdfast sim`");
   if (world.relays().size() > kMaxRelays || world.viewers().size() > kMaxViewers) {
@@ -45,13 +51,19 @@ struct Credentials {
   // Wide enough for any step of a server's clock.
   static constexpr std::chrono::years kMargin{32};
 
-  Credentials() {
+  explicit Credentials(const World& world) {
     const auto now = std::chrono::floor<std::chrono::seconds>(std::chrono::system_clock::now());
-    ticket = sign_ticket({ServerSettings().stream, "", now - kMargin, now + kMargin}, signing_key);
+    const auto sign = [&](const std::string& stream) {
+      return sign_ticket({stream, "", now - kMargin, now + kMargin}, signing_key);
+    };
+    ticket = sign(world.names_lectures() ? kFrontDoorStream : ServerSettings().stream);
+    for (const LectureSpec& lecture : world.scenario().lectures)
+      lecture_tickets.push_back(sign(lecture.name));
   }
 
   std::string signing_key = make_secret();
   std::string ticket;
+  std::vector<std::string> lecture_tickets;
 };
 
 FleetOptions fleet_options(const World& world, const TrialOptions& options, const fs::path& records,
@@ -60,7 +72,9 @@ FleetOptions fleet_options(const World& world, const TrialOptions& options, cons
                      .records = records,
                      .logs = records,
                      .environment = {"HOLDFAST_ACCESS_SIGNING_KEYS=" + credentials.signing_key}};
-  if (options.input.empty()) {
+  if (world.names_lectures()) {
+    fleet.encoder_arguments = {"--scenario", scenario_file};
+  } else if (options.input.empty()) {
     fleet.encoder_arguments = {"--scenario", scenario_file, "--seed", std::to_string(world.content_seed())};
   } else {
     fleet.encoder_arguments = {"--input=" + options.input};
@@ -110,9 +124,10 @@ class Trial {
     const std::optional<std::string> first_line = swarm_.read_line(kSwarmPatience);
     if (!first_line) throw std::runtime_error("the swarm did not start");
     const RunClock clock(TrueTime{nlohmann::json::parse(*first_line).at("start_us").get<std::int64_t>()});
-    progress_ << fmt::format("{}, seed {}: {} relays are up; watch at http://{}/?ticket={}\n",
-                             world_.scenario().name, world_.seed(), world_.relays().size(),
-                             fleet_.relay_addresses().front(), credentials_.ticket);
+    progress_ << fmt::format(
+        "{}, seed {}: {} relays are up; watch at http://{}/?ticket={}\n", world_.scenario().name,
+        world_.seed(), world_.relays().size(), fleet_.relay_addresses().front(),
+        world_.names_lectures() ? credentials_.lecture_tickets.front() : credentials_.ticket);
     bytes_before_start_ = fleet_.bytes_between_servers();
     LiveSchedule schedule(world_, clock, records_,
                           {.is_admitted = [](std::uint32_t /*viewer*/) { return false; },
@@ -150,6 +165,9 @@ class Trial {
                   .arguments = {"swarm", scenario_file, "--seed", std::to_string(world_.seed()), "--records",
                                 records_, "--viewer-events-only", "--hubs-from-stdin", "--end-silently"},
                   .environment = {"HOLDFAST_TICKET=" + credentials_.ticket}};
+    if (world_.names_lectures())
+      launch.environment.push_back(
+          fmt::format("HOLDFAST_LECTURE_TICKETS={}", fmt::join(credentials_.lecture_tickets, ",")));
     for (const std::string& relay : fleet_.relay_addresses()) launch.arguments.push_back("--relay=" + relay);
     return launch;
   }
@@ -180,7 +198,7 @@ class Trial {
   fs::path records_;
   std::ostream& progress_;
   RecordStore& store_;
-  Credentials credentials_;
+  Credentials credentials_{world_};
   LocalFleet fleet_;
   HubSurvey survey_{world_, fleet_};
   std::uint64_t bytes_before_start_ = 0;  // between servers
@@ -192,7 +210,7 @@ class Trial {
 
 std::optional<TrialResult> run_trial(const World& world, const TrialOptions& options,
                                      std::ostream& progress) {
-  refuse_unfit(world);
+  refuse_unfit(world, options);
   require_no_records(options.records);
   const double viewer_seconds = static_cast<double>(world.viewers().size()) * world.scenario().duration_s;
   std::optional<ScratchFolder> scratch;

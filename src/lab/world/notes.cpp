@@ -20,10 +20,6 @@ Duration least_encoder_rtt(const World& world, std::uint32_t lecture) {
                   world.encoder_rtt(world.encoder_count(lecture) - 1, lecture));
 }
 
-LectureId noted_id(const World& world, std::uint32_t lecture) {
-  return world.names_lectures() ? world.lectures()[lecture].id : LectureId{};
-}
-
 // The one lecture that a server's fault touches, if there is such a one.
 std::optional<std::uint32_t> lecture_of(const World& world, const Fault& fault) {
   if (!world.names_lectures()) return 0;
@@ -94,6 +90,10 @@ void note_viewer(const World& world, const ViewerPlan& plan, TrueTime start, Rec
 }
 
 }  // namespace
+
+LectureId noted_id(const World& world, std::uint32_t lecture) {
+  return world.names_lectures() ? world.lectures()[lecture].id : LectureId{};
+}
 
 void note_world(const World& world, TrueTime start, RecordStore& store) {
   note_run(world, start, store);

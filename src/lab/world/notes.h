@@ -10,4 +10,7 @@ namespace holdfast::inline lab {
 void note_world(const World& world, TrueTime start, RecordStore& store);
 void note_fault(const World& world, const Fault& fault, TrueTime start, RecordStore& store);
 
+// None if the scenario names no lectures.
+LectureId noted_id(const World& world, std::uint32_t lecture);
+
 }  // namespace holdfast::inline lab

@@ -122,9 +122,10 @@ TrueTime Schedule::earliest_due(TrueTime now) const {
   return earliest;
 }
 
-void Schedule::on_key_frame(TrueTime made_at, std::uint32_t lecture) {
+void Schedule::on_key_frame(TrueTime made_at, std::optional<std::uint32_t> lecture) {
   for (auto each = pending_.rbegin(); each != pending_.rend() && each->at <= made_at; ++each) {
-    if (world_.scenario().events[each->event].who.lecture.value_or(lecture) != lecture) continue;
+    const std::optional<std::uint32_t> awaited = world_.scenario().events[each->event].who.lecture;
+    if (awaited && awaited != lecture) continue;
     if (each->after_key) each->due = std::min(each->due, made_at + *each->after_key);
     each->after_key.reset();
   }

@@ -19,7 +19,7 @@ class Schedule {
   // The same, if a key frame were made at `now`.
   [[nodiscard]] TrueTime earliest_due(TrueTime now) const;
   // An event on one lecture's viewers or encoder waits for a key of that lecture.
-  void on_key_frame(TrueTime made_at, std::uint32_t lecture = 0);
+  void on_key_frame(TrueTime made_at, std::optional<std::uint32_t> lecture = 0);
   // The faults that start at `now`. The driver gives each to its target's link, and does the rest itself.
   std::vector<Fault> take_due(TrueTime now, const Observer& observer);
 

@@ -246,7 +246,7 @@ Records read_records(const fs::path& folder) {
   return read_files(files);
 }
 
-EncodersProgress read_encoders_progress(const fs::path& folder) {
+EncodersProgress read_encoders_progress(const fs::path& folder, LectureId lecture) {
   std::vector<fs::path> files = record_files(folder);
   std::erase_if(files,
                 [](const fs::path& path) { return !path.filename().string().starts_with("encoder-"); });
@@ -254,6 +254,7 @@ EncodersProgress read_encoders_progress(const fs::path& folder) {
   EncodersProgress progress;
   TrueTime newest{};
   for (const StoredLog& log : records.logs) {
+    if (lecture != LectureId{} && log.owner.lecture != lecture) continue;
     EventReader reader(log);
     for (StampedEvent stamped; reader.next(stamped);) {
       if (stamped.event.kind != EventKind::kMade) continue;

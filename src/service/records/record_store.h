@@ -22,7 +22,7 @@ struct LogOwner {
   NodeRole role{};
   RelayId relay{};
   std::uint32_t encoder = 0;  // its index
-  LectureId lecture{};        // none before version 3, and for a swarm's viewers
+  LectureId lecture{};        // none before version 3, and for a swarm whose scenario names none
 };
 
 // One log of events, ready to be read with EventReader.
@@ -82,7 +82,7 @@ struct EncodersProgress {
   std::uint32_t newest_maker = 0;    // the encoder that made the newest frame
 };
 
-// Cheap enough to poll while the run goes on.
-EncodersProgress read_encoders_progress(const std::filesystem::path& folder);
+// Cheap enough to poll while the run goes on. With no `lecture`, it is of them all.
+EncodersProgress read_encoders_progress(const std::filesystem::path& folder, LectureId lecture = {});
 
 }  // namespace holdfast::inline service

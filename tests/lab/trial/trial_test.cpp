@@ -107,6 +107,23 @@ class RealProcesses : public testing::Test {
   TrialResult result;
 };
 
+TEST_F(RealProcesses, CarryLecturesThatComeAndGo) {
+  auto scenario =
+      nlohmann::json::parse(std::ifstream(HOLDFAST_SOURCE_DIR "/scenarios/cases/three-lectures.json"));
+  scenario.merge_patch(nlohmann::json::parse(R"({"duration_s": 24, "checks": {"refusals": "none"}, "events": [
+    {"at_s": 6, "kind": "kill", "who": {"role": "encoder", "lecture": "algebra"}, "for_s": 2, "after_key_ms": 100}]})"));
+  scenario["sites"][0]["max_viewers"] = 20;
+  result = run_trial(world_of(scenario), options, progress).value();
+  expect_safe(result.report);
+  EXPECT_THAT(result.crashes, IsEmpty());
+  EXPECT_THAT(progress.str(), HasSubstr("kill of algebra-encoder-1"));
+  ASSERT_EQ(result.report.lectures.size(), 3U);
+  for (const auto& [name, figures] : result.report.lectures) EXPECT_GT(figures.frames_displayed, 0U) << name;
+  EXPECT_EQ(result.report.violations(Rule::kEarlyEnd), 0U);
+  // Botany's eight have been told.
+  EXPECT_EQ(watching_at_the_end(read_records(scratch.path())), 16U);
+}
+
 TEST_F(RealProcesses, OutliveEveryEventOnServers) {
   const Records records = run(small_scenario(28, R"([
     {"at_s": 1, "after_key_ms": 20, "kind": "pause", "who": {"relay_ids": [1]}, "for_s": 2},
