@@ -3,6 +3,7 @@
 #include <numeric>
 #include <vector>
 
+#include "core/base/invariant.h"
 #include "kits/av1_kit/planning.h"
 #include "media/av1/dav1d_decoder.h"
 #include "media/av1/frame_coder.h"
@@ -28,6 +29,8 @@ struct CodedStream {
   const Frame& add(const SharedPicture& picture, const EncodeRequest& request,
                    std::uint32_t step_bytes = UINT32_MAX) {
     Bytes payload = coder.encode(now(), picture, request, step_bytes).value();
+    put_off = payload.empty() ? put_off + 1 : 0;
+    invariant(put_off <= most_put_off, "no more captures are put off than the test allows");
     Picture shown = payload.empty() ? frames.back().shown : decoder.decode(payload).value();
     last = picture;
     return frames.emplace_back(request, std::move(payload), std::move(shown), coder.spine());
@@ -56,6 +59,8 @@ struct CodedStream {
                            [](std::size_t sum, const Frame& frame) { return sum + frame.payload.size(); });
   }
 
+  int most_put_off = 0;  // in a row
+  int put_off = 0;
   FrameCoder coder;
   Planning planning;
   Dav1dDecoder decoder;

@@ -57,6 +57,7 @@ void SourceDriver::poll() {
   while (auto encoded = source_->take_encoded(now)) {
     invariant(!encoded->is_wrong, "every frame passes its check");
     if (encoded->is_put_off) {
+      invariant(++put_off_ <= 3, "three captures in a row are put off at most");
       planning_.on_made(0);
       unfinished_.reset();
       continue;
@@ -66,6 +67,7 @@ void SourceDriver::poll() {
                       : *std::exchange(unfinished_, std::nullopt);
     frame.payload = std::move(encoded->payload);
     frame.finished = now;
+    if (!encoded->is_join_key) put_off_ = 0;
     if (!encoded->is_join_key) source_->keep(sealing_.seal(frame.request, frame.payload));
     if (!encoded->is_join_key) planning_.on_made(frame.payload.size());
     if (!encoded->is_join_key && frame.request.kind != FrameKind::kInner) spine_ = encoded->id;

@@ -57,6 +57,7 @@ class SourceDriver {
   std::optional<Frame> unfinished_;
   Instant join_key_begun_;
   FrameId spine_{};
+  int put_off_ = 0;
   std::unique_ptr<Source> source_;
 };
 

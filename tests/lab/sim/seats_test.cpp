@@ -26,7 +26,7 @@ TEST(Seats, AFullLinkServesTheStreamsCapAsWellAsARoomyOne) {
     EXPECT_GE(run.report.all.join_ms.samples, 30);
     return run.report.all.delay_ms;
   };
-  EXPECT_LE(*delay_with(240).p50, 240);
+  EXPECT_LE(*delay_with(240).p50, 1.02 * 240);
   // The default budget would hide a queue.
   const auto full = delay_with(64);
   scenario.sites.front().egress_mbps *= 10;

@@ -77,6 +77,7 @@ TEST_P(OfSize, AnySlotsDecodeExactlyThroughRandomLoss) {
 
 TEST_P(OfSize, AJoinKeyOfAnySpineFrameLeadsOnExactly) {
   CodedStream stream(1);
+  stream.most_put_off = 3;
   for (const SharedPicture& picture : varied_pictures(GetParam())) stream.add(picture);
   JoinKeyCoder join_keys;
   for (std::size_t spine = 0; spine < stream.frames.size(); ++spine) {
@@ -223,6 +224,7 @@ TEST(Av1, SmallTextThatCameAtTheCoarsestQuantizerEndsNearlyAsSharpAsAny) {
       return compare(*text, *part_of(frame.shown, 0, 0, kText)).whole;
     };
     CodedStream stream(2);
+    stream.most_put_off = 3;
     for (int step = 0; step < 8; ++step) stream.add(noise(kSize, step, step < busy_frames ? 120 : 1));
     const double at_first = fidelity(stream.add_to_spine(page(9, grain)));
     for (int step = 0; step < 120; ++step) stream.add(page(9, 1));

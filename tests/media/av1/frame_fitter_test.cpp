@@ -13,6 +13,8 @@ constexpr PictureSize kSize{1280, 720};
 
 class Bound : public testing::TestWithParam<double> {
  protected:
+  Bound() { stream.most_put_off = 3; }
+
   const CodedStream::Frame& show(const SharedPicture& picture, int captures = 1) {
     for (; captures > 0; --captures) {
       const Instant now = stream.now();
