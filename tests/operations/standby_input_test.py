@@ -230,6 +230,17 @@ class StandbyInputTest(ProcessTest):
         until("the end", lambda: self.status(2)["source"] == "ended")
         self.assertTrue(0 < self.frames_of(2) < 13 * FPS, self.frames_of(2))
 
+    @known_issue("other-recording-on-a-standby", "from its middle")
+    def test_another_recording_is_not_played_from_the_leaders_place(self):
+        other = self.record("other.mp4", 12)
+        leader = self.serve("encoder", 1, "--input", self.record("talk.mp4", 20))
+        until("some of it", lambda: self.frames_of(1) > 5 * FPS)
+        self.serve("encoder", 2, "--input", other)
+        time.sleep(1)
+        leader.kill()
+        until("the end", lambda: self.status(2)["source"] == "ended")
+        self.assertFalse(0 < self.frames_of(2) < 8 * FPS, "it was played from its middle")
+
     def test_a_next_lecture_is_refused_beside_one_that_has_ended_and_plays_once_both_were_stopped(self):
         leader = self.serve("encoder", 1, "--input", self.record("first.ts", 2))
         until("the first lecture's end", lambda: self.status(1)["source"] == "ended")

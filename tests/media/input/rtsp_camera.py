@@ -32,22 +32,28 @@ def payloads(unit: bytes) -> list[bytes]:
             + unit[at:at + size] for at in starts]
 
 
+def is_slice(unit: bytes) -> bool:
+    return unit[0] & 31 in (1, 5)
+
+
 def send(port: int) -> None:
     units = re.split(b"\0?\0\0\1", Path(sys.argv[1]).read_bytes())[1:]
     count, stamp = 0, 0
-    for unit in units:
+    for unit, following in zip(units, [*units[1:], b"\0\0"]):
+        # A picture's first slice begins at macroblock 0, which is coded as a set bit.
+        ends_picture = is_slice(unit) and not (is_slice(following) and following[1] < 0x80)
         for index, payload in enumerate(payloads(unit)):
             if unit is units[-1] and index == 1:
                 time.sleep(float(sys.argv[3]))
             count += 1
-            is_last = unit[0] & 31 in (1, 5) and index == len(payloads(unit)) - 1 and "unmarked" not in sys.argv
+            is_last = ends_picture and index == len(payloads(unit)) - 1 and "unmarked" not in sys.argv
             packet = struct.pack(">BBHII", 0x80, is_last << 7 | 96, count, stamp, 1) + payload
             if port:
                 stranger.sendto(packet[:12] + b"\x09\x10", ("127.0.0.1", port))
                 link.sendto(packet, ("127.0.0.1", port))
             else:
                 client.sendall(struct.pack(">cBH", b"$", 0, len(packet)) + packet)
-        stamp += 3000 if unit[0] & 31 in (1, 5) else 0
+        stamp += 3000 if ends_picture else 0
 
 
 link = socket.socket(type=socket.SOCK_DGRAM)

@@ -72,14 +72,15 @@ TEST_F(UdpPort, ShowsNothingOfTheSenderBeforeWhenTheNextOneHasOtherPids) {
 class Rtsp : public InputTest, public testing::WithParamInterface<std::string> {};
 INSTANTIATE_TEST_SUITE_P(Over, Rtsp,
                          testing::Values("tcp 0", "tcp 1", "udp 0", "udp 1", "tcp 0 equal", "tcp 1 equal",
-                                         "udp 0 equal", "tcp 0 unmarked"));
+                                         "udp 0 equal", "tcp 0 unmarked", "tcp 1 unmarked", "udp 0 unmarked",
+                                         "udp 1 unmarked"));
 
 TEST_P(Rtsp, TheLastPictureIsShownWholeWithoutWaitingForTheNext) {
   const std::string file =
       make("screen.h264",
            "-f lavfi -i \"color=s=128x128,geq=lum='if(eq(N,2),200+20*random(1),16)':cb=128:cr=128\" "
            "-frames:v 3 -qp 10 " +
-               kLive + " -threads 1");
+               kLive);
   ToolCommand camera("python3 " INPUT_TESTS "/rtsp_camera.py " + file + " " + GetParam());
   ASSERT_EQ(driver.open({.url = camera.read_line(60s).value()}), "");
   ASSERT_TRUE(driver.run_until([&] { return !driver.frames.empty(); }));
