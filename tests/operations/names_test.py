@@ -120,6 +120,10 @@ class NamesTest(ProcessTest):
                    f"srt://127.0.0.1:{ports['presenter']}?passphrase=four-random-words-here")
         until("the old host to make frames", lambda: metric(old, "frames_total") > 30)
 
+        twin = start_encoder(new)
+        until("a host of the same generation to stand aside", lambda: says(new, "has its id and generation"))
+        twin.kill()
+        twin.wait()
         start_encoder(new, "--generation", 1, "--replaces", f"{old}:{ports['fleet']}")
         until("the old host to say so", lambda: says(old, f"has been moved to {new}"))
         until("the new host to make frames", lambda: metric(new, "frames_total") > 90)

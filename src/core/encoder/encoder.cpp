@@ -56,6 +56,7 @@ class Encoder::Core {
 
   void set_peer(const Address& named) { peer_.on_name_changed(named); }
   void set_replaced(const Address& host) { config_.replaces = host; }
+  void set_namesake(const Address& host) { config_.namesake = host; }
   [[nodiscard]] std::optional<Address> peer() const { return config_.peer; }
   bool declare_peer_dead(Instant now) { return fence_.declare_peer_dead(now); }
   [[nodiscard]] std::vector<Address> children() const { return children_.relay_addresses(); }
@@ -313,6 +314,10 @@ void Encoder::set_peer(const Address& named) {
 
 void Encoder::set_replaced(const Address& host) {
   core_->set_replaced(host);
+}
+
+void Encoder::set_namesake(const Address& host) {
+  core_->set_namesake(host);
 }
 
 std::optional<Address> Encoder::peer() const {

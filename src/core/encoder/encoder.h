@@ -20,6 +20,7 @@ struct EncoderConfig {
   std::uint32_t index = 0;            // 0 or 1. Of two that start together, 0 leads.
   std::uint32_t generation = 0;  // of its slot. The fleet refuses a lower one once this has taken the slot.
   std::optional<Address> replaces;  // the host of the generation before, which may still be running
+  Address namesake;                 // where its own name led when it started, which is mostly to itself
   bool is_replaceable = false;  // hosts may be replaced while they are cut off, so only voters allow a key
   std::optional<Address> peer;  // the other encoder
   std::vector<RelayId> voters;  // sorted, and at most wire::kMaxVoters
@@ -77,6 +78,7 @@ class Encoder {
   // After their names have been resolved again.
   void set_peer(const Address& named);
   void set_replaced(const Address& host);
+  void set_namesake(const Address& host);
   // Where the fleet has the other encoder, which after a move need not be what its name means here.
   [[nodiscard]] std::optional<Address> peer() const;
   // On the operator's word, it makes keys with no votes until it hears the other encoder again. False if it

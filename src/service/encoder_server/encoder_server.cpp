@@ -76,6 +76,8 @@ EncoderServer::EncoderServer(const EncoderSettings& settings, ServerClock& clock
             [this] { encoder_.set_peer(peer_.addresses().front()); }),
       replaced_(basics_.loop(), replaced_hosts(settings), AddressBook::Start::kOnlyOnce,
                 [this] { encoder_.set_replaced(replaced_.addresses().front()); }),
+      own_name_(basics_.loop(), {settings.encoders.at(settings.index())}, AddressBook::Start::kOnlyOnce,
+                [this] { encoder_.set_namesake(own_name_.addresses().front()); }),
       encoder_(basics_.clock().now(), core_config(settings, peer_, replaced_), *source_, lecture_,
                basics_.recorder_following([this] { return lecture_.plan().id; })),
       heartbeats_(monotonic_now(), draw_seed(), settings.server.stream, settings.encoders.size() > 1,
@@ -86,6 +88,7 @@ EncoderServer::EncoderServer(const EncoderSettings& settings, ServerClock& clock
                                   encoder_admin(settings.server, admin_hooks(settings)))) {
   peer_.follow(fleet_.local_address());
   replaced_.follow(fleet_.local_address());
+  own_name_.follow(fleet_.local_address());
   if (const auto admin = parse_host_port(settings.server.admin_listen))
     heartbeats_.set_admin_address(format_host_port({admin->host, admin_port()}));
 }

@@ -64,6 +64,7 @@ class EncoderServer {
   std::unique_ptr<Source> source_;
   AddressBook peer_;  // the other encoder, if any
   AddressBook replaced_;
+  AddressBook own_name_;
   Encoder encoder_;
   HeartbeatCollector heartbeats_;
   std::optional<EncoderCaptions> captions_;

@@ -315,6 +315,18 @@ TEST_F(ChangedName, ThatLeadsToAHostOfTheSameGenerationIsTakenOnlyOnceTheFirstHa
   EXPECT_EQ(status(1).fleet.members, 4U);
 }
 
+// The operator has not raised the generation, and no running relay has seen the name change.
+TEST_F(ChangedName, GivesNoSecondStreamFromAHostThatStartedUnderTheOldRecord) {
+  fleet.encoder(0).set_namesake(MiniFleet::address_of(0));
+  fleet.add_encoder_on_new_host(screen, {.seed = 2, .namesake = MiniFleet::address_of(0)});
+  fleet.run(5s);
+  fleet.add_viewer(fleet.add_relay(kSecond));
+  fleet.run(10s);
+  expect_all_at(0, 4);
+  EXPECT_TRUE(status(1).is_twin);
+  EXPECT_EQ(status(1).keys, 0U);
+}
+
 // Four relays with a member each, of which three vote.
 class MovedOneOfAPair : public testing::Test {
  protected:

@@ -39,10 +39,30 @@ void Tenure::hear(Instant now, const Address& from, const wire::SlotNews& news) 
     predecessor_heard_at_ = now;
     predecessors_input_ = news.input;
   }
-  if (!news.is_question) return;
+  if (!news.is_question) return hear_namesake(now, news);
   wire::SlotNews answer = this->news(now);
   answer.asked = news.asked;
   send_message(port_, from, {}, answer);
+}
+
+// A host that is started with another's file, before the name is pointed at it, must not serve beside that
+// one.
+void Tenure::hear_namesake(Instant now, const wire::SlotNews& answer) {
+  if (answer.asked != namesake_ || answer.speaker != wire::Speaker::kHolder) return;
+  if (answer.life == life_) {
+    next_question_at_ = kNever;
+  } else if (answer.holder.generation == config_.generation && answer.uptime > now - began_at_) {
+    twin_ = namesake_;
+    twin_heard_at_ = now;
+  }
+}
+
+void Tenure::ask_namesake(Instant now) {
+  next_question_at_ = now + kHelloInterval;
+  wire::SlotNews question = slot_.news(now);
+  question.asked = namesake_;
+  question.is_question = true;
+  send_message(port_, namesake_, {}, question);
 }
 
 bool Tenure::poll(Instant now, const Fitness& own) {
@@ -54,7 +74,9 @@ bool Tenure::poll(Instant now, const Fitness& own) {
     has_taken_slot_ = has_taken_slot_ || may_take_slot(now, own);
     if (has_taken_slot_) next_claim_at_ = now;
   }
-  if (now >= deadline()) tell_neighbours(now);
+  if (now >= std::min(slot_.deadline(), next_claim_at_)) tell_neighbours(now);
+  if (std::exchange(namesake_, config_.namesake) != config_.namesake || now >= next_question_at_)
+    ask_namesake(now);
   return is_contested;
 }
 

@@ -25,7 +25,9 @@ class Tenure {
   };
   // Returns true while another host may be making keys in this slot.
   bool poll(Instant now, const Fitness& own);
-  [[nodiscard]] Instant deadline() const { return std::min(slot_.deadline(), next_claim_at_); }
+  [[nodiscard]] Instant deadline() const {
+    return std::min({slot_.deadline(), next_claim_at_, next_question_at_});
+  }
 
   // It may lead, and vote.
   [[nodiscard]] bool holds(Instant now) const { return has_taken_slot_ && !replacement(now); }
@@ -37,6 +39,8 @@ class Tenure {
  private:
   void note_predecessors_relays(Instant now);
   [[nodiscard]] bool may_take_slot(Instant now, const Fitness& own);
+  void ask_namesake(Instant now);
+  void hear_namesake(Instant now, const wire::SlotNews& answer);
   void tell_neighbours(Instant now);
 
   Instant began_at_;
@@ -55,6 +59,8 @@ class Tenure {
   Address twin_;
   Instant twin_heard_at_ = kLongAgo;
   Instant next_claim_at_;
+  Address namesake_;
+  Instant next_question_at_ = kNever;
 };
 
 }  // namespace holdfast::inline core
