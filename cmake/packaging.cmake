@@ -10,7 +10,8 @@ string(REPLACE "Holdfast encoder" "Holdfast encoder %i" unit "${unit}")
 file(WRITE ${PROJECT_BINARY_DIR}/holdfast-encoder@.service "${unit}")
 install(FILES packaging/holdfast-encoder.service ${PROJECT_BINARY_DIR}/holdfast-encoder@.service
         DESTINATION lib/systemd/system)
-holdfast_install_in_both(FILES packaging/holdfast-relay@.service DESTINATION lib/systemd/system)
+holdfast_install_in_both(FILES packaging/holdfast-relay@.service packaging/holdfast-control.service
+                         DESTINATION lib/systemd/system)
 holdfast_install_in_both(FILES packaging/00-holdfast.conf DESTINATION lib/sysctl.d)
 holdfast_install_in_both(FILES packaging/holdfast.conf DESTINATION lib/modules-load.d)
 holdfast_install_in_both(FILES packaging/alerts.yml DESTINATION ${CMAKE_INSTALL_DATADIR}/holdfast)

@@ -41,6 +41,14 @@ If a restarted encoder has a live source and cannot get its end confirmed within
 At first the next lecture began as soon as its source was live. But an operator naturally ends the lecture while OBS is still sending. The tail of physics would then have begun the maths lecture, used up links that were made for it, and
 paged someone when OBS stopped. So a source that outlasts the command is withheld until it comes anew, and `holdfast lecture start` exists for cameras that never do.
 
+## A second wrong guess
+
+At first any page that held an older id was told that its lecture had ended. That was false for a student who came early. If the encoder had been switched off after last week's lecture, the relays still had that lecture's id, and gave it to her. The encoder then started,
+ended it, and told her so. A timetable did the same when it opened a booked lecture in place of the awaited one.
+
+Letting a page go on whenever it had shown nothing was not enough, since a laptop can sleep through physics and wake in maths. So a plan says when its stream last had a lecture on. A page or a pass from after that time
+has waited for the current one. A page that has had a frame makes no such claim, so no clock can carry a watcher over.
+
 ## Timed links
 
 The manual called a link with `--from` and `--valid` one for a single lecture. Two rules to make that true were weighed: it dies with a lecture that began after its start, or with one that ends after its middle. The first kills it at a sound check and

@@ -53,8 +53,10 @@ async function startHall(scope, encoderArgs = []) {
     startEncoder: async (...args) => (hall.encoder = await serve("encoder", ...args)),
     async start() {
       await hall.startEncoder(...encoderArgs);
-      hall.relays = await Promise.all([1, 2].map((id) => serve("relay", "--id", id)));
+      await hall.startRelays();
     },
+    startRelays: async () =>
+      (hall.relays = await Promise.all([1, 2].map((id) => serve("relay", "--id", id)))),
     startControl: () => serve("control", "--address", control),
     book: async (from, until) => {
       const at = (seconds) => new Date(Date.now() + 1000 * seconds).toISOString().replace(/\.\d+/, "");
@@ -208,4 +210,38 @@ scopedTest("a timetable parts two lectures that follow each other at once", asyn
   hall.present("blue");
   await expectToWatch(maths, "blue");
   await expectEndedAfter(physics, ["red"]);
+});
+
+/** A page that goes on to the lecture's new id reloads itself. */
+async function expectToGoOn(tab, begin) {
+  await tab.untilState("notStarted");
+  let hasReloaded = false;
+  tab.page.once("load", () => (hasReloaded = true));
+  await begin();
+  await tab.until("the page to go on", () => hasReloaded);
+  await expectToWatch(tab, "blue");
+}
+
+scopedTest("one who waits while the encoder is off is not told of last week's end", async (scope) => {
+  const hall = await startHall(scope, ["--ends-after-s", "4"]);
+  const presenter = hall.present("red");
+  const physics = await expectToWatch(await hall.open(await hall.command("ticket")), "red");
+  await Promise.all([hall.kill(), presenter.stop()]);
+  await sleep(6000);
+  await hall.startRelays();
+  await expectToGoOn(await hall.open(await hall.command("ticket", "--valid", "5m")), async () => {
+    await hall.startEncoder("--ends-after-s", "4");
+    hall.present("blue");
+  });
+  await expectEndedAfter(physics, ["red"]);
+});
+
+scopedTest("one who waits before a booked lecture opens is let into it", async (scope) => {
+  const hall = await startHall(scope);
+  await hall.startControl();
+  await expectToGoOn(await hall.open(await hall.command("ticket")), async () => {
+    await hall.book(600, 3600);
+    await until("it to open", async () => !/01 of hall/.test(await hall.command("lecture", "list")));
+    hall.present("blue");
+  });
 });

@@ -14,14 +14,21 @@ constexpr Duration kLongestDoubt = 2s;
 
 }  // namespace
 
-LecturePlan successor_of(const LecturePlan& plan, bool is_cut_off) {
+LecturePlan successor_of(const LecturePlan& plan, bool is_cut_off, std::chrono::sys_seconds end) {
   LecturePlan next = plan;
   next.id = next_lecture(plan.id);
   next.revision = 0;
   next.phase = LecturePhase::kAwaited;
   next.needs_new_source = is_cut_off;
   next.held_until = 0;
+  next.last_end = static_cast<std::uint64_t>(std::max(end, {}).time_since_epoch().count());
   return next;
+}
+
+// It errs on the late side.
+std::chrono::sys_seconds LectureLife::last_live(Instant now, const PlanExchange& plans) const {
+  const Duration unseen = plans.plan().phase == LecturePhase::kBegun ? renewal_period() : Duration{};
+  return wall_() + 1s - std::chrono::floor<std::chrono::seconds>(now - plans.revised_at() - unseen);
 }
 
 bool LectureLife::is_abandoned(Instant now, const PlanExchange& plans) const {
@@ -51,7 +58,7 @@ std::optional<LecturePlan> LectureLife::judge(Instant now, const PlanExchange& p
   if (!encoder.leads) return std::nullopt;
   if (is_over) {
     if (encoder.speaks_for_fleet && plans.confirmed_at() > now - kConfirmationLasts)
-      return successor_of(plans.plan(), /*is_cut_off=*/false);
+      return successor_of(plans.plan(), /*is_cut_off=*/false, last_live(now, plans));
     if (live_in_doubt_since_ > now - kLongestDoubt) return std::nullopt;
   }
   LecturePlan plan = plans.plan();

@@ -4,8 +4,8 @@
 
 namespace holdfast::inline control {
 
-// The plan that ends the lecture of `plan`, and awaits its stream's next.
-LecturePlan successor_of(const LecturePlan& plan, bool is_cut_off);
+// The plan that ends the lecture of `plan`, which was on until `end`, and awaits its stream's next.
+LecturePlan successor_of(const LecturePlan& plan, bool is_cut_off, std::chrono::sys_seconds end);
 
 // How a lecture begins and ends when nobody says so. While its source is live, the leading encoder keeps
 // revising the plan. So the plan's age tells any encoder, also after a restart, how long the source has been
@@ -31,6 +31,7 @@ class LectureLife {
 
  private:
   [[nodiscard]] Duration renewal_period() const { return ends_after_ / 10; }
+  [[nodiscard]] std::chrono::sys_seconds last_live(Instant now, const PlanExchange& plans) const;
   [[nodiscard]] bool is_abandoned(Instant now, const PlanExchange& plans) const;
 
   Instant started_at_;

@@ -36,13 +36,14 @@ std::optional<LecturePlan> plan_due(sys_seconds now, const LecturePlan& plan,
                                     std::span<const Booking> bookings) {
   if (!bookings.empty() && bookings.front().id == plan.id) {
     if (!bookings.front().is_over(now)) return std::nullopt;
-    return successor_of(plan, /*is_cut_off=*/true);
+    return successor_of(plan, /*is_cut_off=*/true, now);
   }
   const auto next = std::ranges::find_if(bookings, [&](const Booking& each) { return !each.is_over(now); });
   if (next == bookings.end()) return std::nullopt;
   const bool awaits_presenter = plan.phase == LecturePhase::kAwaited && !next->is_always_on;
   if (now < next->from - (awaits_presenter ? kChangeOfLectures : 0min)) return std::nullopt;
-  LecturePlan opened = successor_of(plan, awaits_presenter && plan.needs_new_source);
+  LecturePlan opened = successor_of(plan, awaits_presenter && plan.needs_new_source, now);
+  if (plan.phase == LecturePhase::kAwaited) opened.last_end = plan.last_end;
   opened.id = next->id;
   opened.held_until =
       static_cast<std::uint64_t>((next->until - kChangeOfLectures).time_since_epoch().count());

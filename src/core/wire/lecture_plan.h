@@ -45,6 +45,7 @@ struct LecturePlan {
   LecturePhase phase{};
   bool needs_new_source = false;  // the last lecture was cut off, so a source that goes on does not begin it
   std::uint64_t held_until = 0;   // in seconds since 1970. Before then it does not end by itself.
+  std::uint64_t last_end = 0;     // the same: when the stream last had a lecture on, before this one
   // Whatever is left empty is as each server's config file has it.
   std::uint32_t max_kbps = 0;
   std::uint32_t booked_seats = 0;
@@ -73,6 +74,7 @@ struct LecturePlan {
     io.tagged(7, self.is_replaceable);
     io.tagged(8, self.needs_new_source);
     io.tagged(9, self.held_until);
+    io.tagged(10, self.last_end);
   }
 };
 

@@ -92,12 +92,17 @@ int http_status(TicketFault fault) {
   }
 }
 
+bool CurrentLecture::is_awaited_by(LectureId told, sys_seconds came_at) const {
+  return are_of_one_stream(told, id) && told < id && came_at > last_end;
+}
+
 std::string sign_ticket(const Ticket& ticket, std::string_view signing_key) {
   json claims{{"stream", ticket.stream}, {"exp", ticket.expires.time_since_epoch().count()}};
   if (!ticket.holder.empty()) claims["sub"] = ticket.holder;
   if (ticket.starts != sys_seconds{}) claims["nbf"] = ticket.starts.time_since_epoch().count();
   if (ticket.is_pass) claims["pass"] = true;
   if (ticket.lecture != LectureId{}) claims["lecture"] = format_lecture_id(ticket.lecture);
+  if (ticket.given_at != sys_seconds{}) claims["iat"] = ticket.given_at.time_since_epoch().count();
   return Jwt::sign(claims, signing_key);
 }
 
@@ -128,7 +133,7 @@ Keyring::Keyring(AccessSettings settings, const std::string& fleet_secret) : set
 }
 
 tl::expected<VerifiedTicket, TicketFault> Keyring::verify(std::string_view text, std::string_view stream,
-                                                          LectureId lecture, sys_seconds now) const try {
+                                                          CurrentLecture lecture, sys_seconds now) const try {
   if (text.empty()) return tl::unexpected(TicketFault::kMissing);
   if (text.size() > kMaxTicketBytes) return tl::unexpected(TicketFault::kMalformed);
   const std::optional<Jwt> jwt = Jwt::parse(text);
@@ -153,14 +158,18 @@ tl::expected<VerifiedTicket, TicketFault> Keyring::verify(std::string_view text,
                 .is_pass = own_key != nullptr && claims.value("pass", false)};
   if (ticket.stream != stream) return tl::unexpected(TicketFault::kWrongStream);
   // A pass of a release that knew no lectures is for the one that the fleet had then.
-  if (ticket.is_pass) ticket.lecture = first_lecture_of(stream);
+  if (ticket.is_pass) {
+    ticket.lecture = first_lecture_of(stream);
+    ticket.given_at = to_time(claims.value("iat", json(0)));
+  }
   // A platform may have a claim of its own by that name.
   const json named = claims.value("lecture", json());
   if (const auto id = parse_hex_id(named.is_string() ? named.get<std::string>() : ""))
     ticket.lecture = LectureId{*id};
-  if (ticket.lecture != LectureId{} && ticket.lecture != lecture) {
-    if (!are_of_one_stream(ticket.lecture, lecture)) return tl::unexpected(TicketFault::kWrongStream);
-    return tl::unexpected(ticket.lecture < lecture ? TicketFault::kEnded : TicketFault::kNotYetValid);
+  if (ticket.lecture != LectureId{} && ticket.lecture != lecture.id &&
+      !lecture.is_awaited_by(ticket.lecture, ticket.given_at)) {
+    if (!are_of_one_stream(ticket.lecture, lecture.id)) return tl::unexpected(TicketFault::kWrongStream);
+    return tl::unexpected(ticket.lecture < lecture.id ? TicketFault::kEnded : TicketFault::kNotYetValid);
   }
   if (now > ticket.expires + kClockLeeway) return tl::unexpected(TicketFault::kExpired);
   if (now < ticket.starts - kClockLeeway) return tl::unexpected(TicketFault::kNotYetValid);

@@ -35,14 +35,24 @@ const char* name(TicketFault fault);
 const char* explain(TicketFault fault);
 int http_status(TicketFault fault);
 
+// The lecture that a stream has now.
+struct CurrentLecture {
+  LectureId id{};
+  std::chrono::sys_seconds last_end = std::chrono::sys_seconds::max();
+
+  // Whoever came after the last lecture was on has been waiting for this one, whatever id it was told.
+  [[nodiscard]] bool is_awaited_by(LectureId told, std::chrono::sys_seconds came_at) const;
+};
+
 // What a ticket says. On the wire it is a JWT.
 struct Ticket {
   std::string stream;
   std::string holder;  // empty on a course link, which a whole class shares
   std::chrono::sys_seconds starts;
   std::chrono::sys_seconds expires;
-  bool is_pass = false;  // given out by a relay for one visit, and never extended
-  LectureId lecture{};   // none if it is for any lecture of the stream, which no pass is
+  bool is_pass = false;               // given out by a relay for one visit, and never extended
+  LectureId lecture{};                // none if it is for any lecture of the stream, which no pass is
+  std::chrono::sys_seconds given_at;  // of a pass
 };
 
 std::string sign_ticket(const Ticket& ticket, std::string_view signing_key);
@@ -64,9 +74,9 @@ class Keyring {
   explicit Keyring(AccessSettings settings, const std::string& fleet_secret = "");
 
   [[nodiscard]] const AccessSettings& settings() const { return settings_; }
-  // For the lecture that the stream has now.
   [[nodiscard]] tl::expected<VerifiedTicket, TicketFault> verify(std::string_view text,
-                                                                 std::string_view stream, LectureId lecture,
+                                                                 std::string_view stream,
+                                                                 CurrentLecture lecture,
                                                                  std::chrono::sys_seconds now) const;
 
  private:

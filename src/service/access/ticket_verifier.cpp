@@ -22,7 +22,7 @@ class TicketVerifier::State : public std::enable_shared_from_this<State> {
     keys_ = std::move(keys);
   }
 
-  JoinDecision join(WallTime now, LectureId lecture, std::string_view text) {
+  JoinDecision join(WallTime now, CurrentLecture lecture, std::string_view text) {
     const auto keys = current_keys();
     if (keys->settings().signing_keys.empty()) return {};
     const auto second = std::chrono::floor<std::chrono::seconds>(now);
@@ -39,11 +39,13 @@ class TicketVerifier::State : public std::enable_shared_from_this<State> {
     pass.expires = visit_end;
     pass.is_pass = true;
     pass.starts = {};
-    pass.lecture = lecture;
+    // A link for one lecture must not gain the next by way of its pass.
+    if (pass.lecture == LectureId{}) pass.given_at = second;
+    pass.lecture = lecture.id;
     return {.pass = sign_ticket(pass, verified->pass_key)};
   }
 
-  ConnectDecision connect(WallTime now, LectureId lecture, std::string_view text) {
+  ConnectDecision connect(WallTime now, CurrentLecture lecture, std::string_view text) {
     const auto keys = current_keys();
     if (keys->settings().signing_keys.empty()) return {};
     const auto verified = keys->verify(text, stream_, lecture, std::chrono::floor<std::chrono::seconds>(now));
@@ -114,11 +116,11 @@ void TicketVerifier::reload(const Keyring& keys) {
   state_->set_keys(std::make_shared<const Keyring>(keys));
 }
 
-JoinDecision TicketVerifier::join(WallTime now, LectureId lecture, std::string_view ticket) const {
+JoinDecision TicketVerifier::join(WallTime now, CurrentLecture lecture, std::string_view ticket) const {
   return state_->join(now, lecture, ticket);
 }
 
-ConnectDecision TicketVerifier::connect(WallTime now, LectureId lecture, std::string_view ticket) {
+ConnectDecision TicketVerifier::connect(WallTime now, CurrentLecture lecture, std::string_view ticket) {
   return state_->connect(now, lecture, ticket);
 }
 

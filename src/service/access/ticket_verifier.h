@@ -44,9 +44,9 @@ class TicketVerifier {
   void reload(const Keyring& keys);
 
   // For GET /join.
-  [[nodiscard]] JoinDecision join(WallTime now, LectureId lecture, std::string_view ticket) const;
+  [[nodiscard]] JoinDecision join(WallTime now, CurrentLecture lecture, std::string_view ticket) const;
   // For each WebTransport or WebSocket /watch.
-  [[nodiscard]] ConnectDecision connect(WallTime now, LectureId lecture, std::string_view ticket);
+  [[nodiscard]] ConnectDecision connect(WallTime now, CurrentLecture lecture, std::string_view ticket);
 
   // Refuses these holders, and no others, as having too many devices.
   void bar(std::vector<HolderTag> holders);

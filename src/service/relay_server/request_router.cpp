@@ -1,5 +1,6 @@
 #include "service/relay_server/request_router.h"
 
+#include <charconv>
 #include <nlohmann/json.hpp>
 
 #include "core/base/terms.h"
@@ -36,6 +37,15 @@ std::optional<HttpResponse> refuse_other_lecture(const HttpRequest& request, Lec
 
 HttpResponse not_found() {
   return {.status = 404, .body = "not found\n"};
+}
+
+// A page that has been shown nothing yet says since when it waits.
+bool has_waited_for(const HttpRequest& request, const CurrentLecture& lecture) {
+  const std::string text = request.query("since");
+  std::int64_t since = 0;
+  std::from_chars(text.data(), text.data() + text.size(), since);
+  return lecture.is_awaited_by(LectureId{parse_hex_id(request.query("lecture")).value_or(0)},
+                               std::chrono::sys_seconds(std::chrono::seconds(since)));
 }
 
 // Mail programs and learning platforms often escape a link's "#", and sometimes its "=" too.
@@ -91,8 +101,13 @@ RequestRouter::RequestRouter(const RelaySettings& settings, const ServerClock& c
                        !is_loopback(parse_host_port(settings.listen).value())),
       clock_(clock),
       verifier_(settings),
-      desk_(settings.access, std::move(on_captions)),
-      lecture_(first_lecture_of(stream_)) {}
+      desk_(settings.access, std::move(on_captions)) {
+  lecture_.publish({first_lecture_of(stream_)});
+}
+
+void RequestRouter::set_lecture(const LecturePlan& plan) {
+  lecture_.publish({plan.id, std::chrono::sys_seconds(std::chrono::seconds(plan.last_end))});
+}
 
 HttpResponse RequestRouter::answer(const HttpRequest& request) {
   if (request.path() == "/captions") return post_captions(request);
@@ -116,13 +131,15 @@ bool RequestRouter::would_expose_ticket(const HttpRequest& request) const {
 }
 
 HttpResponse RequestRouter::join(const HttpRequest& request) const {
-  const LectureId lecture = lecture_;
-  if (auto refused = refuse_other_lecture(request, lecture)) return *std::move(refused);
+  const CurrentLecture lecture = lecture_.get();
+  if (auto refused = refuse_other_lecture(request, lecture.id); refused && !has_waited_for(request, lecture))
+    return *std::move(refused);
   const JoinDecision decision = verifier_.join(clock_.wall(), lecture, request.query("ticket"));
   nlohmann::ordered_json body{{"version", kProtocolVersion},
                               {"fleet_protocol", kFleetProtocolVersion},
                               {"stream", stream_},
-                              {"lecture", format_lecture_id(lecture)},
+                              {"lecture", format_lecture_id(lecture.id)},
+                              {"time", std::chrono::system_clock::to_time_t(clock_.wall())},
                               {"contacts", contacts_.get()}};
   if (id_) {
     body["relay"] = *id_;
@@ -173,11 +190,11 @@ WatchDecision RequestRouter::watch(const HttpRequest& request) {
     return {json_response(
         403, {{"error", "Without tickets, only pages of this machine may watch."}, {"code", "origin"}})};
   }
-  const LectureId lecture = lecture_;
-  if (auto refused = refuse_other_lecture(request, lecture)) return {*std::move(refused)};
+  const CurrentLecture lecture = lecture_.get();
+  if (auto refused = refuse_other_lecture(request, lecture.id)) return {*std::move(refused)};
   ConnectDecision decision = verifier_.connect(clock_.wall(), lecture, request.query("ticket"));
   return {decision.fault == TicketFault::kNone ? HttpResponse() : refusal(decision.fault),
-          std::move(decision.hold), decision.holder, lecture,
+          std::move(decision.hold), decision.holder, lecture.id,
           TabKey{parse_hex_id(request.query("tab")).value_or(0)}};
 }
 

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "core/base/terms.h"
+#include "core/wire/lecture_plan.h"
 #include "service/access/ticket_verifier.h"
 #include "service/caption_desk/caption_desk.h"
 #include "service/server/snapshot.h"
@@ -38,8 +39,8 @@ class RequestRouter {
   // Only the join endpoint can tell a student with no seat that the lecture has not started, or has ended.
   void set_source(SourceState source) { source_ = source; }
   // The stream's earlier lectures have then ended.
-  void set_lecture(LectureId lecture) { lecture_ = lecture; }
-  [[nodiscard]] LectureId lecture() const { return lecture_; }
+  void set_lecture(const LecturePlan& plan);
+  [[nodiscard]] LectureId lecture() const { return lecture_.get().id; }
   [[nodiscard]] TicketVerifier& verifier() { return verifier_; }
   [[nodiscard]] CaptionDesk& desk() { return desk_; }
 
@@ -59,7 +60,7 @@ class RequestRouter {
   TicketVerifier verifier_;
   CaptionDesk desk_;
   Snapshot<std::vector<std::string>> contacts_;
-  std::atomic<LectureId> lecture_;
+  Snapshot<CurrentLecture> lecture_;
   std::atomic<SourceState> source_ = SourceState::kLive;
 };
 

@@ -69,7 +69,7 @@ void ServedStream::begin_lecture() {
   at_last_end_ = status(now());
   caption_port_.reset();
   relay_ = nullptr;
-  router_.set_lecture(keeper_.plan().id);
+  router_.set_lecture(keeper_.plan());
   router_.set_source(SourceState::kNotStarted);
   follow_plan();
 }

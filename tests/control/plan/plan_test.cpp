@@ -54,7 +54,7 @@ TEST_F(Plans, AnOlderOneIsRefusedAndAnsweredWithTheNewer) {
   LecturePlan old = relay.plan();
   old.revision = 999;
   relay.adopt(now, old);
-  encoder.adopt(now, successor_of(old, true));
+  encoder.adopt(now, successor_of(old, true, {}));
   encoder.on_news(now, {}, relay.news(now));
   EXPECT_EQ(number(), 2U);
   deliver(relay);
@@ -64,10 +64,10 @@ TEST_F(Plans, AnOlderOneIsRefusedAndAnsweredWithTheNewer) {
 
 TEST_F(Plans, OneOfAnotherKeyOrStreamOrWithAChangedByteIsRefused) {
   for (PlanExchange other : {make("physics", "another"), make("maths")}) {
-    other.adopt(now, successor_of(other.plan(), true));
+    other.adopt(now, successor_of(other.plan(), true, {}));
     encoder.on_news(now, {}, other.news(now));
   }
-  relay.adopt(now, successor_of(relay.plan(), true));
+  relay.adopt(now, successor_of(relay.plan(), true, {}));
   for (std::size_t place = 0; place < relay.signed_plan().size(); ++place) {
     PlanNews news = relay.news(now);
     news.signed_plan[place] ^= 4U;
@@ -78,8 +78,8 @@ TEST_F(Plans, OneOfAnotherKeyOrStreamOrWithAChangedByteIsRefused) {
 
 TEST_F(Plans, TheLongestNewsOfAFleetWithNoCatalogueKeepsTo256Bytes) {
   PlanExchange plans = make(std::string(kMaxNameBytes, 'x'));
-  LecturePlan plan = successor_of(plans.plan(), true);
-  plan.revision = UINT32_MAX;
+  LecturePlan plan = successor_of(plans.plan(), true, {});
+  plan.revision = plan.held_until = plan.last_end = UINT32_MAX;
   plan.phase = LecturePhase::kPlayedOut;
   plans.adopt(now, plan);
   EXPECT_LE(sizeof(LectureId) + sizeof(SessionId) +
@@ -102,7 +102,7 @@ TEST_F(Plans, ALectureEndsOnlyAfterAnUnbrokenAbsenceOfItsSource) {
 }
 
 TEST_F(Plans, ABookedLectureOutlastsABreak) {
-  LecturePlan booked = successor_of(encoder.plan(), false);
+  LecturePlan booked = successor_of(encoder.plan(), false, {});
   booked.held_until = 3600;
   encoder.adopt(now, booked);
   run(1s, kLive);
@@ -149,12 +149,13 @@ TEST_F(Plans, AnEncoderWithNoDiskLearnsFromARelayThatItsSourceIsOfAnotherLecture
   life = LectureLife(now, kEndsAfter, wall);
   run(250ms, kLive);
   EXPECT_EQ(number(), 2U);
+  EXPECT_NEAR(encoder.plan().last_end, 31, 1) << "and not the hour since";
   EXPECT_FALSE(life.is_left_over(encoder, SourceState::kLive, now - 1s));
 }
 
 TEST_F(Plans, ASourceThatOutlastsAnEndIsLeftOverUntilItComesAnew) {
   run(1s, kLive);
-  encoder.adopt(now, successor_of(encoder.plan(), true));
+  encoder.adopt(now, successor_of(encoder.plan(), true, {}));
   EXPECT_TRUE(life.is_left_over(encoder, SourceState::kLive, kStart));
   EXPECT_TRUE(life.is_left_over(encoder, SourceState::kDisconnected, kNever));
   EXPECT_FALSE(life.is_left_over(encoder, SourceState::kLive, now + 1s));
@@ -170,7 +171,7 @@ class StoredPlans : public Plans {
 
 TEST_F(StoredPlans, AnOlderOneNeverReplacesANewer) {
   EXPECT_FALSE(PlanFile(path).load());
-  encoder.adopt(now, successor_of(encoder.plan(), true));
+  encoder.adopt(now, successor_of(encoder.plan(), true, {}));
   const std::chrono::system_clock::time_point then{1'800'000'000s};
   PlanFile(path).store({encoder.signed_plan(), then});
   PlanFile file(path);

@@ -49,7 +49,7 @@ class TicketVerifierTest : public testing::Test {
   }
 
   const std::string key = make_secret();
-  LectureId lecture = first_lecture_of("lecture");
+  CurrentLecture lecture{first_lecture_of("lecture")};
   std::string key_file;
   RelaySettings settings;
   json claims{{"iss", "https://lms.example.edu"},
@@ -65,17 +65,29 @@ TEST_F(TicketVerifierTest, NoPassOutlivesItsLecture) {
       TicketVerifier(settings).join(kNow, lecture, link()).pass,
       TicketVerifier(settings).join(kNow, lecture, platform::sign_hmac(claims, secret)).pass};
   for (const std::string& pass : passes) EXPECT_EQ(judge(pass, kNow + 2h), kNone);
-  lecture = next_lecture(lecture);
+  lecture = {next_lecture(lecture.id), kNow};
   for (const std::string& pass : passes) EXPECT_EQ(judge(pass), kEnded);
   EXPECT_EQ(judge(link()), kNone) << "a course link is for the next lecture too";
 }
 
+TEST_F(TicketVerifierTest, APassThatWasGivenBetweenLecturesIsForTheOneThatFollows) {
+  const std::string one =
+      sign_ticket({.stream = "lecture", .expires = kNow + 1h, .lecture = lecture.id}, key);
+  const std::string of_one = TicketVerifier(settings).join(kNow, lecture, one).pass;
+  const std::string pass = TicketVerifier(settings).join(kNow, lecture, link()).pass;
+  lecture = {next_lecture(lecture.id), kNow - 1s};
+  EXPECT_EQ(judge(pass, kNow + 2h), kNone);
+  EXPECT_EQ(judge(of_one), kEnded);
+  lecture = {next_lecture(lecture.id), kNow + 2h};
+  EXPECT_EQ(judge(pass, kNow + 2h), kEnded);
+}
+
 TEST_F(TicketVerifierTest, ALinkForOneLectureWorksNeitherBeforeNorAfterIt) {
   const std::string one =
-      sign_ticket({.stream = "lecture", .expires = kNow + 99h, .lecture = next_lecture(lecture)}, key);
+      sign_ticket({.stream = "lecture", .expires = kNow + 99h, .lecture = next_lecture(lecture.id)}, key);
   for (const TicketFault fault : {kNotYetValid, kNone, kEnded}) {
     EXPECT_EQ(judge(one), fault);
-    lecture = next_lecture(lecture);
+    lecture = {next_lecture(lecture.id), kNow};
   }
 }
 
@@ -91,7 +103,7 @@ TEST_F(TicketVerifierTest, AnOldLinkGoesOnWorkingAndAnOldPassEndsWithTheFirstLec
       "aRJ744DVpiyN8jc";
   EXPECT_EQ(judge(old_link), kNone);
   EXPECT_EQ(judge(old_pass), kNone);
-  lecture = next_lecture(lecture);
+  lecture = {next_lecture(lecture.id), kNow};
   EXPECT_EQ(judge(old_link), kNone);
   EXPECT_EQ(judge(old_pass), kEnded);
 }

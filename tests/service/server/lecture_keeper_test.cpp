@@ -45,7 +45,7 @@ class Keeper : public testing::Test {
 
 TEST_F(Keeper, GivesTheCoresNothingOfAnEarlierOrLaterLectureOrOfAnotherStream) {
   const LectureId first = keeper.plan().id;
-  keeper.adopt(successor_of(keeper.plan(), true));
+  keeper.adopt(successor_of(keeper.plan(), true, {}));
   EXPECT_TRUE(reaches_the_cores(datagram_of(keeper.plan().id, wire::Sound{})));
   for (const LectureId other :
        {first, next_lecture(keeper.plan().id), next_lecture(first_lecture_of("maths"))})

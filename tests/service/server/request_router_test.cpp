@@ -39,12 +39,14 @@ std::string gunzip(std::string_view packed) {
 TEST(RequestRouter, JoinGivesTheStreamAndTheContacts) {
   RequestRouter router({.server = {.stream = "a \"b\""}}, kClock);
   router.set_contacts({"home:1", "other:2#hash"});
-  EXPECT_EQ(json::parse(router.answer(get("/join")).body),
-            (json{{"version", kProtocolVersion},
-                  {"fleet_protocol", kFleetProtocolVersion},
-                  {"stream", "a \"b\""},
-                  {"lecture", format_lecture_id(first_lecture_of("a \"b\""))},
-                  {"contacts", {"home:1", "other:2#hash"}}}));
+  json answer = json::parse(router.answer(get("/join")).body);
+  EXPECT_NEAR(answer["time"].get<double>(), std::time(nullptr), 60);
+  answer.erase("time");
+  EXPECT_EQ(answer, (json{{"version", kProtocolVersion},
+                          {"fleet_protocol", kFleetProtocolVersion},
+                          {"stream", "a \"b\""},
+                          {"lecture", format_lecture_id(first_lecture_of("a \"b\""))},
+                          {"contacts", {"home:1", "other:2#hash"}}}));
 }
 
 TEST(RequestRouter, LetsAPageIntoNoOtherLectureThanItsOwn) {
@@ -56,12 +58,15 @@ TEST(RequestRouter, LetsAPageIntoNoOtherLectureThanItsOwn) {
     EXPECT_EQ(router.watch(get("/watch" + query)).response.status, status);
   };
   expect_status(503);
-  router.set_lecture(second);
+  router.set_lecture({.id = second});
   expect_status(200);
   EXPECT_EQ(router.watch(get("/watch" + query)).lecture, second);
   EXPECT_EQ(router.watch(get("/watch" + query)).tab, TabKey{255});
-  router.set_lecture(next_lecture(second));
+  router.set_lecture({.id = next_lecture(second), .last_end = 1000});
   expect_status(410);
+  EXPECT_EQ(router.answer(get("/join" + query + "&since=1000")).status, 410);
+  EXPECT_EQ(router.answer(get("/join" + query + "&since=1001")).status, 200) << "it came after that lecture";
+  EXPECT_EQ(router.watch(get("/watch" + query + "&since=1001")).response.status, 410);
 }
 
 TEST(RequestRouter, ServesThePageOnceAndThenSaysThatItIsUnchanged) {

@@ -2,11 +2,12 @@
 import { queryOf, urlAt } from "../terms";
 import type { Invitation } from "../terms";
 import { recall, remember, streamInLink, ticketInLink } from "./memory";
+import type { Memory } from "./memory";
 
 export type Denial = "ticketMissing" | "ticketEarly" | "ticketExpired" | "ticketInvalid" | "ticketBusy";
 
 export type JoinAnswer =
-  | { outcome: "invited"; invitation: Invitation; hasStarted: boolean; hasEnded: boolean }
+  | { outcome: "invited"; invitation: Invitation; hasStarted: boolean; hasEnded: boolean; time: string }
   /** For good. With `hasNext`, the same link is for the stream's next lecture too. */
   | { outcome: "ended"; hasNext: boolean }
   | { outcome: "denied"; denial: Denial; reason: string }
@@ -36,14 +37,18 @@ function isStrangePage({ ok, status, headers }: Response): boolean {
   return status === networkAuthenticationRequired || (ok && /html/i.test(headers.get("content-type") ?? ""));
 }
 
-async function ask(endpoint: string, ticket: string | null, lecture?: string): Promise<JoinAnswer> {
+async function ask(
+  endpoint: string,
+  ticket: string | null,
+  { lecture, since }: Memory = {},
+): Promise<JoinAnswer> {
   if (ticket !== null && ticket.length > maxTicketLength) {
     const reason = "It is far too long. Copy the link again from your course page.";
     return { outcome: "denied", denial: "ticketInvalid", reason };
   }
   const askedAt = performance.now();
   try {
-    const response = await fetch(endpoint + queryOf({ ticket, lecture, stream: streamInLink() }), {
+    const response = await fetch(endpoint + queryOf({ ticket, lecture, since, stream: streamInLink() }), {
       cache: "no-store",
       signal: AbortSignal.timeout(timeoutMs),
     });
@@ -61,7 +66,7 @@ async function ask(endpoint: string, ticket: string | null, lecture?: string): P
         const id = typeof body.lecture === "string" ? body.lecture : undefined;
         const invitation = { stream: body.stream, lecture: id, tab: recall().tab, contacts, ticket: pass };
         const [hasStarted, hasEnded] = [body.not_started !== true, body.ended === true];
-        return { outcome: "invited", invitation, hasStarted, hasEnded };
+        return { outcome: "invited", invitation, hasStarted, hasEnded, time: String(body.time) };
       }
     }
   } catch (error) {
@@ -75,8 +80,8 @@ async function askForOwnLecture(endpoint: string): Promise<JoinAnswer> {
   const { pass, lecture } = recall();
   const link = ticketInLink();
   // A pass outlasts the link that it was given for.
-  const answer = await ask(endpoint, pass ?? link, lecture);
-  if (answer.outcome === "denied" && pass !== undefined) return ask(endpoint, link ?? pass, lecture);
+  const answer = await ask(endpoint, pass ?? link, recall());
+  if (answer.outcome === "denied" && pass !== undefined) return ask(endpoint, link ?? pass, recall());
   if (answer.outcome !== "ended") return answer;
   const next = await ask(endpoint, link);
   if (lecture === undefined) return next.outcome === "denied" ? answer : next;
@@ -106,6 +111,7 @@ export class Joiner {
       const others = contacts.map(joinEndpointOf);
       this.endpoints = [...new Set([endpoint, "join", ...others.slice(1)])];
       this.failures = 0;
+      if (recall().lecture === undefined) remember({ since: answer.time });
       remember({ lecture, pass: ticket ?? undefined });
     }
     // Once the student has been told, a reload is a wish for the next lecture.

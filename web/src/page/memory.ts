@@ -5,6 +5,8 @@ import type { Seat } from "../terms";
 export interface Memory {
   pass?: string;
   lecture?: string;
+  /** When it began to wait, by a relay's clock. It is forgotten with the first frame. */
+  since?: string;
   /** Lets a relay tell which of its connections are this tab's. */
   tab?: string;
   reloadedToUpdate?: boolean;

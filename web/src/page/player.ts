@@ -103,6 +103,13 @@ export class Player {
       this.finish("ended");
       return;
     }
+    const awaited = this.invitation?.lecture;
+    if (answer.outcome === "invited" && awaited !== undefined && answer.invitation.lecture !== awaited) {
+      // The lecture that it has waited for has got another id, and all that it knows is of the old one.
+      this.finish("joining");
+      location.reload();
+      return;
+    }
     this.witness.onAnswer(answer);
     if (answer.outcome === "invited") {
       this.invitation = answer.invitation;
@@ -156,6 +163,7 @@ export class Player {
 
   private onStatus(status: ViewerStatus, decoder: DecoderName): void {
     this.witness.onStatus(status);
+    if (status.framesVerified > 0 && recall().since !== undefined) remember({ since: undefined });
     if (status.seated) this.captions.onSeated();
     if (status.seated && JSON.stringify(status.seat) !== JSON.stringify(recall().seat))
       remember({ seat: status.seat });
