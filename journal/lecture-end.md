@@ -34,7 +34,8 @@ Three ways to end a live lecture by mistake turned up in the design, and each ha
 - An encoder on the small side of a split has had no source for 5 minutes. It must have a quorum, and know that the other has no source.
 - A step of the wall clock. Ages go by the monotonic clock, and the wall clock counts only across a restart.
 
-If a restarted encoder has a live source and cannot get its end confirmed within 2 s, the lecture goes on. The next presenter is then shown to old pages. That needs a split at the very change of lectures, and ending a live lecture is the worse error.
+A restarted encoder with a live source makes no frame while the end is in doubt. The first version only raced the answer, and with a dead peer it lost by 9 to 12 frames.
+If it cannot get the end confirmed within 2 s, the lecture goes on. The next presenter is then shown to old pages. That needs a split at the very change of lectures, and ending a live lecture is the worse error.
 
 ## A wrong first guess
 

@@ -21,18 +21,18 @@ class Catalogue {
 
   // Gives it an id above `current`, the stream's lecture. If the stream has a booking for those very times,
   // that one is updated instead, so a timetable can be read again.
-  Booking add(sys_seconds now, Booking booking, LectureId current);
+  BookedLecture add(sys_seconds now, BookedLecture booking, LectureId current);
   // Nothing if there is no such booking. No state is ever taken back.
-  std::optional<Booking> advance(LectureId id, Booking::State state);
+  std::optional<BookedLecture> advance(LectureId id, BookedLecture::State state);
 
-  [[nodiscard]] std::optional<Booking> find(LectureId id);
+  [[nodiscard]] std::optional<BookedLecture> find(LectureId id);
   // Those not removed that last beyond `since`, by their starts. An empty `stream` is any.
-  [[nodiscard]] std::vector<Booking> list(const std::string& stream, sys_seconds since);
+  [[nodiscard]] std::vector<BookedLecture> list(const std::string& stream, sys_seconds since);
   // The booking of that id, if any, and the first later one of its stream that is not over.
-  [[nodiscard]] std::vector<Booking> from(sys_seconds now, const LecturePlan& plan);
+  [[nodiscard]] std::vector<BookedLecture> from(sys_seconds now, const LecturePlan& plan);
 
  private:
-  std::vector<Booking> select(const std::string& condition, const Database::Row& values);
+  std::vector<BookedLecture> select(const std::string& condition, const Database::Row& values);
 
   std::recursive_mutex mutex_;
   Database database_;

@@ -19,7 +19,7 @@ void require(bool holds, const char* cause) {
 
 }  // namespace
 
-void require_sound(const Booking& booking) {
+void require_sound(const BookedLecture& booking) {
   require(booking.title.size() <= kMaxTitleBytes, "title: must be at most 200 bytes");
   require(std::ranges::none_of(booking.title, [](unsigned char c) { return c < ' ' || c == 0x7f; }),
           "title: has a line break or another control character");
@@ -33,12 +33,13 @@ LectureId lecture_id_at(std::string_view stream, sys_seconds start) {
 }
 
 std::optional<LecturePlan> plan_due(sys_seconds now, const LecturePlan& plan,
-                                    std::span<const Booking> bookings) {
+                                    std::span<const BookedLecture> bookings) {
   if (!bookings.empty() && bookings.front().id == plan.id) {
     if (!bookings.front().is_over(now)) return std::nullopt;
     return successor_of(plan, /*is_cut_off=*/true, now);
   }
-  const auto next = std::ranges::find_if(bookings, [&](const Booking& each) { return !each.is_over(now); });
+  const auto next =
+      std::ranges::find_if(bookings, [&](const BookedLecture& each) { return !each.is_over(now); });
   if (next == bookings.end()) return std::nullopt;
   const bool awaits_presenter = plan.phase == LecturePhase::kAwaited && !next->is_always_on;
   if (now < next->from - (awaits_presenter ? kChangeOfLectures : 0min)) return std::nullopt;

@@ -15,7 +15,7 @@ inline constexpr std::size_t kMaxTitleBytes = 200;
 // absence of its source ends it as it does any other.
 inline constexpr std::chrono::minutes kChangeOfLectures{15};
 
-struct Booking {
+struct BookedLecture {
   enum class State : std::uint8_t { kPlanned, kEnded, kRemoved };
 
   LectureId id{};
@@ -26,13 +26,13 @@ struct Booking {
   bool is_always_on = false;  // its source never stops, so it begins at `from` with whatever that shows
   State state{};
 
-  friend bool operator==(const Booking&, const Booking&) = default;
+  friend bool operator==(const BookedLecture&, const BookedLecture&) = default;
 
   [[nodiscard]] bool is_over(sys_seconds now) const { return state != State::kPlanned || now >= until; }
 };
 
 // Throws std::invalid_argument that names the field and the cause.
-void require_sound(const Booking& booking);
+void require_sound(const BookedLecture& booking);
 
 // The id that a lecture of the stream would get if it started then. So a later lecture has a higher id, and
 // there is room between two for those that nobody has booked.
@@ -41,6 +41,6 @@ LectureId lecture_id_at(std::string_view stream, sys_seconds start);
 // The plan that should follow `plan`, if one is due. `bookings` are the stream's from that plan's id on, in
 // order.
 std::optional<LecturePlan> plan_due(sys_seconds now, const LecturePlan& plan,
-                                    std::span<const Booking> bookings);
+                                    std::span<const BookedLecture> bookings);
 
 }  // namespace holdfast::inline control

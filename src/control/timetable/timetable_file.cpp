@@ -79,7 +79,7 @@ Cells read_names(CsvReader& reader) {
   return names;
 }
 
-Booking read_booking(const Cells& names, const Cells& cells) {
+BookedLecture read_booking(const Cells& names, const Cells& cells) {
   if (cells.size() > names.size())
     throw std::invalid_argument("has more cells than the first line has names");
   const auto cell = [&](std::string_view name) {
@@ -90,11 +90,11 @@ Booking read_booking(const Cells& names, const Cells& cells) {
   const bool is_always_on = flag == "yes" || flag == "true" || flag == "1";
   if (!is_always_on && !flag.empty() && flag != "no" && flag != "false" && flag != "0")
     throw std::invalid_argument("always_on: must be yes, no or empty");
-  Booking booking{.stream = cell("stream"),
-                  .title = cell("title"),
-                  .from = parse_time("from", cell("from")),
-                  .until = parse_time("until", cell("until")),
-                  .is_always_on = is_always_on};
+  BookedLecture booking{.stream = cell("stream"),
+                        .title = cell("title"),
+                        .from = parse_time("from", cell("from")),
+                        .until = parse_time("until", cell("until")),
+                        .is_always_on = is_always_on};
   require_sound(booking);
   return booking;
 }

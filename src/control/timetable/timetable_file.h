@@ -8,7 +8,7 @@ inline constexpr std::size_t kMaxTimetableBytes = std::size_t{4} << 20;
 
 struct TimetableRow {
   std::size_t line = 0;
-  Booking booking;  // with no id
+  BookedLecture booking;  // with no id
 };
 
 // CSV as spreadsheets save it. Its first line names the columns: stream, from and until, and perhaps title

@@ -61,7 +61,7 @@ class Encoder::Core {
   bool declare_peer_dead(Instant now) { return fence_.declare_peer_dead(now); }
   [[nodiscard]] std::vector<Address> children() const { return children_.relay_addresses(); }
 
-  void withhold_source(bool is_withheld) { inputs_.set_left_over(is_withheld); }
+  void withhold(Withholding withholding) { inputs_.withhold(withholding); }
 
   std::unique_ptr<Core> successor(Instant now, std::uint64_t seed) {
     if ((producer_ && !producer_->wind_down(now)) || source_.following(now) == Following::kBusy)
@@ -328,8 +328,8 @@ bool Encoder::declare_peer_dead(Instant now) {
   return core_->declare_peer_dead(now);
 }
 
-void Encoder::withhold_source(bool is_withheld) {
-  core_->withhold_source(is_withheld);
+void Encoder::withhold(Withholding withholding) {
+  core_->withhold(withholding);
 }
 
 bool Encoder::begin_anew(Instant now, std::uint64_t seed) {

@@ -28,6 +28,12 @@ struct EncoderConfig {
   bool has_only_test_picture = false;  // the operator gave it no input
 };
 
+enum class Withholding : std::uint8_t {
+  kNone,
+  kFrames,  // and sound. It still leads or stands by as its source deserves.
+  kSource,  // which then counts as not started
+};
+
 struct ChildStatus {
   RelayId relay{};
   std::string site;
@@ -84,8 +90,7 @@ class Encoder {
   // On the operator's word, it makes keys with no votes until it hears the other encoder again. False if it
   // has heard that one lately.
   bool declare_peer_dead(Instant now);
-  // While it is withheld, the source counts as not started.
-  void withhold_source(bool is_withheld);
+  void withhold(Withholding withholding);
   // Forgets all of the lecture but its counts. False while the source is still at work on a frame: then give
   // it nothing else, and call this again.
   bool begin_anew(Instant now, std::uint64_t seed);

@@ -55,7 +55,7 @@ void print(const json& lecture, std::ostream& out) {
                      text("state"), text("stream"), text("title").empty() ? "" : "  ", text("title"));
 }
 
-std::string body_of(const Booking& booking, const std::string& where) try {
+std::string body_of(const BookedLecture& booking, const std::string& where) try {
   return json{{"stream", booking.stream},
               {"title", booking.title},
               {"from", format_time(booking.from)},
@@ -87,11 +87,11 @@ bool add_bookings(const Sources& sources, const BookingOrder& order, std::ostrea
                   std::ostream& errors) {
   const ControlClient control(sources);
   if (order.file.empty()) {
-    const Booking booking{.stream = control.stream(),
-                          .title = order.title,
-                          .from = parse_time("--from", order.from),
-                          .until = parse_time("--until", order.until),
-                          .is_always_on = order.is_always_on};
+    const BookedLecture booking{.stream = control.stream(),
+                                .title = order.title,
+                                .from = parse_time("--from", order.from),
+                                .until = parse_time("--until", order.until),
+                                .is_always_on = order.is_always_on};
     require_sound(booking);
     print(control.post("/lectures", body_of(booking, "")), out);
     return true;

@@ -25,16 +25,16 @@ HttpResponse json_response(const ordered_json& body) {
           .body = body.dump(-1, ' ', false, ordered_json::error_handler_t::replace)};
 }
 
-const char* state_of(sys_seconds now, const Booking& booking, const LecturePlan& plan) {
+const char* state_of(sys_seconds now, const BookedLecture& booking, const LecturePlan& plan) {
   if (plan.id == booking.id) {
     if (booking.is_over(now)) return "ending";
     return plan.phase == LecturePhase::kAwaited ? "open" : "begun";
   }
-  if (booking.state == Booking::State::kRemoved) return "removed";
+  if (booking.state == BookedLecture::State::kRemoved) return "removed";
   return booking.is_over(now) || plan.id > booking.id ? "ended" : "planned";
 }
 
-Booking read_booking(const std::string& body) try {
+BookedLecture read_booking(const std::string& body) try {
   // Nothing of a booking is nested, and the parser's values must not be so without a bound.
   const auto json =
       ordered_json::parse(body, [](int depth, auto /*event*/, auto& /*value*/) { return depth < 2; });
@@ -67,14 +67,15 @@ class Exchange {
     const std::string_view verb = path.substr(id_end);
     if (path.front() != '/' || (is_post ? verb != "/end" && verb != "/remove" : !verb.empty()))
       return plain(404, "no such page");
-    const std::optional<Booking> booking =
-        is_post ? catalogue_.advance(id, verb == "/end" ? Booking::State::kEnded : Booking::State::kRemoved)
+    const std::optional<BookedLecture> booking =
+        is_post ? catalogue_.advance(
+                      id, verb == "/end" ? BookedLecture::State::kEnded : BookedLecture::State::kRemoved)
                 : catalogue_.find(id);
     return booking ? json_response(describe(*booking)) : plain(404, "no such lecture was booked");
   }
 
  private:
-  HttpResponse add(const Booking& booking) {
+  HttpResponse add(const BookedLecture& booking) {
     const auto view = views_.find(booking.stream);
     if (view == views_.end())
       throw std::invalid_argument("stream: the fleet's config file has none of that name");
@@ -84,13 +85,13 @@ class Exchange {
   HttpResponse list(const HttpRequest& request) {
     const std::string since = request.query("since");
     ordered_json lectures = ordered_json::array();
-    for (const Booking& booking : catalogue_.list(
+    for (const BookedLecture& booking : catalogue_.list(
              request.query("stream"), since.empty() ? now_ - kListedAfterItsEnd : parse_time("since", since)))
       lectures.push_back(describe(booking));
     return json_response({{"lectures", lectures}});
   }
 
-  ordered_json describe(const Booking& booking) {
+  ordered_json describe(const BookedLecture& booking) {
     const StreamView& view = views_[booking.stream];
     return {{"lecture", format_lecture_id(booking.id)},
             {"stream", booking.stream},

@@ -123,14 +123,21 @@ LectureKeeper::Hooks EncoderServer::lecture_hooks() {
 }
 
 bool EncoderServer::follow_plan(Instant now) {
-  // Not one frame of a new source may go out as part of the old lecture.
   if (life_.seems_over(monotonic_now(), lecture_.plans())) judge_lecture(encoder_.status(now));
   if (is_core_stale_) {
     if (!encoder_.begin_anew(now, draw_seed())) return false;
     is_core_stale_ = false;
     captions_.emplace(draw_seed(), lecture_);
   }
-  encoder_.withhold_source(life_.is_left_over(lecture_.plans(), source_->state(), source_->live_since()));
+  const SourceState source = source_->state();
+  if (life_.is_left_over(lecture_.plans(), source, source_->live_since())) {
+    encoder_.withhold(Withholding::kSource);
+  } else {
+    // Not one frame of a new source may go out as part of the old lecture.
+    const bool is_in_doubt =
+        source == SourceState::kLive && life_.seems_over(monotonic_now(), lecture_.plans());
+    encoder_.withhold(is_in_doubt ? Withholding::kFrames : Withholding::kNone);
+  }
   return true;
 }
 

@@ -14,8 +14,8 @@ constexpr sys_seconds kNow = sys_days(2027y / 2 / 1);
 
 class Bookings : public testing::Test {
  protected:
-  Booking add(minutes from, minutes until, const std::string& stream = "hall",
-              const std::string& title = "") {
+  BookedLecture add(minutes from, minutes until, const std::string& stream = "hall",
+                    const std::string& title = "") {
     return catalogue.add(kNow, {.stream = stream, .title = title, .from = kNow + from, .until = kNow + until},
                          stream == "hall" ? plan.id : first_lecture_of(stream));
   }
@@ -25,12 +25,12 @@ class Bookings : public testing::Test {
 };
 
 TEST_F(Bookings, OfOneStreamNeverOverlapAndHaveIdsInTheOrderOfTheirStarts) {
-  const Booking late = add(2h, 3h);
-  const Booking early = add(1h, 2h);
+  const BookedLecture late = add(2h, 3h);
+  const BookedLecture early = add(1h, 2h);
   EXPECT_LT(early.id, late.id);
   EXPECT_THROW(add(179min, 4h), BookingConflict);
   EXPECT_THROW(add(-2h, -1h), BookingConflict);
-  const Booking elsewhere = add(90min, 3h, "lab");
+  const BookedLecture elsewhere = add(90min, 3h, "lab");
   EXPECT_THAT(catalogue.list("", kNow), ElementsAre(early, elsewhere, late));
   EXPECT_THAT(catalogue.from(kNow, plan), ElementsAre(early));
   plan.id = early.id;
@@ -39,18 +39,19 @@ TEST_F(Bookings, OfOneStreamNeverOverlapAndHaveIdsInTheOrderOfTheirStarts) {
 
 TEST_F(Bookings, KeepTheirIdsAndStatesWhenTheTimetableIsReadAgain) {
   const LectureId id = add(1h, 2h).id;
-  catalogue.advance(id, Booking::State::kEnded);
+  catalogue.advance(id, BookedLecture::State::kEnded);
   const std::string title = "'); DROP TABLE lectures; -- Zoë $1";
-  const Booking again = add(1h, 2h, "hall", title);
+  const BookedLecture again = add(1h, 2h, "hall", title);
   EXPECT_EQ(again.id, id);
-  EXPECT_EQ(again.state, Booking::State::kEnded);
+  EXPECT_EQ(again.state, BookedLecture::State::kEnded);
   EXPECT_THAT(catalogue.list("hall", kNow), ElementsAre(again));
 }
 
 TEST_F(Bookings, NeverGetAnIdThatWasUsed) {
   const LectureId removed = add(1h, 2h).id;
-  catalogue.advance(removed, Booking::State::kRemoved);
-  EXPECT_EQ(catalogue.advance(removed, Booking::State::kEnded).value().state, Booking::State::kRemoved);
+  catalogue.advance(removed, BookedLecture::State::kRemoved);
+  EXPECT_EQ(catalogue.advance(removed, BookedLecture::State::kEnded).value().state,
+            BookedLecture::State::kRemoved);
   EXPECT_GT(add(1h, 2h).id, removed);
   plan.id = lecture_id_at("hall", kNow + 5s);
   EXPECT_GT(add(-5min, 5min).id, plan.id);

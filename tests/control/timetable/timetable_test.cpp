@@ -11,7 +11,7 @@ using namespace std::chrono;
 
 constexpr sys_seconds kNine = sys_days(2027y / 2 / 1) + 9h;
 
-Booking booked(sys_seconds from, bool is_always_on = false) {
+BookedLecture booked(sys_seconds from, bool is_always_on = false) {
   return {lecture_id_at("hall", from), "hall", "", from, from + 1h, is_always_on};
 }
 
@@ -19,7 +19,7 @@ class Timetable : public testing::Test {
  protected:
   // Whether the plan changed.
   bool follow(sys_seconds now) {
-    std::erase_if(bookings, [&](const Booking& each) { return each.id < plan.id; });
+    std::erase_if(bookings, [&](const BookedLecture& each) { return each.id < plan.id; });
     const std::optional<LecturePlan> due = plan_due(now, plan, bookings);
     EXPECT_TRUE(!due || due->is_newer_than(plan));
     plan = due.value_or(plan);
@@ -27,7 +27,7 @@ class Timetable : public testing::Test {
   }
 
   LecturePlan plan{.id = first_lecture_of("hall"), .stream = "hall"};
-  std::vector<Booking> bookings{booked(kNine), booked(kNine + 1h)};
+  std::vector<BookedLecture> bookings{booked(kNine), booked(kNine + 1h)};
 };
 
 TEST_F(Timetable, OpensALectureEarlyAndEndsItOnTimeWhateverItsPresenterDoes) {
@@ -58,14 +58,14 @@ TEST_F(Timetable, ShowsACameraOnlyFromTheStart) {
 
 TEST_F(Timetable, PassesOverWhatIsRemovedOrWasMissed) {
   bookings.push_back(booked(kNine + 2h));
-  bookings[1].state = Booking::State::kRemoved;
+  bookings[1].state = BookedLecture::State::kRemoved;
   EXPECT_FALSE(follow(kNine + 1h));
   EXPECT_TRUE(follow(kNine + 2h));
   EXPECT_EQ(plan.id, booked(kNine + 2h).id);
 }
 
 TEST(TimetableFile, IsReadAsSpreadsheetsSaveIt) {
-  const Booking wanted{
+  const BookedLecture wanted{
       .stream = "hall", .title = R"(Forces, "and"; so on)", .from = kNine, .until = kNine + 1h};
   for (const char* text :
        {"stream,from,until,title\nhall,2027-02-01T09:00Z,2027-02-01T10:00Z,\"Forces, \"\"and\"\"; so on\"",

@@ -38,7 +38,11 @@ export async function startProxy(scope, url, meddle) {
     const answer = await fetch(new URL(request.url, url));
     const body = Buffer.from(await answer.arrayBuffer());
     const headers = { "content-type": answer.headers.get("content-type") };
-    const sent = meddle(withoutHash(request.url), headers, body) ?? [answer.status, headers, body];
+    const sent = meddle(withoutHash(request.url).split("?")[0], headers, body) ?? [
+      answer.status,
+      headers,
+      body,
+    ];
     response.writeHead(sent[0], sent[1]).end(sent[2]);
   });
   server.on("upgrade", (_, socket) => socket.on("error", () => {}).end("HTTP/1.1 403 Forbidden\r\n\r\n"));

@@ -18,11 +18,11 @@ class Inputs {
   void poll(Instant now);
 
   // The test picture is no part of a lecture, so it is not shown in a fleet that has a real input.
-  [[nodiscard]] bool is_withheld() const { return is_withheld_ || is_left_over_; }
-  // Nor is a source that is left over from the last lecture.
-  void set_left_over(bool is_left_over) { is_left_over_ = is_left_over; }
+  [[nodiscard]] bool is_withheld() const { return is_withheld_ || withholding_ != Withholding::kNone; }
+  // Nor is a source that may be of another lecture.
+  void withhold(Withholding withholding) { withholding_ = withholding; }
   [[nodiscard]] SourceState state() const {
-    return is_withheld() ? SourceState::kNotStarted : source_.state();
+    return is_withheld_ || withholding_ == Withholding::kSource ? SourceState::kNotStarted : source_.state();
   }
   [[nodiscard]] wire::Input own() const;
   [[nodiscard]] Instant heard_until() const { return source_.heard_until(); }
@@ -60,7 +60,7 @@ class Inputs {
   bool is_rival_new_ = false;
   bool has_heard_peer_ = false;
   bool is_withheld_ = false;
-  bool is_left_over_ = false;
+  Withholding withholding_{};
 };
 
 }  // namespace holdfast::inline core
