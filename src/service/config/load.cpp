@@ -288,7 +288,9 @@ void apply_overrides(const std::vector<Key>& keys, const Sources& sources) {
 std::string default_state_dir(const Sources& sources) {
   if (const auto given = sources.variables.find("STATE_DIRECTORY"); given != sources.variables.end())
     return given->second.substr(0, given->second.find(':'));
-  return sources.file.empty() ? "" : sources.file.string() + ".state";
+  const std::string file = sources.file.string();
+  const bool is_on_no_disk = file.empty() || file.starts_with("/proc/") || file.starts_with("/dev/");
+  return is_on_no_disk ? "" : file + ".state";
 }
 
 Settings merge(const ConfigFile& file, const Sources& sources, const Reader& reader) {

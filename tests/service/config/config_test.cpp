@@ -276,6 +276,14 @@ TEST_P(ConfigOfRelease, AndItsLinksStillWork) {
   expect_sample_links(samples, relays[0].access);
 }
 
+TEST_F(ConfigTest, KeepsStateWhereSystemdSaysOrElseBesideAFileThatIsOnADisk) {
+  const std::string beside = load("").encoder.server.state_dir;
+  EXPECT_EQ(beside, sources.file.string() + ".state");
+  EXPECT_EQ(load_settings({.file = "/dev/null"}).relay.server.state_dir, "");
+  sources.variables["STATE_DIRECTORY"] = "/var/lib/holdfast";
+  EXPECT_EQ(load("").relay.server.state_dir, "/var/lib/holdfast");
+}
+
 TEST_F(ConfigTest, RefusesABadVariableOrFlagByName) {
   sources.flags["relay.max_viewers"] = "5x";
   EXPECT_THAT(refusal(""), HasSubstr("--max-viewers: must be"));
