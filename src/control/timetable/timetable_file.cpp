@@ -16,12 +16,23 @@ std::string lower(std::string text) {
   return text;
 }
 
+// A sheet may have a title or notes above its table.
+bool may_name_columns(std::string_view line) {
+  const std::string text = lower(std::string(line));
+  return text.find("stream") != std::string::npos && text.find("until") != std::string::npos;
+}
+
+// It begins at the line that names the columns.
 class CsvReader {
  public:
   // Spreadsheets use a semicolon where the comma is the decimal mark.
   explicit CsvReader(std::string_view text) : unread_(text) {
-    const std::size_t first = text.find_first_of(",;\t");
-    if (first != std::string_view::npos) separator_ = text[first];
+    while (!unread_.empty() && !may_name_columns(unread_.substr(0, unread_.find_first_of("\r\n")))) {
+      while (!unread_.empty() && take() != '\n') continue;
+    }
+    if (unread_.empty()) line_ = 1;
+    const std::size_t first = unread_.find_first_of(",;\t");
+    if (first != std::string_view::npos) separator_ = unread_[first];
   }
 
   [[nodiscard]] bool is_done() const { return unread_.empty(); }
@@ -80,8 +91,7 @@ Cells read_names(CsvReader& reader) {
 }
 
 BookedLecture read_booking(const Cells& names, const Cells& cells) {
-  if (cells.size() > names.size())
-    throw std::invalid_argument("has more cells than the first line has names");
+  if (cells.size() > names.size()) throw std::invalid_argument("has more cells than there are columns");
   const auto cell = [&](std::string_view name) {
     const auto column = static_cast<std::size_t>(std::ranges::find(names, name) - names.begin());
     return column < cells.size() ? cells[column] : "";
@@ -107,7 +117,7 @@ std::vector<TimetableRow> parse_timetable(std::string_view text) {
     throw std::invalid_argument("is not UTF-8 text; save it as CSV in UTF-8");
   if (text.starts_with("\ufeff")) text.remove_prefix(3);
   CsvReader reader(text);
-  std::size_t line = 1;
+  std::size_t line = reader.line();
   try {
     const Cells names = read_names(reader);
     std::vector<TimetableRow> rows;

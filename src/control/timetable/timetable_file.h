@@ -11,7 +11,7 @@ struct TimetableRow {
   BookedLecture booking;  // with no id
 };
 
-// CSV as spreadsheets save it. Its first line names the columns: stream, from and until, and perhaps title
+// CSV as spreadsheets save it. One line names the columns: stream, from and until, and perhaps title
 // and always_on. Others are passed over. Throws std::invalid_argument that names the line and the cause.
 std::vector<TimetableRow> parse_timetable(std::string_view text);
 

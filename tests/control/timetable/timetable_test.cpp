@@ -71,7 +71,8 @@ TEST(TimetableFile, IsReadAsSpreadsheetsSaveIt) {
        {"stream,from,until,title\nhall,2027-02-01T09:00Z,2027-02-01T10:00Z,\"Forces, \"\"and\"\"; so on\"",
         "\ufeffTitle;Room;Stream;From;Until;always_on\r\n\"Forces, \"\"and\"\"; so on\";\"A\r\n1\";hall;"
         "2027-02-01 10:00:00+01:00;2027-02-01 11:00+0100;FALSE\r\n;;;;;\r\n",
-        "stream\tfrom\tuntil\ttitle\r hall \t2027-02-01T09:00Z\t2027-02-01T10:00Z\tForces, \"and\"; so "
+        "Spring, 2027\r\rstream\tfrom\tuntil\ttitle\r hall \t2027-02-01T09:00Z\t2027-02-01T10:00Z\tForces, "
+        "\"and\"; so "
         "on\r\r"}) {
     const std::vector<TimetableRow> rows = parse_timetable(text);
     ASSERT_EQ(rows.size(), 1U) << text;
