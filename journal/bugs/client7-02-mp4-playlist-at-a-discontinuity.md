@@ -11,3 +11,5 @@
 **Test.** `WebInput.APlaylistOfMp4IsPlayedWholeThroughNewTimesAndNewHeaders`.
 
 **Cost.** Such a list no longer fetches a segment ahead. The lists that are not watched are part of `hls-new-codec`. Byte ranges of local MP4 files are not watched either. That is part of `hls-odd-joint`, and `PlaylistJoint.LosesNoRangeOfALocalMp4` is marked.
+
+**Since then,** the mechanisms named here were replaced, and the known issues closed: see [Inputs without guesses](../inputs-without-guesses.md).

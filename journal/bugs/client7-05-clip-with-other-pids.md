@@ -12,3 +12,5 @@
 
 **Cost.** In a list that is not watched, the last picture before a clip is lost, and a clip of under a second is still not come back from.
 That is part of `hls-odd-joint`, and `PlaylistJoint.IsComeBackFromAfterAShortClipWithOtherPidsInALiveListThatHadNone` is marked.
+
+**Since then,** the mechanisms named here were replaced, and the known issues closed: see [Inputs without guesses](../inputs-without-guesses.md).

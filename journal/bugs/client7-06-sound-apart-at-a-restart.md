@@ -13,3 +13,5 @@ A live list that does not mark the joint counts as dropped, and is opened again 
 
 **Cost.** It [lost the longer list's tail](in8-04-lists-of-unequal-length.md) at first. A recording whose lists do not all mark the joint, which the standard forbids, plays as before.
 That is part of `hls-odd-joint`, and `PlaylistJoint.ThatOneListOfARecordingDoesNotMarkKeepsThemTogether` is marked.
+
+**Since then,** the mechanisms named here were replaced, and the known issues closed: see [Inputs without guesses](../inputs-without-guesses.md).

@@ -15,3 +15,5 @@
 **Cost.** The bunch that was kept back, up to 350 ms, is [too old to be played](in10-01-sound-before-a-pause-is-lost.md).
 
 **What stays open** is `mute-among-long-bunches`. A pause of under 0.5 s, or any pause of a sender with longer bunches than that, still raises the delay for a while. The hole that proves a pause comes only after the old bunch.
+
+**Since then,** the mechanisms named here were replaced, and the known issues closed: see [Inputs without guesses](../inputs-without-guesses.md).

@@ -15,3 +15,5 @@ FFmpeg also waits on after the manifest is closed, so the last picture stood for
 **Cost.** A packager that never closes its manifest, such as nginx-rtmp, is given up after 30 s, like any download.
 
 **What stays open** is [`odd-live-dash`](in10-03-live-dash-stands.md).
+
+**Since then,** the mechanisms named here were replaced, and the known issues closed: see [Inputs without guesses](../inputs-without-guesses.md).

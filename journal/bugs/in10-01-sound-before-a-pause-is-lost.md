@@ -9,3 +9,5 @@
 **Not fixed.** It was found too late for an attempt. The cure stays, since the old bug was worse from pauses of 1 s on: with 4 s of sound in each 6 s, 10.3 of 16 s were heard and the picture froze, where now 15.5 s are heard.
 
 **Test.** `SoundPause.LeavesTimeToPlayTheEndOfEachPhrase` is marked as `sound-before-a-pause`.
+
+**Since then,** the mechanisms named here were replaced, and the known issues closed: see [Inputs without guesses](../inputs-without-guesses.md).

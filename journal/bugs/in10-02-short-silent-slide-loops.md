@@ -9,3 +9,5 @@
 **Not fixed.** No attempt was made. The cure stays, since the old bug, which ended a live lecture, was worse.
 
 **Test.** It has none of its own. It is a case of `live-or-recorded`, whose marked test is `WebInput.ADownloadInRealTimeEndsThoughItsServerCodesItAnew`.
+
+**Since then,** the mechanisms named here were replaced, and the known issues closed: see [Inputs without guesses](../inputs-without-guesses.md).

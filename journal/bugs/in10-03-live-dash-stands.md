@@ -11,3 +11,5 @@ If the sound ends before the pictures, the rest of those is lost, and the class 
 
 **Tests.** Both `OddLiveDash.*` are marked as `odd-live-dash`. They run in real time, so the bug need not show in each run.
 With a timeline, the same rig reads to the end.
+
+**Since then,** the mechanisms named here were replaced, and the known issues closed: see [Inputs without guesses](../inputs-without-guesses.md).

@@ -15,3 +15,5 @@ so a recording that was reset half way goes on from there. The class is told "en
 
 **Cost.** The class is told "disconnected" for 5 s before "ended", or for the recording's length if its server ends with a reset.
 A server that codes its recording differently each time is still taken for live (`live-or-recorded`).
+
+**Since then,** the mechanisms named here were replaced, and the known issues closed: see [Inputs without guesses](../inputs-without-guesses.md).

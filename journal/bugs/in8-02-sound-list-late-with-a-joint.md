@@ -22,3 +22,5 @@ That test showed eight of nine flashes. Its lists run dry before each joint, and
 
 - A live list with no `EXT-X-MEDIA-SEQUENCE` had a segment fetched again after a joint, since FFmpeg kept the number that the shortened text had given it. [The text now keeps its numbers](client9-03-segment-lost-at-a-joint.md).
 - [2 s of sound were lost](client9-04-sound-sleeps-through-a-refill.md) when the lists ran dry.
+
+**Since then,** the mechanisms named here were replaced, and the known issues closed: see [Inputs without guesses](../inputs-without-guesses.md).

@@ -17,3 +17,5 @@ A live source that returns to the silent slide with which its last answer began 
 
 **What stays open** is `live-or-recorded`. A recording that is coded anew for each request gives the very bytes that a live source would, and a live source that starts one film for each request gives those of a recording.
 The first is played again, and the second is told "Ended" until it differs. `WebInput.ADownloadInRealTimeEndsThoughItsServerCodesItAnew` is marked. A comparison of decoded pictures could narrow it, and was not tried.
+
+**Since then,** the mechanisms named here were replaced, and the known issues closed: see [Inputs without guesses](../inputs-without-guesses.md).

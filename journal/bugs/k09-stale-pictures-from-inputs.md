@@ -59,3 +59,5 @@ A default of 400 ms was rejected, since it adds 280 ms to every lecture, and so 
   So only a list with a discontinuity pays that. In a master playlist that lists its sound apart, both lists would have to begin again at one place, and FFmpeg does not tell which list a segment is of.
 
 Opening a demuxer again used to leave it with no context for a while. A look at it in that time crashed the encoder, as a UDP sender with other PIDs showed, so the old one now stays until there is a new one.
+
+**Since then,** what it says of playlists was [replaced](../inputs-without-guesses.md), as was [the timing of SRT's handshake](../srt-door.md).

@@ -36,3 +36,5 @@ It is now "disconnected" either way, which `ShortFile.IsDisconnectedThoughTheLea
 The replay stays open, as `takeover-before-the-step`. On real processes, a leader that was killed up to 0.6 s after the standby's start left it to play its copy, in 3 of 3 runs.
 With no word from the leader, or no answer, the copy cannot be told from a next lecture, and to hold that back would lose it. The relays would have to keep the leader's place and marks, which was not tried.
 `ShortFile.ThatIsACopyIsNotPlayedAgainThoughTheLeaderWentBeforeItsFirstAnswer` is marked.
+
+**Since then,** the mechanisms named here were replaced, and the known issues closed: see [Inputs without guesses](../inputs-without-guesses.md).
