@@ -197,6 +197,63 @@ TEST_F(MovedEncoder, NeedsNoPathToTheOldOne) {
   EXPECT_GE(least_key_spacing(fleet, from), 2s);
 }
 
+// It has taken the slot unopposed, and meets the fleet just after the old host's key.
+TEST_F(MovedEncoder, ThatHasWaitedAloneKeepsItsKeysApartFromTheOldOnes) {
+  cut([](std::size_t one, std::size_t other) { return one == 0 && other == kSecond; });
+  start_new_host();
+  fleet.run(8s);
+  EXPECT_EQ(status(1).keys, 0U);
+  const Instant from = fleet.now();
+  fleet.resize_screen();
+  fleet.run(500ms);
+  point_name_at(kSecond, {1});
+  run_asking_for_keys(fleet, 10s);
+  fleet.run(6s);
+  expect_all_at(1);
+  EXPECT_GE(least_key_spacing(fleet, from), 2s);
+}
+
+TEST_F(MovedEncoder, TakesTheFleetThoughTheFirstRelayToKnowCannotReachTheOldOne) {
+  cut([](std::size_t one, std::size_t other) { return one == 0 && (other == 1 || other == kSecond); });
+  start_new_host();
+  fleet.run(5s);
+  const Instant from = fleet.now();
+  fleet.resize_screen();
+  fleet.run(500ms);
+  point_name_at(kSecond, {1});
+  run_asking_for_keys(fleet, 10s);
+  fleet.run(6s);
+  expect_all_at(1);
+  EXPECT_GE(least_key_spacing(fleet, from), 2s);
+}
+
+TEST_F(MovedEncoder, TakesTheFleetFromAnOldOneThatRestartedWhileItWasAway) {
+  cut([](std::size_t one, std::size_t /*other*/) { return one == kSecond; });
+  start_new_host();
+  fleet.restart_encoder(screen, 0, {});
+  fleet.run(6s);
+  const Instant from = fleet.now();
+  fleet.resize_screen();
+  fleet.run(500ms);
+  heal();
+  run_asking_for_keys(fleet, 10s);
+  fleet.run(6s);
+  expect_all_at(1);
+  EXPECT_GE(least_key_spacing(fleet, from), 2s);
+}
+
+TEST_F(MovedEncoder, KeepsAnOldHostThatRestartedFromServingAFew) {
+  start_new_host();
+  fleet.run(5s);
+  fleet.restart_encoder(screen, 0, {});
+  fleet.run(5s);
+  const auto is_cut_off = [](std::size_t server) { return server == 0 || server == 3; };
+  cut([=](std::size_t one, std::size_t other) { return is_cut_off(one) != is_cut_off(other); });
+  fleet.run(10s);
+  EXPECT_EQ(status(0).fleet.relays, 0U);
+  EXPECT_EQ(status(0).frames, 0U);
+}
+
 TEST_F(MovedEncoder, TakesARelayThatWasCutOffThen) {
   const Instant from = fleet.now();
   cut([](std::size_t one, std::size_t /*other*/) { return one == 1; });

@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "core/base/loopback.h"
+#include "core/fleet/key_vote.h"
 #include "core/fleet/leadership.h"
 
 namespace holdfast::inline core {
@@ -38,6 +39,7 @@ void Tenure::hear(Instant now, const Address& from, const wire::SlotNews& news) 
   if (news.speaker == wire::Speaker::kHolder && news.holder.generation < config_.generation) {
     predecessor_heard_at_ = now;
     predecessors_input_ = news.input;
+    is_contested_ = true;
   }
   if (!news.is_question) return hear_namesake(now, news);
   wire::SlotNews answer = this->news(now);
@@ -67,27 +69,28 @@ void Tenure::ask_namesake(Instant now) {
 
 bool Tenure::poll(Instant now, const Fitness& own) {
   input_ = own.input;
-  bool is_contested = replacement(now).has_value();
-  if (!has_taken_slot_) {
-    note_predecessors_relays(now);
-    is_contested = is_contested || now - predecessor_heard_at_ < kEncoderSilence;
-    has_taken_slot_ = has_taken_slot_ || may_take_slot(now, own);
-    if (has_taken_slot_) next_claim_at_ = now;
+  note_predecessors_relays(now);
+  if (!has_taken_slot_ && may_take_slot(now, own)) {
+    has_taken_slot_ = true;
+    next_claim_at_ = now;
   }
   if (now >= std::min(slot_.deadline(), next_claim_at_)) tell_neighbours(now);
   if (std::exchange(namesake_, config_.namesake) != config_.namesake || now >= next_question_at_)
     ask_namesake(now);
-  return is_contested;
+  return std::exchange(is_contested_, false) || replacement(now).has_value();
 }
 
 // They may hear it when this host cannot. And after a restart they show that the slot was taken long ago.
 void Tenure::note_predecessors_relays(Instant now) {
+  if (config_.generation == 0) return;
   for (const auto& child : children_.list()) {
     if (!child->is_heard(now)) continue;
     const wire::Progress& its = *child->progress();
     if (its.run == Run{} || slot_of(its.run.term) != config_.index) continue;
     if (its.run.generation == config_.generation) has_taken_slot_ = true;
-    if (its.run.generation >= config_.generation || is_starved(its)) continue;
+    if (its.run.generation >= config_.generation) continue;
+    is_contested_ = is_contested_ || its.silence < kKeySpacing;
+    if (is_starved(its)) continue;
     predecessor_heard_at_ = now;
     predecessors_input_ = its.standing.merit.input;
   }

@@ -23,7 +23,7 @@ class Tenure {
     bool hears_most_relays = false;
     bool has_picture = false;  // the newest, or else there is none to have
   };
-  // Returns true while another host may be making keys in this slot.
+  // Returns true if another host may just have made a key in this slot.
   bool poll(Instant now, const Fitness& own);
   [[nodiscard]] Instant deadline() const {
     return std::min({slot_.deadline(), next_claim_at_, next_question_at_});
@@ -55,6 +55,7 @@ class Tenure {
   wire::Input input_{};
   Instant predecessor_heard_at_ = kLongAgo;
   wire::Input predecessors_input_{};
+  bool is_contested_ = false;  // since the last poll
   Instant fit_since_ = kNever;
   Address twin_;
   Instant twin_heard_at_ = kLongAgo;
