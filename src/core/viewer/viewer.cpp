@@ -199,6 +199,7 @@ class Viewer::Core {
 
     link.seat.fed_at = now;
     playout_.on_served(now);
+    if (link.is_prompt(now)) playout_.on_answered(now);
     if (is_key(piece.frame.kind)) {
       link.seat.key_piece_at = now;
       links_.on_key_piece(now, link, piece.frame);

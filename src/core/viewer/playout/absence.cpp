@@ -36,6 +36,12 @@ void Absence::on_served(Instant now) {
   served_at_ = std::max(served_at_, now);
 }
 
+// While its uplink is jammed a viewer shows what little comes. The end of that is the end of a block.
+void Absence::on_answered(Instant now) {
+  if (std::exchange(answered_at_, now) < now - kAway && dark_from_ != asked_at_ && dark_from_ <= now)
+    due_at_ = std::max(due_at_, now + kAnswerDue);
+}
+
 void Absence::on_key_piece(Instant now) {
   if (state(now) == State::kDark) due_at_ = std::max(due_at_, now + kUnserved);
 }

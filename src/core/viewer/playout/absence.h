@@ -24,6 +24,8 @@ class Absence {
   // A relay was heard that has the stream, or that lacks it.
   void on_served(Instant now);
   void on_starved(Instant now);
+  // A relay shows that it hears the viewer promptly.
+  void on_answered(Instant now);
   // The promise adds the time that a key takes.
   void on_key_piece(Instant now);
   void set_round_trip(Duration round_trip) { round_trip_ = round_trip; }
@@ -44,6 +46,7 @@ class Absence {
   Instant dark_from_ = kLongAgo;
   Instant due_at_ = kLongAgo;
   Instant served_at_ = kLongAgo;
+  Instant answered_at_ = kNever;
   Instant starved_at_ = kLongAgo;
   Duration starved_for_{};
   Duration search_left_{};

@@ -40,6 +40,7 @@ class Playout {
   void set_asked_at(Instant at) { presenter_.absence().on_asked(at); }
   void on_served(Instant now) { presenter_.absence().on_served(now); }
   void on_key_piece(Instant now) { presenter_.absence().on_key_piece(now); }
+  void on_answered(Instant now) { presenter_.absence().on_answered(now); }
   void on_starved(Instant now) { presenter_.absence().on_starved(now); }
   void set_visible(bool visible) { presenter_.set_visible(visible); }
   void on_woken() { presenter_.on_woken(); }

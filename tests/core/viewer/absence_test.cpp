@@ -1,0 +1,59 @@
+#include "core/viewer/playout/absence.h"
+
+#include <gtest/gtest.h>
+
+namespace holdfast {
+namespace {
+
+using enum Absence::State;
+
+// A viewer that has just shown a picture.
+class AnAbsence : public testing::Test {
+ protected:
+  AnAbsence() {
+    absence.on_answered(now);
+    absence.on_displayed(now);
+  }
+
+  void be_served_for(Duration span) {
+    for (const Instant end = now + span; now < end;) absence.on_served(now += 50ms);
+  }
+
+  Instant now{100s};
+  Absence absence;
+};
+
+TEST_F(AnAbsence, IsNotDarkWithinTheLongestGapThatAShortBlockMayCause) {
+  EXPECT_EQ(absence.state(now + 1799ms), kShowing);
+  EXPECT_EQ(absence.state(now + 1800ms), kDark);
+}
+
+TEST_F(AnAbsence, LeavesOutAnOutageAndThenHasTheTimeOfAJoin) {
+  now += 20s;
+  absence.on_served(now);
+  EXPECT_EQ(absence.time_left(now), kAnswerDue);
+  be_served_for(kAnswerDue - 50ms);
+  EXPECT_EQ(absence.state(now), kDark);
+  be_served_for(50ms);
+  EXPECT_EQ(absence.state(now), kOverdue);
+}
+
+TEST_F(AnAbsence, ShowsWhatComesWhileItsUplinkIsJammedAndIsDarkAgainAfter) {
+  be_served_for(7s);
+  ASSERT_EQ(absence.state(now), kOverdue);
+  absence.on_answered(now);
+  EXPECT_EQ(absence.state(now), kDark);
+  EXPECT_EQ(absence.time_left(now), kAnswerDue);
+}
+
+TEST_F(AnAbsence, OfAJoinerIsProlongedOnlyByABlockThatItWasToldOf) {
+  absence.on_asked(now);
+  const Instant due_at = now + kAnswerDue;
+  now += 2s;
+  EXPECT_EQ(absence.deadline(now), due_at);
+  for (const Instant end = now + 2s; now <= end; now += 50ms) absence.on_starved(now);
+  EXPECT_EQ(absence.deadline(now), due_at + 1500ms);
+}
+
+}  // namespace
+}  // namespace holdfast
