@@ -11,8 +11,9 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   } catch (const std::invalid_argument&) {
     return 0;
   }
-  for (const TimetableRow& row : rows)
+  for (const TimetableRow& row : rows) {
     invariant(parse_time("from", format_time(row.booking.from)) == row.booking.from,
               "a time is read as it was written");
+  }
   return 0;
 }

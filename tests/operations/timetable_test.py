@@ -22,7 +22,10 @@ class TimetableTest(ProcessTest):
         self.config = self.folder / "fleet.toml"
         fleet, admin, self.viewers, self.api = (free_port() for _ in range(4))
         self.config.write_text(f"""
-            fleet = {{stream = "hall", encoder = "127.0.0.1:{fleet}", secret = "{"s" * 32}", admin_token = "{ADMIN_TOKEN}"}}
+            fleet.stream = "hall"
+            fleet.encoder = "127.0.0.1:{fleet}"
+            fleet.secret = "{"s" * 32}"
+            fleet.admin_token = "{ADMIN_TOKEN}"
             access.signing_keys = ["{"k" * 32}"]
             encoder = {{listen = "127.0.0.1:{fleet}", admin_listen = "127.0.0.1:{admin}"}}
             relay.listen = "127.0.0.1:{self.viewers}"
@@ -105,7 +108,8 @@ class TimetableTest(ProcessTest):
     def test_a_file_is_booked_but_for_the_rows_that_are_named(self):
         file = self.folder / "term.csv"
         times = f"{in_seconds(3600)},{in_seconds(7200)}"
-        file.write_text(f"stream,from,until,title\nhall,{times},Zoë's\nlab,{times},\nhall,{in_seconds(0)},{in_seconds(3700)},\n")
+        file.write_text(f"stream,from,until,title\nhall,{times},Zoë's\nlab,{times},\n"
+                        f"hall,{in_seconds(0)},{in_seconds(3700)},\n")
         for _ in range(2):
             told = self.holdfast("lecture", "add", "--csv", file, code=1)
             self.assertRegex(told, "(?s)line 3: .*none of that name.*line 4: .*hall has lecture")

@@ -1,4 +1,4 @@
-"""What dashboards and scripts took from earlier releases is still there. The folders of their names hold their output."""
+"""What dashboards and scripts took from earlier releases is still there. Their folders hold their output."""
 
 import re
 import threading

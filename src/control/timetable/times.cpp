@@ -16,9 +16,10 @@ sys_seconds parse_time(std::string_view name, std::string_view text) {
     std::tm fields{};
     const char* end = strptime(whole.c_str(), form, &fields);
     const year_month_day day = year(fields.tm_year + 1900) / (fields.tm_mon + 1) / fields.tm_mday;
-    if (end == whole.c_str() + whole.size() && day.ok())
+    if (end == whole.c_str() + whole.size() && day.ok()) {
       return sys_days(day) + hours(fields.tm_hour) + minutes(fields.tm_min) +
              seconds(fields.tm_sec - fields.tm_gmtoff);
+    }
   }
   throw std::invalid_argument(
       fmt::format("{}: must be a date and time with its zone, such as 2027-02-01T09:00+01:00", name));

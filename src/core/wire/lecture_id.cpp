@@ -1,6 +1,7 @@
 #include "core/wire/lecture_id.h"
 
 #include <charconv>
+#include <memory>
 
 #define XXH_INLINE_ALL
 #include <xxhash.h>
@@ -26,7 +27,8 @@ std::string format_lecture_id(LectureId id) {
 std::optional<std::uint64_t> parse_hex_id(std::string_view text) {
   std::uint64_t id = 0;
   const char* const end = text.data() + text.size();
-  const bool is_whole = text.size() == kDigits && std::from_chars(text.data(), end, id, 16).ptr == end;
+  const bool is_whole =
+      text.size() == kDigits && std::from_chars(std::to_address(text.begin()), end, id, 16).ptr == end;
   return is_whole && id != 0 ? std::optional(id) : std::nullopt;
 }
 

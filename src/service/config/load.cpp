@@ -127,14 +127,16 @@ class ConfigFile {
     const Servers encoders = list_servers(table, "encoder", 1, 2);
     if (const auto own = encoders.find(reader.encoder.value_or(1)); own != encoders.end())
       apply(bind_keys(settings), *own->second, "encoder", fmt::format("{}.encoders.{}", title, own->first));
-    if (settings.relay.encoders.empty())
+    if (settings.relay.encoders.empty()) {
       throw std::invalid_argument(
           fmt::format("{}: [{}] needs encoder, where relays reach its encoders", path_.string(), title));
+    }
     for (const std::uint32_t relay : settings.relay.carriers) {
-      if (!relays_.contains(relay))
+      if (!relays_.contains(relay)) {
         throw std::invalid_argument(
             fmt::format("{0}: {1}.relays names relay {2}, which has no [relays.{2}] section", path_.string(),
                         title, relay));
+      }
     }
   }
 
@@ -374,9 +376,10 @@ Settings load_settings(const Sources& sources) {
   }
   for (const RelaySettings& relay : relays) {
     if (relay.id == settings.relay.id) settings.relay.is_listed = true;
-    if (carries(settings.relay, relay))
+    if (carries(settings.relay, relay)) {
       settings.encoder.relays.push_back(
           {relay.id.value_or(0), relay.site, relay.advertise, !relay.input.empty()});
+    }
     // No file has the pins of a relay's own certificate, but WebSocket needs none.
     if (relay.advertise.empty() || relay.max_viewers == 0) continue;
     const HostPort place =
@@ -386,9 +389,10 @@ Settings load_settings(const Sources& sources) {
   settings.relay.other_streams = read_streams(file);
   std::erase_if(settings.relay.other_streams,
                 [&](const StreamSettings& each) { return each.name == settings.relay.server.stream; });
-  if (settings.encoder.max_mbps == 0)
+  if (settings.encoder.max_mbps == 0) {
     settings.encoder.max_mbps = default_cap_mbps(students_in_all(settings.relay),
                                                  relays.empty() ? std::vector{settings.relay} : relays);
+  }
   settings.relay.neighbours = neighbours_of(settings.relay, relays);
   if (settings.encoder.voters.empty()) settings.encoder.voters = spread_voters(settings.encoder.relays);
   return settings;

@@ -104,12 +104,14 @@ bool add_bookings(const Sources& sources, const BookingOrder& order, std::ostrea
   // A service that is down is named once, and not for each row.
   std::ignore = control.get("/lectures?stream=" + control.stream());
   bool is_well = true;
-  for (const auto& [where, body] : posts) try {
+  for (const auto& [where, body] : posts) {
+    try {
       print(control.post("/lectures", body), out);
     } catch (const ServerError& error) {
       errors << "holdfast: " << where << error.what() << '\n';
       is_well = false;
     }
+  }
   return is_well;
 }
 

@@ -96,9 +96,10 @@ bool end_lecture(const Sources& sources, const std::string& admin, const std::st
   out << ended.title() << " has ended.\n";
   if (next.phase == "awaited")
     out << "The next begins when a presenter connects anew, or with `holdfast lecture start`.\n";
-  if (!next.not_stored.empty())
+  if (!next.not_stored.empty()) {
     out << "But the encoder could not store that, and may forget it if every server restarts: "
         << next.not_stored << '\n';
+  }
   return next.not_stored.empty();
 }
 

@@ -40,9 +40,10 @@ struct LectureRoutes {
     if (!are_of_one_stream(id, plan.id) || id > plan.id)
       return plain(409, "this stream has had no such lecture");
     if (ends) {
-      if (id == plan.id)
+      if (id == plan.id) {
         plan = successor_of(plan, /*is_cut_off=*/true,
                             std::chrono::floor<std::chrono::seconds>(std::chrono::system_clock::now()));
+      }
     } else if (id < plan.id) {
       return plain(409, "that lecture has ended");
     } else if (plan.phase == LecturePhase::kAwaited) {

@@ -61,10 +61,11 @@ std::optional<HttpResponse> mend_link(std::string_view path) {
 
 HttpResponse page_file(const HttpRequest& request) {
   if (std::optional<HttpResponse> redirect = mend_link(request.path())) return *std::move(redirect);
-  if (is_of_other_release(request.path()))
+  if (is_of_other_release(request.path())) {
     return {.status = 410,
             .body = "that file is of another release\n",
             .headers = {{"Access-Control-Allow-Origin", "*"}}};
+  }
   const bool gzip = request.accepts_gzip();
   const std::optional<PageAsset> asset = find_page_asset(request.path(), gzip);
   if (!asset) {
