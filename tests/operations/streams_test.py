@@ -3,7 +3,9 @@
 import base64
 import hashlib
 import hmac
+import http.client
 import json
+import re
 import time
 import unittest
 
@@ -26,6 +28,7 @@ class StreamsTest(ProcessTest):
         self.config = self.folder / "fleet.toml"
         self.port = {name: free_port() for name in ("lecture", "algebra", "botany", *RELAYS)}
         self.admin = {name: free_port() for name in ("lecture", "algebra")}
+        self.metrics = {relay: free_port() for relay in RELAYS}
         text = f"""fleet.encoder = "127.0.0.1:{self.port["lecture"]}"
             fleet.secret = "{"s" * 32}"
             relay.max_viewers = {max_viewers}
@@ -44,6 +47,7 @@ class StreamsTest(ProcessTest):
             admin_listen = "127.0.0.1:{self.admin["algebra"]}"\n"""
         for relay in RELAYS:
             text += f'[relays.{relay}]\nlisten = "{self.place(relay)}"\nadvertise = "{self.place(relay)}"\n'
+            text += f'admin_listen = "127.0.0.1:{self.metrics[relay]}"\n'
         self.config.write_text(text)
         self.encoders = {name: self.serve("encoder", "--stream", name) for name in self.admin}
         self.relays = [self.serve("relay", "--id", relay) for relay in RELAYS]
@@ -123,6 +127,26 @@ class StreamsTest(ProcessTest):
         self.assertEqual(self.join(1, "stream=algebra")[0], 401)
         self.assertEqual(self.join(1, f"ticket={platform_token(stream='algebra')}")[1]["stream"], "algebra")
         self.assertEqual(self.join(1, f"ticket={platform_token()}&stream=algebra")[1]["stream"], "lecture")
+
+    def test_a_caption_stays_in_its_own_lecture(self):
+        def post(stream):
+            connection = http.client.HTTPConnection("127.0.0.1", self.port[1])
+            self.addCleanup(connection.close)
+            connection.request("POST", f"/captions?stream={stream}", f"said in {stream}")
+            self.assertLess(connection.getresponse().status, 300)
+
+        def until_lines(*counts):
+            pattern = r"\nholdfast_relay_caption_lines_total\S* (\d+)"
+            until(f"{counts} lines", lambda: counts == tuple(
+                int(re.search(pattern, get(self.metrics[relay], "/metrics")[1])[1]) for relay in RELAYS))
+
+        # Relay 4 carries only "lecture", and each figure is a sum over the relay's present lectures.
+        self.serve_fleet(access=False)
+        post("algebra")
+        post("lecture")
+        until_lines(2, 2, 2, 1)
+        self.holdfast("lecture", "end", "--stream", "algebra")
+        until_lines(1, 1, 1, 1)
 
     def test_with_no_tickets_the_link_names_the_stream(self):
         self.serve_fleet(access=False)

@@ -2,12 +2,13 @@
 
 #include <utility>
 
+#include "core/base/fleet_datagram.h"
 #include "core/fleet/envelope.h"
 
 namespace holdfast::inline core {
 namespace {
 
-constexpr std::size_t kMaxUpwardBytes = 256 - sizeof(SessionId) - wire::FleetCaptions::kAddedBytes;
+constexpr std::size_t kMaxUpwardBytes = 256 - kFleetIdsBytes - wire::FleetCaptions::kAddedBytes;
 constexpr std::size_t kPagesInAnswer = 8;
 constexpr Duration kResendAfter = 80ms;
 // An encoder that has restarted learns from this that it lacks the posts.

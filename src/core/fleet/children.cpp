@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "core/base/fleet_datagram.h"
 #include "core/fleet/holdings.h"
 #include "core/fleet/leadership.h"
 #include "core/fleet/timing.h"
@@ -152,7 +153,7 @@ void Children::on_attach(Instant now, const Address& from, const wire::Attach& a
 void Children::note_sent_to(const Child& child, std::size_t bytes) {
   if (!child.is_follower()) return;
   recorder_.record({.kind = EventKind::kSentUpward,
-                    .bytes = static_cast<std::uint32_t>(sizeof(SessionId) + bytes),
+                    .bytes = static_cast<std::uint32_t>(kFleetIdsBytes + bytes),
                     .peer = peer_label(child.address())});
 }
 

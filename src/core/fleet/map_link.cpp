@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "core/base/fleet_datagram.h"
 #include "core/fleet/timing.h"
 
 namespace holdfast::inline core {
@@ -14,8 +15,8 @@ using wire::MapRow;
 // A page with nothing in it, at most.
 constexpr std::size_t kEmptyPageBytes = 15;
 constexpr std::size_t kIdBytes = 5;
-// With its session and type, it is the most that a relay may send upward.
-constexpr std::size_t kUpwardPageBytes = 256 - sizeof(SessionId) - 1;
+// With its ids and type, it is the most that a relay may send upward.
+constexpr std::size_t kUpwardPageBytes = 256 - kFleetIdsBytes - 1;
 // A change is told this many times in a row, in case of loss. After that, one page in so many is sent.
 constexpr std::uint32_t kRepeats = 3;
 constexpr std::uint32_t kQuietTurns = 5;

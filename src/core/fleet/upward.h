@@ -3,6 +3,7 @@
 #include <map>
 
 #include "core/base/event.h"
+#include "core/base/fleet_datagram.h"
 #include "core/base/token_bucket.h"
 #include "core/fleet/envelope.h"
 
@@ -52,7 +53,7 @@ class Upward {
 
   void send_written(const Address& to, SessionId session, ByteView message) {
     recorder_.record({.kind = EventKind::kSentUpward,
-                      .bytes = static_cast<std::uint32_t>(sizeof(SessionId) + message.size()),
+                      .bytes = static_cast<std::uint32_t>(kFleetIdsBytes + message.size()),
                       .peer = peer_label(to)});
     send_in_session(port_, to, session, message);
   }

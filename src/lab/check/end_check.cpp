@@ -9,9 +9,14 @@ namespace {
 SpanSet blocked_at_the_end(const Watch& watch) {
   const RelayId relay = watch.pictures.empty() ? watch.subject.note()->home
                                                : watch.evidence.numbering.id_of(watch.pictures.back().relay);
-  std::vector<TimeSpan> spans = spans_of(watch.blocks_via(relay)).spans();
+  std::vector<Block> found = watch.blocks_via(relay);
   for (const FaultNote* fault : watch.subject.described->faults) {
-    if (blocks(fault->kind)) spans.push_back(span_of(*fault));
+    if (blocks(fault->kind)) found.push_back({span_of(*fault), fault});
+  }
+  std::vector<TimeSpan> spans;
+  for (const auto& [span, fault] : found) {
+    // One that never ends excuses no more than it does in check 6.
+    spans.push_back(fault->until == kForever ? clip(span, {span.from, span.from + kReturnExtra}) : span);
   }
   return SpanSet(std::move(spans));
 }

@@ -4,6 +4,7 @@
 #include <cmath>
 #include <utility>
 
+#include "core/base/fleet_datagram.h"
 #include "core/fleet/envelope.h"
 #include "core/fleet/timing.h"
 #include "core/fleet/upward.h"
@@ -162,7 +163,7 @@ void HeartbeatSender::beat(Instant now, const RelayStatus& status, std::span<con
     if (route.is_broken() && has_relay_as_parent(status)) route.detour.hold(now, {}, heartbeat_);
     const wire::Writer message = wire::write(heartbeat_);
     recorder_.record({.kind = EventKind::kSentUpward,
-                      .bytes = static_cast<std::uint32_t>(sizeof(SessionId) + message.view().size()),
+                      .bytes = static_cast<std::uint32_t>(kFleetIdsBytes + message.view().size()),
                       .peer = peer_label(encoders[place])});
     send_in_session(port_, encoders[place], SessionId{}, message.view());
   }

@@ -5,6 +5,7 @@
 #include <random>
 #include <set>
 
+#include "core/base/fleet_datagram.h"
 #include "core/captions/caption_reader.h"
 #include "core/captions/caption_servers.h"
 #include "core/fleet/envelope.h"
@@ -75,7 +76,7 @@ class Fleet {
       fleet.send(node, to.port, datagram);
     }
     void send_upward(const Address& to, ByteView message) override {
-      EXPECT_LE(sizeof(SessionId) + message.size(), 256U);
+      EXPECT_LE(kFleetIdsBytes + message.size(), 256U);
       std::vector<Instant>& times = upward[to.port];
       times.push_back(fleet.now_);
       std::erase_if(times, [&](Instant time) { return time <= fleet.now_ - 1s; });

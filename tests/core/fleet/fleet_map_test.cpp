@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include "core/base/fleet_datagram.h"
 #include "core/base/random.h"
 #include "core/fleet/map_link.h"
 #include "core/fleet/timing.h"
@@ -29,7 +30,7 @@ class Exchange : public testing::Test {
       const bool is_lost = random.below(3) == 0;
       if (const auto page = up.next(now, SessionId{1}, RelayId{0}, branch, hub)) {
         ++sent_up;
-        ASSERT_LE(sizeof(SessionId) + wire::write(*page).view().size(), 256U);
+        ASSERT_LE(kFleetIdsBytes + wire::write(*page).view().size(), 256U);
         if (!is_lost) paste(*page, heard);
         if (!is_lost) down.hear(*page, root);
       }

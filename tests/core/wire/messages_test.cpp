@@ -1,3 +1,4 @@
+#include "core/base/fleet_datagram.h"
 #include "kits/core_kit/field_setter.h"
 #include "kits/core_kit/property.h"
 
@@ -117,7 +118,7 @@ TEST(Message, TheFullestReportOfAWeekLongStreamKeepsTo256Bytes) {
                                      .missing = kViewers,
                                      .newcomers = kViewers,
                                      .claims = std::vector<std::uint32_t>(Load::kMaxListed)}};
-  EXPECT_LE(sizeof(SessionId) + bytes_of(report).size(), 256U);
+  EXPECT_LE(kFleetIdsBytes + bytes_of(report).size(), 256U);
 }
 
 TEST(Message, APieceOfAWeekLongStreamFitsBetweenServers) {

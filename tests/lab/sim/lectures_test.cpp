@@ -159,7 +159,13 @@ TEST(LecturesChecked, TheWordOfTheEndMustBeNeitherEarlyNorLate) {
   EXPECT_EQ(never.violations(Rule::kLateEnd), 8U);
 }
 
-// The last picture is then 300 ms before the end, but what it misses was captured over 500 ms before.
+TEST(LecturesChecked, ARelayThatIsLostForGoodExcusesTheWordOnlyForAWhile) {
+  const SimulatedRun run(timetable(
+      R"({"events": [{"at_s": 9.5, "kind": "kill", "who": {"relays": [0, 3], "pick": 4}, "for_s": null}]})"));
+  EXPECT_EQ(run.report.violations(Rule::kLateEnd), 8U);
+}
+
+// The last picture is shown 300 ms before the end, and was captured over 500 ms before it.
 TEST(LecturesChecked, WhatWasCapturedBeforeTheEndIsOwed) {
   const Report report = judge_changed("botany", [](StampedEvent& stamped) {
     return stamped.event.kind != EventKind::kDisplayed || stamped.at < 8700ms;

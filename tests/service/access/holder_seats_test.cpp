@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "core/base/fleet_datagram.h"
 #include "core/wire/server_messages.h"
 
 namespace holdfast {
@@ -31,7 +32,7 @@ class HolderFleet : public testing::Test {
         auto& [roll, seated, is_cut_off] = relays[id];
         const auto list = roll.next_list(now, RelayId{id}, kLimit, seated);
         if (!list || is_cut_off) continue;
-        EXPECT_LE(sizeof(SessionId) + wire::write(*list).view().size(), 256);
+        EXPECT_LE(kFleetIdsBytes + wire::write(*list).view().size(), 256);
         for (const ConnectionId surplus : roll.take(now, tally.take(now, *list), seated)) {
           ended.push_back(raw(surplus));
           for (auto& entry : seated) std::erase(entry.second, surplus);

@@ -3,6 +3,7 @@
 #include <tuple>
 #include <utility>
 
+#include "core/base/fleet_datagram.h"
 #include "core/fleet/leadership.h"
 #include "core/fleet/timing.h"
 
@@ -511,7 +512,7 @@ wire::Writer Uplink::seal_report(Instant now, wire::Report& report, std::uint32_
                     .session = stream_.session,
                     .report = report.number,
                     .view = view,
-                    .bytes = static_cast<std::uint32_t>(sizeof(SessionId) + message.view().size()),
+                    .bytes = static_cast<std::uint32_t>(kFleetIdsBytes + message.view().size()),
                     .count = static_cast<std::uint32_t>(citations),
                     .peer = peer_label(counted_->address())});
   return message;
