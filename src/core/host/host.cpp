@@ -279,9 +279,7 @@ wire::Refusal Host::refusal_for(LectureId id) {
   if (is_superseded(id) || (found != lectures_.end() && found->second.ends_at != kNever))
     return {RefusalReason::kEnded};
   if (found == lectures_.end()) return {RefusalReason::kUnknownStream, kRetryAfter};
-  wire::Refusal refusal{RefusalReason::kElsewhere, kRetryAfter};
-  refusal.offers = carriers_of(id);
-  return refusal;
+  return {RefusalReason::kElsewhere, kRetryAfter, carriers_of(id)};
 }
 
 std::vector<wire::Offer> Host::carriers_of(LectureId id) {
