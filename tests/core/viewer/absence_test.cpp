@@ -49,10 +49,19 @@ TEST_F(AnAbsence, ShowsWhatComesWhileItsUplinkIsJammedAndIsDarkAgainAfter) {
 TEST_F(AnAbsence, OfAJoinerIsProlongedOnlyByABlockThatItWasToldOf) {
   absence.on_asked(now);
   const Instant due_at = now + kAnswerDue;
+  absence.on_served(now + 1ms);
   now += 2s;
   EXPECT_EQ(absence.deadline(now), due_at);
   for (const Instant end = now + 2s; now <= end; now += 50ms) absence.on_starved(now);
   EXPECT_EQ(absence.deadline(now), due_at + 1500ms);
+}
+
+TEST_F(AnAbsence, OfAJoinerLeavesOutItsDialingIfTheFirstAnswerTellsOfABlock) {
+  absence.on_asked(now);
+  const Instant due_at = now + kAnswerDue;
+  now += 600ms;
+  for (const Instant end = now + 2s; now <= end; now += 50ms) absence.on_starved(now);
+  EXPECT_EQ(absence.deadline(now), due_at + 2100ms);
 }
 
 }  // namespace

@@ -47,7 +47,12 @@ void Absence::on_key_piece(Instant now) {
 }
 
 void Absence::on_starved(Instant now) {
-  if (starved_at_ > now - kUnserved) starved_for_ += now - starved_at_;
+  if (starved_at_ > now - kUnserved) {
+    starved_for_ += now - starved_at_;
+  } else if (served_at_ == asked_at_ && starved_for_ == Duration{}) {
+    // Its first answer says so, and so the block was likely on while it dialed.
+    starved_for_ = std::min(now - asked_at_, search_left_);
+  }
   starved_at_ = now;
 }
 
