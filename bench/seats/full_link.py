@@ -16,7 +16,7 @@ ROOT = Path(__file__).resolve().parents[2]
 AUDIENCES = ("mixed", "campus_weak", "home_weak", "far")
 ASKING = 100
 # About 60 seats, whatever the cap.
-LINK_TO_CAP = 88
+LINK_TO_CAP = 76
 # A change of this size in each capture is a little more than 1 Mbit/s of stream.
 BYTES_PER_MBPS = 3010
 

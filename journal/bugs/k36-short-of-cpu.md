@@ -37,3 +37,5 @@ That was not traced. The swarms of all five cases shared the machine with the re
 | a low cap | 18, 0, 0 | 0, 0, 0 |
 
 The third case failed checks 4 and 6 in one run of three, both with the ladder and after its undo, and in none of six at 0d73cb9.
+
+**Later.** A relay now [times its host at its start](../measured-hosts.md), which closes the first open case.
