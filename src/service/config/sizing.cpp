@@ -74,9 +74,10 @@ std::string advise(std::uint32_t class_size, double max_mbps, const std::vector<
 
 double default_cap_mbps(std::uint32_t class_size, const std::vector<RelaySettings>& relays) {
   return core::default_cap_mbps([&](double mbps) {
-    if (class_size > 0)
+    if (class_size > 0) {
       return static_cast<double>(count_seats(relays, mbps).with_a_relay_lost()) >=
              kSeatsPerStudent * class_size;
+    }
     return std::ranges::all_of(relays, [&](const RelaySettings& relay) {
       return relay.max_viewers && link_seats(egress_mbps(relay), mbps, *relay.max_viewers);
     });
