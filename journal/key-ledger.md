@@ -22,6 +22,7 @@ All three have one cause. The fact lived at a relay that could be lost, so timer
 | Holding only join keys | A viewer whose newest key was the shared one verified it too soon, and needed a third. Two unit tests showed it. | All keys are held. |
 | Keeping a release for 10 s after a silent seat was freed | 200 viewers behind one uplink came back from 12 s clean, so they replayed in place of taking a key. 92 caught up late (`ABuildingThatReturns`). | No. A record lasts 10 s from the viewer's last word. |
 | Asking for a key after 1.5 s of silence, as 0.5.0 gave up | After a relay's pause of 1.28 s, a far browser's window stayed shut for 0.6 s more. The release came 0.13 s after the request (`going_back_to_a_dead_relay`). We first blamed the relay's `cut_off`, twice. | It waits 0.3 s more, and as long as the relay answers. |
+| Taking the request back when the relay seemed able again | A new connection to a restarted relay looks able for a moment. The key was cancelled, and the next began 2 s later: four saved findings left a viewer out. | A request stands. |
 | Dating a release by the root's echo, where the parent is the root | It comes in about 150 ms, and not 600. | Kept. A hub's children still wait the 500 ms. |
 
 **Wrong guess.** We took the probation's length for harmless, since it only holds the common frame back. Drains come in runs, and each relay's wait stops the whole fleet's common frame.
@@ -31,3 +32,9 @@ All three have one cause. The fact lived at a relay that could be lost, so timer
 ## Figures
 
 By itself, on 644 seeds of `search --wide` from 200,000, the ledger took the failures from 89 to 83, and `membership.no_key` from 1 to none. That was with the first option above.
+With [catching up unseen](catch-up-unseen.md) and the dated handover, 427 of those seeds went from 51 failures to 40, and `membership.left_out` from 4 to 1. Those runs are far too few to show that `no_key` never fails: the argument for that is the invariant.
+The `Handover` tests force the orders of events of 71004071 and 91002382, and fail if the ledger keeps a spent credit or overlooks a tenure that was never released.
+
+## Not built
+
+The links between servers keep their three leases, of 1.5, 1.7 and 1.8 s. One lease of 1.63 s there would spare the key after a block of just under 1.5 s, which was 2 of 1,800 everyday faults. A relay that stood still also still demotes at once.

@@ -280,9 +280,10 @@ void Membership::move(Instant now, Attendee& viewer, Stage stage) {
   viewer.staged_at_ = now;
   if (wire::is_counted(stage) != wire::is_counted(before)) change(viewer, wire::is_counted(stage));
   if (wire::is_counted(stage)) viewer.spent_serial_ = viewer.paid_.serial;
-  if (before == Stage::kClosing && stage == Stage::kReleased)
+  if (before == Stage::kClosing && stage == Stage::kReleased) {
     viewer.issued_ =
         notary_.signed_for(viewer.viewer(), stream_.cache.epoch(), {.serial = viewer.gate().report().number});
+  }
 }
 
 void Membership::change(const Attendee& viewer, bool member) {
