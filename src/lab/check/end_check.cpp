@@ -32,9 +32,10 @@ void judge_end(const Watch& watch, Findings& findings) {
     const auto word = std::ranges::find(life.own, EventKind::kToldEnded, &Step::kind);
     if (word != life.own.end()) told = std::min(told, word->at);
   }
-  if (told != kForever && told + watch.evidence.clock_error < end)
+  if (told != kForever && told + watch.evidence.clock_error < end) {
     findings.add(Rule::kEarlyEnd, told, "{} was told that the lecture was over before it was",
                  watch.subject.name);
+  }
 
   const TimeSpan wait{std::max(end, watch.subject.note()->joins),
                       std::min(told, end_of_stay(world, *watch.subject.described))};

@@ -9,11 +9,12 @@ EncoderStation::EncoderStation(const Setting& setting, Party self)
       lecture_(setting.world.lectures()[self.lecture()]),
       retires_at_(std::min(lecture_.until + Host::kLastFrames, kForever)),
       port_(*this, lecture_.id) {
-  if (lecture_.until != kForever)
+  if (lecture_.until != kForever) {
     source_faults_.push_back({.kind = Disruption::kSource,
                               .from = lecture_.until,
                               .until = kForever,
                               .source = SourceFault::kEnded});
+  }
 }
 
 void EncoderStation::run(TrueTime horizon) {

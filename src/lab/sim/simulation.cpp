@@ -119,9 +119,10 @@ class Simulation final : Observer {
 
   ViewerLog& log_of(const Shard& shard, std::uint32_t lecture) {
     ViewerLog& log = logs_[{&shard, lecture}];
-    if (!log.recorder)
+    if (!log.recorder) {
       log.recorder = setting_.store.open_log(
           {.role = NodeRole::kViewers, .lecture = world_.lectures()[lecture].id}, log.stamp);
+    }
     return log;
   }
 

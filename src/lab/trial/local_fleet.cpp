@@ -112,9 +112,10 @@ std::vector<std::string> LocalFleet::encoder_arguments(Party party) const {
                                      fmt::format("--max-mbps={}", lecture.max_mbps),
                                      fmt::format("--screen-started-us={}", screen_started.count())};
   if (lecture.playout_ms) arguments.push_back(fmt::format("--playout-ms={}", *lecture.playout_ms));
-  if (world_.names_lectures())
+  if (world_.names_lectures()) {
     append(arguments,
            {"--stream=" + lecture.name, fmt::format("--seed={}", world_.content_seed(party.lecture()))});
+  }
   append(arguments, options_.encoder_arguments);
   return arguments;
 }

@@ -30,12 +30,14 @@ constexpr std::size_t kMaxLectures = 64;
 constexpr std::size_t kMaxViewers = 20000;
 
 void refuse_unfit(const World& world, const TrialOptions& options) {
-  if (world.lectures().size() > kMaxLectures)
+  if (world.lectures().size() > kMaxLectures) {
     throw std::runtime_error(
         fmt::format("lectures: a trial runs at most {}: use `holdfast sim`", kMaxLectures));
-  if (world.names_lectures() && !options.input.empty())
+  }
+  if (world.names_lectures() && !options.input.empty()) {
     throw std::runtime_error(
         "--input: the scenario has several lectures, and each has a synthetic stream of its own");
+  }
   if (std::ranges::count(world.scenario().events, Disruption::kSource, &FaultSpec::kind) > 0)
     throw std::runtime_error("events: a trial cannot take an encoder's source away: use `holdfast sim`");
   if (world.relays().size() > kMaxRelays || world.viewers().size() > kMaxViewers) {
@@ -165,9 +167,10 @@ class Trial {
                   .arguments = {"swarm", scenario_file, "--seed", std::to_string(world_.seed()), "--records",
                                 records_, "--viewer-events-only", "--hubs-from-stdin", "--end-silently"},
                   .environment = {"HOLDFAST_TICKET=" + credentials_.ticket}};
-    if (world_.names_lectures())
+    if (world_.names_lectures()) {
       launch.environment.push_back(
           fmt::format("HOLDFAST_LECTURE_TICKETS={}", fmt::join(credentials_.lecture_tickets, ",")));
+    }
     for (const std::string& relay : fleet_.relay_addresses()) launch.arguments.push_back("--relay=" + relay);
     return launch;
   }
