@@ -64,7 +64,7 @@ if(EXISTS ${opus_source})
   holdfast_install_in_both(FILES ${opus_source}/COPYING DESTINATION share/doc/holdfast RENAME copyright.opus)
   holdfast_add_notice(opus ${opus_source}/COPYING)
 else()
-  list(APPEND holdfast_lacks "the source of libopus could not be had from Debian")
+  list(APPEND holdfast_lacks "the source of the player's decoder of sound could not be had from Debian")
   message(WARNING "The source of libopus could not be had from Debian 13, so this build cannot be packaged. "
     "Browsers without Opus in WebCodecs, as Safari before 26 is, will have no sound.")
   set(opus_wasm ${absent_decoder})

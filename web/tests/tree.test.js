@@ -37,7 +37,8 @@ scopedTest(
     await page.expect("freshness", "Live");
     await page.expectFinding("relays", "good", ` ${size} relays attached`);
     await sleep(12_000);
-    assert.deepEqual(await page.blamedBeside("source-finding"), []);
+    await page.expectFinding("encoder", "warning", "restarted during the lecture");
+    assert.deepEqual(await page.blamedBeside("source-finding", "encoder-finding"), []);
     assert.equal((await page.page.$$("#relays tr")).length, size);
     assert.equal((await status()).code, 0);
 

@@ -85,7 +85,9 @@ TEST(ALinkThatIsTooThin, CausesNoKeys) {
 }
 
 TEST(ALinkThatIsTooLong, CostsNoOtherViewerAKey) {
-  EXPECT_EQ(SimulatedRun(named("satellite")).failures(), "");
+  const SimulatedRun run(named("satellite"));
+  EXPECT_EQ(run.failures(), "");
+  EXPECT_EQ(run.report.key_bytes_to_members, 0U);
 }
 
 }  // namespace

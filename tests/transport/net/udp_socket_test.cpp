@@ -141,6 +141,11 @@ TEST(UdpSocket, AWildcardLeavesAnAddressThatItsHostHasLost) {
          {std::tuple("0.0.0.0:0", "192.0.2.1", "127.0.0.1:0"),
           std::tuple("[::]:0", "192.0.2.1", "127.0.0.1:0"), std::tuple("[::]:0", "2001:db8::1", "[::1]:0")}) {
       ASSERT_EQ(ip("address add dev lo nodad " + std::string(lost) + " 2>/dev/null"), 0);
+      // The kernel adds an IPv6 address's route a little later.
+      for (int tries = 0;
+           tries < 500 && ip("route show table all | grep -q 'local " + std::string(lost) + "'") != 0;
+           ++tries)
+        std::this_thread::sleep_for(10ms);
       UdpSocket server(parse_address(wildcard).value());
       UdpSocket client(parse_address(peer).value());
       client.send(resolve_address(HostPort{lost, server.local_address().port}).value(), Bytes{1});
