@@ -30,8 +30,8 @@ WaitAck used to end in padding. Tag 0 now means that the rest is padding, which 
 
 ## What it costs
 
-No viewer's message grew by a byte. Between servers each datagram gained 8 bytes for [its lecture's id](lecture-end.md), which is 0.7% of a full piece and leaves 3 bytes of a 1,280-byte path. Like the seal's 33 bytes,
-they are put on outside the cores, and the sizes that check 10 judges do not include them.
+No viewer's message grew by a byte. Between servers each datagram gained 8 bytes for [its lecture's id](lecture-end.md), which is 0.7% of a full piece and leaves 3 bytes of a 1,280-byte path.
+They are put on outside the cores, so at first the sizes that check 10 judges left them out. They are on the wire, and now count toward its 256 bytes.
 
 ## What was not deleted
 
