@@ -55,15 +55,22 @@ FleetMap::FleetMap(std::vector<wire::MapCard> listed) {
 
 void FleetMap::chart(std::vector<MapRow> rows) {
   std::int64_t room = 0;
+  bool is_any_serving = false;
+  bool may_gain_room = false;
   for (MapRow& each : rows) {
     const MapRow* before = row(each.relay);
     if (each.drain == Drain::kAsked && before != nullptr && before->drain == Drain::kPermitted)
       each.drain = Drain::kPermitted;
     if (each.drain == Drain::kNone && !each.is_starved) room += each.free_seats;
     if (each.drain > Drain::kAsked) room -= each.seated;
+    is_any_serving = is_any_serving || (each.drain == Drain::kNone && !each.is_starved && !each.is_shut);
+    may_gain_room =
+        may_gain_room || each.drain > Drain::kAsked || (each.drain == Drain::kNone && each.is_starved);
   }
   for (MapRow& each : rows) {
-    if (each.drain == Drain::kAsked && room >= each.seated) {
+    // In a fleet that is simply short of seats, waiting would only let newcomers take what there are.
+    if (each.drain == Drain::kAsked && (room >= each.seated || (is_any_serving && !may_gain_room))) {
+      may_gain_room = true;
       each.drain = Drain::kPermitted;
       room -= each.seated;
     }

@@ -26,7 +26,8 @@ class FleetMap {
   // `listed` are the relays that its file names.
   explicit FleetMap(std::vector<wire::MapCard> listed = {});
 
-  // For the root. It also permits those drains whose viewers the other relays can seat.
+  // For the root. It also permits those drains whose viewers the other relays can seat, or else one at a
+  // time.
   void chart(std::vector<wire::MapRow> rows);
   // For a relay, from the parent that counts it.
   void read(Instant now, SessionId session, const wire::MapPage& page);

@@ -67,7 +67,7 @@ TEST(AJoiner, IsNotToldThatTheLectureIsFullByARelayThatIsCutOff) {
   EXPECT_EQ(status_of(fleet, joiner).refusal, RefusalReason::kUnavailable);
 }
 
-// Relay 1 has two viewers and a free seat, and relay 2 has one seat.
+// Relay 1 has two viewers and a free seat. Relay 2 has one seat, and is cut off for now.
 class Permit : public testing::Test {
  protected:
   Permit() {
@@ -75,6 +75,10 @@ class Permit : public testing::Test {
     fleet.add_relay(0, {.max_viewers = 1});
     for (int count = 0; count < 2; ++count) fleet.add_viewer(1);
     fleet.run(8s);
+    fleet.tamper = [](const Packet& packet) {
+      return packet.hop > Hop::kServerToRelay || (packet.from != 2 && packet.to != 2);
+    };
+    fleet.run(1s);
     fleet.relay(1).drain(fleet.now(), 20s);
     fleet.run(2s);
   }
@@ -86,7 +90,7 @@ class Permit : public testing::Test {
 
 TEST_F(Permit, IsAwaitedByARelayThatServesAsUsual) {
   EXPECT_TRUE(draining().awaits_permit);
-  for (int count = 0; count < 2; ++count) fleet.add_viewer(1);
+  fleet.add_viewer(1);
   fleet.run(3s);
   EXPECT_EQ(fleet.relay(1).seats().size(), 3U);
   EXPECT_TRUE(fleet.events(EventKind::kRefused).empty());
@@ -100,6 +104,12 @@ TEST_F(Permit, ComesWhenThereAreSeats) {
 
 TEST_F(Permit, IsNotAwaitedToTheEndOfTheTimeout) {
   fleet.run(16s);
+  EXPECT_FALSE(draining().awaits_permit);
+}
+
+TEST_F(Permit, ComesWithTooFewSeatsIfNoMoreAreToBeExpected) {
+  fleet.tamper = [](const Packet& /*packet*/) { return true; };
+  fleet.run(5s);
   EXPECT_FALSE(draining().awaits_permit);
   EXPECT_EQ(fleet.relay(2).seats().size(), 1U);
 }
