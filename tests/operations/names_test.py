@@ -206,7 +206,6 @@ class NamesTest(ProcessTest):
             if packet[0] & QUIC_LONG_HEADER:
                 handshakes.add(sender)
 
-    @known_issue("swarm-with-no-websocket", "not back", sometimes=True)
     def test_a_swarm_with_no_websocket_comes_back_after_an_outage(self):
         ticket = self.run_to_end(HOLDFAST, "ticket", "--config", self.config, "--bare").split()[0]
         self.drop_certificate()

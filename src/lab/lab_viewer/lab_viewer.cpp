@@ -58,7 +58,9 @@ void LabViewer::begin_step(TrueTime now) {
   for (const ConnectionId id : std::exchange(refused_dials_, {})) on_closed(id);
   if (core_ && now >= rejoin_at_) {
     rejoin_at_ = now + kRejoinPeriod;
-    if (!core_->status(clock_.read(now)).seated) {
+    const ViewerStatus status = core_->status(clock_.read(now));
+    // With no WebSocket, only new pins lead back to a relay that has restarted.
+    if (!status.seated || (!has_websocket() && status.state == ViewerState::kReconnecting)) {
       core_->add_contacts(contacts());
       had_input_ = true;
     }

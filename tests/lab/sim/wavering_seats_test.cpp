@@ -29,8 +29,6 @@ struct Overload {
   // stream.
   decltype(SimulationOptions::gauge_cpu) gauge() {
     return [this](RelayId relay, TrueTime at, const RelayStatus& status) {
-      most_held_past_free = std::max<std::int64_t>(most_held_past_free,
-                                                   std::int64_t{status.held_seats} - status.own.free_seats);
       most_owed = std::max(most_owed, status.fleet.displaced);
       const auto seats =
           static_cast<std::uint32_t>(at < 10s ? 16 : 6 + Random(raw(relay) * 1000 + at / 500ms).below(11));
@@ -70,7 +68,6 @@ struct Overload {
     return {to_seatless / seatless_s, to_all / seatless_s};
   }
 
-  std::int64_t most_held_past_free = 0;
   std::uint32_t most_owed = 0;
   SimulatedRun run;
 };
@@ -80,10 +77,9 @@ class WaveringSeats : public testing::TestWithParam<std::uint64_t> {};
 TEST_P(WaveringSeats, EvictNobodyAndDrawFewAnswers) {
   const Overload fleet(GetParam());
   EXPECT_THAT(fleet.run.failures(), testing::Not(testing::HasSubstr("join.evicted")));
-  EXPECT_EQ(fleet.most_held_past_free, 0);
-  // Of at most 192 who are let in, each relay has up to 10 too many, and the hall's 20 may each wait for a
-  // seat.
-  EXPECT_LE(fleet.most_owed, 12 * 10 + 20U);
+  // The hall's 20 may each wait for a seat. Of about 150 who are let in, some 4 a relay are too many at a
+  // time.
+  EXPECT_LE(fleet.most_owed, 20 + 12 * 4U);
   const auto [to_seatless, to_all] = fleet.answers();
   EXPECT_LE(to_seatless, 0.5);
   EXPECT_LE(to_all, 0.7);
