@@ -86,7 +86,7 @@ With the whole map, a viewer that has heard no relay for 4 s dials all of it in 
 |---|---|---|
 | 3 relays come back | 18 | 0, and all twelve checks hold |
 | they boot over a minute | 14 | 0, and all twelve checks hold |
-POWER
+| 600 viewers who nearly fill them, after a cut of ten minutes | 42 | 0. One viewer's return is late. |
 
 `slow-search` stays. Its test cuts 15 of 16 relays off from every server, so no map can name the one that has the stream. The viewer must then hold a connection to each, or dial three a second for as long as the encoder is down.
 Two other tests forbid both, with at most 6 connections and 1.25 dials a second. That covers 11 relays in the 4.1 s.

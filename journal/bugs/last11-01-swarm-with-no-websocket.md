@@ -10,3 +10,5 @@ The swarm has taken that path since [our fix of its last such fault](swarm-witho
 **Not fixed.** It was found after the cores were final, and no cure was tried. Pacing those dials by the browser's throttle is the one to try.
 
 **Test.** `test_a_swarm_with_no_websocket_comes_back_after_an_outage` in `operations.names` is expected to fail. It showed the bug in 3 of 3 runs. Our first form, with one outage of 6 s, did not.
+
+**Fixed** later, in two parts. With no WebSocket the dials back off as the throttle does, and new pins end that wait. The swarm also asks for pins as soon as its relay is silent, as the page does. The first part alone did not cure it.

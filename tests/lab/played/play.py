@@ -13,6 +13,8 @@ from pathlib import Path
 
 HERE = Path(__file__).resolve().parent
 MOST_RELAYS = 200
+# Their seats run out only in the rolling restart that `trial` adds. Without it, nobody may be refused.
+ROOMY_WITH_NO_RESTARTS = {"tight-move"}
 
 
 def divide(holder, key, share):
@@ -60,6 +62,8 @@ def main(program, file, seeds, share="1"):
     scenario = json.loads(Path(file).read_text())
     if share != "1":
         shrink(scenario, int(share))
+    if Path(file).stem in ROOMY_WITH_NO_RESTARTS:
+        scenario["checks"]["refusals"] = "none"
     issues = tomllib.loads((HERE / "misses.toml").read_text())
     expected = {rule: (issue, most) for issue, files in issues.items()
                 for rule, most in files.get(Path(file).stem, {}).items()}
