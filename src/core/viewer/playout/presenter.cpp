@@ -18,6 +18,7 @@ constexpr Duration kStale = 3s;
 }  // namespace
 
 void Presenter::on_notice(Instant now, const wire::Notice& notice, Carrier carrier) {
+  welcomed_at_ = std::min(welcomed_at_, now);
   set_clock(now, notice.epoch, notice.source_now);
   delay_.on_link(now, notice.round_trip, notice.playout, carrier);
   absence_.set_round_trip(delay_.round_trip());
@@ -80,7 +81,9 @@ std::optional<Instant> Presenter::restart_at(Instant now) const {
   const Duration round_trip = delay_.round_trip();
   // Once that time has passed, either a fault has put it off or haste cannot keep the promise.
   const Instant due_at = absence_.deadline(now);
-  const Instant promised_at = resumed_at_ < due_at + kBreak ? due_at - kRefreshInterval : kNever;
+  Instant promised_at = resumed_at_ < due_at + kBreak ? due_at - kRefreshInterval : kNever;
+  // The deadline only guesses at blocks, so a joiner that has been seated that long waits for nothing.
+  promised_at = std::min(promised_at, std::min(welcomed_at_, resumed_at_) + kAnswerDue - kBreak);
   if (displayed_ == FrameId{}) return std::min(resumed_at_ + round_trip + kBreak, promised_at);
   if (first().on_spine() && resumed_at_ - displayed_at_ > kLongestGap) return resumed_at_ + round_trip / 4;
   return std::nullopt;

@@ -63,6 +63,7 @@ class Presenter {
   PlayoutDelay delay_;
   SourceTime newest_captured_{};
   Instant resumed_at_ = kLongAgo;  // when a frame last came with none in hand
+  Instant welcomed_at_ = kNever;
   Absence absence_;
   FrameId displayed_{};
   Instant displayed_at_ = kLongAgo;
