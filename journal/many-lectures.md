@@ -46,18 +46,22 @@ lecture's own encoders never sent used to pass as concealment. It is now looked 
 
 ## Figures
 
-Seed 1 of each, with a cap of 3.2 Mbit/s.
+Seed 1 of each. The cap is 3.2 Mbit/s unless the row says otherwise.
 
 | run | a seat's reserve | result |
 |---|---|---|
 | `campus-small.json` in `sim`: 30 lectures, 2,400 viewers | 1.45 times the cap | All twelve checks hold. The longest gap is 95 ms, and the slowest join 1,454 ms. |
 | `campus.json` in `sim`: 150 lectures, 12,000 viewers | 1.45 | Check 12 fails. 210 viewers froze for up to 3 s when relay 4 was paused. The other checks hold. |
+| `campus.json` again, before the fleet had one map | 1.25 | Check 12 fails once: one far viewer had a gap of 888 ms in that pause. The next longest is 200 ms, and the other checks hold. |
+| `campus-small.json` again, with the map and the default cap | 1.25 | All twelve checks hold, with no freeze. The longest gap is 177 ms. |
 | `cases/three-lectures.json` in `trial` | 1.25 | All twelve checks hold. |
 
-`campus.json` takes 34 minutes of CPU, and `campus-small.json` 6.
+`campus.json` takes about 35 minutes of CPU, and `campus-small.json` 6.
 
-With a reserve of 1.45, five relays of 10 Gbit/s seat about 10,500, for 10,000 viewers. A viewer can move only to its own lecture's relays, and most lectures have three. The likely cause of the freezes is so
-that a lecture's other two were full while the fleet was not. It was not traced. Reserve relays, which attach when asked, would close that.
+With a reserve of 1.45, five relays of 10 Gbit/s seat about 10,500, for 10,000 viewers. A viewer can move only to its own lecture's relays, and most lectures have three. So a lecture's other two were probably full
+while the fleet was not. That was not traced, but the freezes went when the reserve fell to 1.25. Reserve relays, which attach when asked, would close the gap for a fuller fleet.
+
+The one gap that is left was not traced either. Twelve lectures of 20 far viewers each, with the same pause, did not show it on three seeds, with the map.
 
 One more lecture of five viewers costs its relays 4.1% of a core in all, against a target of 3%. Two trials of 40 s on six relays, with 2 and with 12 such lectures, took 10.5 and 27.1 s of relay CPU.
 The machine was a heavily loaded VM, and nothing has been tuned.
