@@ -50,6 +50,7 @@ The relay's log had called the fleet's sum of owed seats `held_seats`. It now gi
 | pages of rows that go round for ever, with contacts sent on request | Chosen. There is no state to lose. |
 
 A row is about 9 bytes, and a contact about 120. A beacon has room for some 90 rows, so by arithmetic 1,000 relays take 0.6 s to go round, at 2% of the stream's bytes. Upward, a relay sends at most ten more messages a second, of at most 256 bytes.
+`tree-1000.json` holds all twelve checks with it.
 
 A viewer is told 128 relays at most. All 1,000 would be half a key frame for each of 100,000 viewers, and it could not dial them in any useful time.
 The relay ranks the rows and sends the best three with a refusal. We did not send the viewer the free seats of every relay, since they are stale within a second.
@@ -96,6 +97,14 @@ Two other tests forbid both, with at most 6 connections and 1.25 dials a second.
 Our first rule gave a permit only when the other relays could seat everyone. In a full fleet the relay then kept its viewers to the end, while newcomers took the seats that they could have moved to (wide seed 55200175).
 So a relay that the others cannot seat gets its permit once no more room is to be expected. That seed still fails on 10 of 12 runs, against 1 before. It has 13 viewers for 12 seats, and two drains.
 The seats that come free now go to watchers who have none, and not to those of the draining relay, so that drain runs out of time.
+
+## A swarm with no WebSocket
+
+We thought that pacing its dials by the browser's throttle would bring it back after an outage. That alone failed in 2 runs of 2. The swarm also asked for new pins only once it had no seat, which is 10 s into a silence, where the page asks much sooner. With both, it passed 2 of 2.
+
+## What it cost
+
+The change added about 650 lines to `src/`. It removed five named durations and added five, where we had hoped for fewer: the viewer's timers for following offers are all still needed, since check 7 bounds its answer.
 
 ## The search
 
