@@ -43,7 +43,7 @@ A term now has two bits of the generation. Two hosts of one slot that lose one l
 ## Two hosts of one generation
 
 An operator may follow the old manual. The older process then keeps the slot, and the other refers its relays there. An encoder finds its twin by asking its own name at its start, and a relay by asking both when its record changes.
-One order is left: the name is changed first, the host starts with the same generation, and a relay starts before any running server has seen the change. No server then knows both addresses. The manual says so.
+One order is left: the name is changed first, the host starts with the same generation, and a relay starts before any running server has seen the change. No server then knows both addresses. That is the known issue `unseen-twin`.
 
 ## Wrong guesses
 

@@ -3,6 +3,7 @@
 
 #include "core/wire/slot_news.h"
 #include "kits/core_kit/mini_fleet.h"
+#include "kits/known_kit/known_issue.h"
 
 namespace holdfast {
 namespace {
@@ -382,6 +383,16 @@ TEST_F(ChangedName, GivesNoSecondStreamFromAHostThatStartedUnderTheOldRecord) {
   expect_all_at(0, 4);
   EXPECT_TRUE(status(1).is_twin);
   EXPECT_EQ(status(1).keys, 0U);
+}
+
+// The same, but the name was changed first. So no server knows both hosts.
+TEST_F(ChangedName, GivesNoSecondStreamFromAHostThatStartedUnderTheNewRecord) {
+  fleet.add_encoder_on_new_host(screen, {.seed = 2, .namesake = MiniFleet::address_of(kSecond)});
+  fleet.add_viewer(fleet.add_relay(kSecond));
+  fleet.run(10s);
+  ASSERT_EQ(status(0).fleet.relays + status(1).fleet.relays, 4U);
+  const KnownIssue issue("unseen-twin", "fleet.members");
+  EXPECT_EQ(status(1).fleet.members, 0U);
 }
 
 // Four relays with a member each, of which three vote.
