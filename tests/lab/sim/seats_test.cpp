@@ -1,6 +1,7 @@
 // Those who are watching keep their seats, and what they get in them.
 #include <fmt/format.h>
 
+#include "kits/known_kit/known_issue.h"
 #include "run.h"
 
 namespace holdfast {
@@ -26,14 +27,18 @@ TEST(Seats, AFullLinkServesTheStreamsCapAsWellAsARoomyOne) {
     EXPECT_GE(run.report.all.join_ms.samples, 30);
     return run.report.all.delay_ms;
   };
-  EXPECT_LE(*delay_with(240).p50, 1.02 * 240);
+  const double usual_ms = *delay_with(240).p50;
   // The default budget would hide a queue.
   const auto full = delay_with(64);
   scenario.sites.front().egress_mbps *= 10;
   const auto roomy = delay_with(64);
   EXPECT_LE(*full.p50, 1.15 * *roomy.p50);
   EXPECT_LE(*full.p99, 1.15 * *roomy.p99);
-  EXPECT_LE(*full.p50, 232);
+  EXPECT_LE(usual_ms, 245) << "more than the known issue";
+  EXPECT_LE(*full.p50, 232) << "more than the known issue";
+  const KnownIssue issue("late-on-a-full-link", "usual_ms|full.p50");
+  EXPECT_LE(usual_ms, 240);
+  EXPECT_LE(*full.p50, 224);
 }
 
 TEST(Seats, PagesThatReloadInAFullFleetGetTheirOwnBack) {
