@@ -17,7 +17,6 @@ import time
 import tomllib
 import unittest
 
-from known_issue import known_issue
 from rig import HOLDFAST, PATIENCE_S, SWARM_SIZE, ProcessTest, free_port, get, until, write_small_scenario
 
 A, AAAA = 1, 28

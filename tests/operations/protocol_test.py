@@ -16,6 +16,7 @@ Fields = dict[str, Any]
 
 PAGE = (SOURCE / "docs/protocol.md").read_text()
 HELLO, PIECE, NOTICE, FEEDBACK = 1, 3, 5, 6
+VERSION = int(re.findall(r"version (\d+)", PAGE)[0])
 KEY_KINDS = (3, 4)
 FRAME = "checksum:8, reference_checksum:8, epoch:8, id:id, serial, captured, codec, kind"
 
@@ -144,9 +145,7 @@ class ProtocolTest(SecuredFleetTest):
         address = ("127.0.0.1", self.relays[0].ports["viewer_port"])
         client = Client(self.enterContext(socket.create_connection(address, PATIENCE_S)), self.ticket())
         self.enterContext(client.incoming)
-        version = re.search(r"version (\d+)", PAGE)
-        assert version
-        client.send(HELLO, "Hello", {"version": int(version[1]), "stream": "lecture", "viewer": 7})
+        client.send(HELLO, "Hello", {"version": VERSION, "stream": "lecture", "viewer": 7})
         deadline = time.monotonic() + PATIENCE_S
         while len(client.confirmed) < 60 or self.status()["fleet"]["members"] != 1:
             self.assertLess(time.monotonic(), deadline)

@@ -7,7 +7,7 @@ import threading
 import unittest
 
 from known_issue import known_issue
-from protocol_test import HELLO, Client
+from protocol_test import HELLO, VERSION, Client
 from rig import PATIENCE_S, SecuredFleetTest, get, until
 
 SEATS_FOR_A_DEVICE = 4
@@ -22,7 +22,7 @@ class SharedLinkTest(SecuredFleetTest):
         link = self.enterContext(socket.create_connection(("127.0.0.1", relay.ports["viewer_port"]), PATIENCE_S))
         client = Client(link, ticket)
         self.addCleanup(self.hang_up, link)
-        client.send(HELLO, "Hello", {"version": 3, "stream": "lecture", "viewer": number})
+        client.send(HELLO, "Hello", {"version": VERSION, "stream": "lecture", "viewer": number})
 
         def watch():
             with contextlib.suppress(OSError, IndexError), client.incoming:

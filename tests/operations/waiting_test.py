@@ -8,7 +8,7 @@ import time
 import unittest
 from pathlib import Path
 
-from protocol_test import HELLO, Client, layout, write
+from protocol_test import HELLO, VERSION, Client, layout, write
 from rig import PATIENCE_S, SecuredFleetTest
 
 CONNECTIONS = 300
@@ -19,7 +19,8 @@ MOST_OF_A_CORE = 0.8
 
 
 def waiting_hello(viewer: int) -> bytes:
-    message = bytes([HELLO]) + write(layout("Hello"), {"version": 3, "stream": "lecture", "viewer": viewer, "waits": 1})
+    hello = {"version": VERSION, "stream": "lecture", "viewer": viewer, "waits": 1}
+    message = bytes([HELLO]) + write(layout("Hello"), hello)
     return b"\x82" + bytes([128 | len(message)]) + bytes(4) + message
 
 
