@@ -16,6 +16,7 @@ That broke a check in 30 of 100 outages of `search --one-fault`. A page that wok
 | A joiner leaves out only the starved time that it saw | A far joiner dials for 0.6 s first. During a lone encoder's restart it showed an old key's picture 0.1 s before the new key began, in 9 runs of 100. | If its first answer says starved, the dialing is left out too: 1 of the same 100. |
 | A deadline that runs on while a key arrives | 200 viewers behind one uplink showed a frame of 13 s ago, and then waited 3 s more (`ABuildingThatReturns`). | The key's time is left out, as the promise does. |
 | Taking a jammed uplink for time that is served | The deadline passed during the jam, so its end brought an old frame and then a key. `bloated-uplinks` had 12 such keys, where 0.5.0 has 6. | It has 2.5 s anew when answers are prompt again: 2 keys. Staying dark through the jam was not built, since it would take away the slide show. |
+| Waiting for a first picture's company until the deadline | A cold start passed for a block, and a far joiner was 7 ms late (`relay_restarts_under_a_joiner`). | A seat that is 2.25 s old waits for none, much as in 0.5.0. |
 | Making the remedy final once the picture shows | Not built. The relay chooses a key only if the replay would take over 3.2 s, which would then break check 8 in place of check 5, and be worse for the student. | No |
 
 ## Figures
@@ -29,6 +30,7 @@ These have [the key ledger](key-ledger.md) too. The first column of each pair is
 | a lone encoder's crash | 5 of 100 | 1 of 100 |
 
 Later, with the merge key, 11 of 900 fresh seeds from 300,006 failed: 9 lone crashes, a relay's pause of 1.48 s and a sleep. The cure above then left 1 of those 9, which is no fresh measure.
+On the last cores, 2 of 754 fresh seeds from 400,005 failed: a leader's pause and a lone crash.
 
 What students get, by `bench/simulated/returns.py HOLDFAST 7101 12`. Each row is 96 returns from a block of 1.5 to 12 s. The time is from the block's end to a picture under 1 s old.
 

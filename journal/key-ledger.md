@@ -35,6 +35,24 @@ By itself, on 644 seeds of `search --wide` from 200,000, the ledger took the fai
 With [catching up unseen](catch-up-unseen.md) and the dated handover, 427 of those seeds went from 51 failures to 40, and `membership.left_out` from 4 to 1. Those runs are far too few to show that `no_key` never fails: the argument for that is the invariant.
 The `Handover` tests force the orders of events of 71004071 and 91002382, and fail if the ledger keeps a spent credit or overlooks a tenure that was never released.
 
+With the round's other changes, 60 of 529 fresh wide seeds from 320,000 failed, and none by checks 1, 2, 3 or 10 or by `no_key`.
+
+## A change of address
+
+`Simulation.TheModelOfQuicIsNoKinderToAChangeOfAddress` began to fail on its one seed, with 41 freezes in the model and 57 on real QUIC. These are its freezes over more seeds. One seed varies by about 8.
+
+| build | seeds | model | real QUIC |
+|---|---|---|---|
+| 0.5.0 | 1 to 20 | 1,261 | 832 |
+| the last cores | 1 to 20 | 1,100 | 936 |
+| 0.5.0 | 1 to 8 | 513 | 335 |
+| other changes of the round, without this one | 1 to 8 | 496 | 339 |
+| an early form of this one, with catching up unseen | 1 to 8 | 460 | 355 |
+| the last cores | 1 to 8 | 419 | 395 |
+
+The model is still the harsher, but by 18% and not 52%. The figures lean to this change, and real QUIC may have become a little worse. The cause is not traced.
+Reports and notices grew by some bytes, which may change what a relay is allowed to send to an address that it has not yet validated.
+
 ## Not built
 
 The links between servers keep their three leases, of 1.5, 1.7 and 1.8 s. One lease of 1.63 s there would spare the key after a block of just under 1.5 s, which was 2 of 1,800 everyday faults. A relay that stood still also still demotes at once.
