@@ -114,3 +114,8 @@ The change added about 650 lines to `src/`. It removed five named durations and 
 | the first 187 or so of `--wide`, from 55,200,000, with the key ledger on both sides | 22 | 26 |
 
 Both differences are within what any change of timing does. No safety rule failed. The search seldom has a fleet of over ten relays or a long outage, so it could not show much of a gain.
+
+## A hidden tab
+
+The exact map showed an older fault. In `faults.json` at a fifth, a site is cut off for 1 s and the other fills up, so a relay truly says "Full". A hidden tab took that as its answer at once, since it had displayed nothing for 3 s.
+A hidden tab's freeze now counts from the last frame that it verified.

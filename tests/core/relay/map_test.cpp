@@ -67,6 +67,23 @@ TEST(AJoiner, IsNotToldThatTheLectureIsFullByARelayThatIsCutOff) {
   EXPECT_EQ(status_of(fleet, joiner).refusal, RefusalReason::kUnavailable);
 }
 
+TEST(AHiddenTab, InAFullFleetIsNotRefusedForABriefBreakOfItsRelay) {
+  MiniFleet fleet(steady_screen(4000));
+  for (int count = 0; count < 2; ++count) fleet.add_relay(0, {.max_viewers = 1});
+  fleet.run(3s);
+  fleet.add_viewer(1);
+  fleet.run(5s);
+  fleet.add_viewer(2);
+  fleet.viewer(0).set_visible(false);
+  fleet.run(8s);
+  fleet.tamper = [](const Packet& packet) {
+    return packet.hop > Hop::kServerToRelay || (packet.from != 1 && packet.to != 1);
+  };
+  fleet.run(1300ms);
+  ASSERT_FALSE(fleet.events(EventKind::kTurnedAway).empty());
+  EXPECT_TRUE(fleet.events(EventKind::kRefused).empty());
+}
+
 // Relay 1 has two viewers and a free seat. Relay 2 has one seat, and is cut off for now.
 class Permit : public testing::Test {
  protected:

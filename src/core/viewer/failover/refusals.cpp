@@ -117,7 +117,8 @@ void Refusals::on_seated(Instant now) {
 // A viewer that was watching takes a refusal as its answer only when it has long been frozen. It goes on
 // asking the relay that had it, which gives the seat back if it wakes.
 void Refusals::hold(Instant now) {
-  Instant final_at = std::max(refused_->final_at, playout_.last_displayed_at() + kFreezeBeforeRefusal);
+  const Instant frozen_since = std::max(playout_.last_displayed_at(), fed_unseen_at_);
+  Instant final_at = std::max(refused_->final_at, frozen_since + kFreezeBeforeRefusal);
   // Its own relay may still have its seat, and it could not dial that one while it slept.
   final_at = std::max(final_at, woken_at_ + kChanceOfASeat);
   if (const Link* feeder = set_.feeder()) {
@@ -169,6 +170,8 @@ bool Refusals::has_sound_feeder() const {
 }
 
 void Refusals::watch_feeder(Instant now) {
+  const std::uint64_t verified = playout_.counts().verified;
+  if (std::exchange(verified_, verified) != verified && !playout_.is_visible()) fed_unseen_at_ = now;
   if (set_.feeder() == nullptr) return;
   const Instant answered_at = set_.feeder()->seat.arrivals.answered_at();
   if (std::exchange(answered_at_, answered_at) != answered_at)

@@ -81,6 +81,8 @@ class Refusals {
   std::optional<RefusalReason> answer_;  // a refusal that it has taken as final, until it has a seat
   Instant refused_at_ = kLongAgo;
   Instant witnessed_at_ = kLongAgo;
+  std::uint64_t verified_ = 0;
+  Instant fed_unseen_at_ = kLongAgo;  // a hidden tab displays nothing, and yet is not frozen
   Instant full_until_ = kLongAgo;
   Instant answered_at_ = kLongAgo;  // the newest of its messages that its feeder is known to have heard
   Instant served_at_ = kLongAgo;    // when that last grew

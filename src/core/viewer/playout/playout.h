@@ -58,6 +58,7 @@ class Playout {
   }
   [[nodiscard]] Epoch epoch() const { return store_.run().epoch; }
   [[nodiscard]] const Counts& counts() const { return counts_; }
+  [[nodiscard]] bool is_visible() const { return presenter_.is_visible(); }
   [[nodiscard]] Instant last_displayed_at() const { return presenter_.displayed_at(); }
   [[nodiscard]] std::uint32_t withdrawals() const { return store_.confirmed().withdrawals; }
 

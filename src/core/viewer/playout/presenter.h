@@ -32,6 +32,7 @@ class Presenter {
   [[nodiscard]] Absence& absence() { return absence_; }
   [[nodiscard]] const Absence& absence() const { return absence_; }
   void set_visible(bool visible);
+  [[nodiscard]] bool is_visible() const { return visible_; }
   void on_woken() { gap_counts_ = false; }
 
   // These are about the first frame in the store's queue.
