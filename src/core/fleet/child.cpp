@@ -153,9 +153,10 @@ std::size_t Child::send_beacon(Instant now, const wire::StreamStatus& stream_sta
                       .report_echo = report_ ? report_->stamp : Duration{},
                       .stream_status = stream_status,
                       .place = place};
-  if (is_counted() && (beacons_++ % 2 == 0 || !map_link_.has_said_all()))
+  if (is_counted() && (beacons_++ % 2 == 0 || !map_link_.has_said_all())) {
     beacon.map = map_link_.write(map.rows(), branch_, map,
                                  kMaxMessageBytes - sizeof(SessionId) - wire::write(beacon).view().size());
+  }
   const wire::Writer message = wire::write(beacon);
   send(message.view(), {});
   if (is_leaving_) send(wire::write(wire::Dismissal{.handover = true}).view(), {});

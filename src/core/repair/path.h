@@ -22,6 +22,7 @@ class Path {
       variation_ = sample / 8 + 2ms;
     }
     least_.add(now, sample);
+    least_ever_ = std::min(least_ever_, sample);
     latest_ = sample;
     variation_ += (std::chrono::abs(sample - smoothed_) - variation_) / 8;
     smoothed_ += (sample - smoothed_) / 8;
@@ -43,6 +44,8 @@ class Path {
 
   [[nodiscard]] Duration round_trip() const { return smoothed_; }
   [[nodiscard]] Duration least_round_trip() const { return least_.empty() ? smoothed_ : least_.value(); }
+  // A queue can stand for longer than that remembers.
+  [[nodiscard]] Duration least_round_trip_ever() const { return least_ever_; }
   [[nodiscard]] Duration queue() const { return least_.empty() ? Duration{} : latest_ - least_.value(); }
   // The same by the guess, which sees a queue that was there before the first sample.
   [[nodiscard]] Duration beyond_guess() const { return latest_ - guess_; }
@@ -59,6 +62,7 @@ class Path {
   static constexpr double kMemoryPackets = 800;
 
   RecentMinimum least_;
+  Duration least_ever_ = Duration::max();
   Duration latest_{};
   Duration guess_;
   Duration smoothed_;

@@ -24,7 +24,7 @@ bool stands_in(const FeedView& view, RecoveryCase known) {
 // ground, and only a key brings the picture back to its sound.
 bool is_outrun(const FeedView& view) {
   const Path& path = view.sender.path();
-  return path.is_measured() && path.least_round_trip() > view.spine_period() * 3 / 4;
+  return path.is_measured() && path.least_round_trip_ever() > view.spine_period() * 3 / 4;
 }
 
 }  // namespace
