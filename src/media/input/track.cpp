@@ -110,7 +110,7 @@ void Track::run(const std::stop_token& stop) {
     std::unique_lock lock(mutex_);
     if (queue_.empty()) {
       lock.unlock();
-      if (!timeline_.is_long_past(held_stamp_, monotonic_now())) show_held_picture(stop);
+      if (!is_stamped || !timeline_.is_long_past(held_stamp_, monotonic_now())) show_held_picture(stop);
       lock.lock();
     }
     if (!changed_.wait(lock, stop, [this] { return !queue_.empty(); })) return;
@@ -138,13 +138,14 @@ void Track::run(const std::stop_token& stop) {
 
 bool Track::is_too_late(const AVPacket& packet, Instant read) {
   const Instant now = monotonic_now();
+  const bool is_stamped = packet.dts != AV_NOPTS_VALUE;
   if (kind_ != InputKind::kRecording) {
-    return is_video_ && kind_ == InputKind::kNetwork &&
-           now - std::max(read, timeline_.awaited_since(Duration{packet.dts})) > kMaxBacklog &&
+    const Instant awaited = is_stamped ? timeline_.awaited_since(Duration{packet.dts}) : read;
+    return is_video_ && kind_ == InputKind::kNetwork && now - std::max(read, awaited) > kMaxBacklog &&
            has_queued_key();
   }
   timeline_.keep_step(output_.step().leaders_start(now));
-  if (!timeline_.is_long_past(Duration{packet.dts}, now)) return false;
+  if (!is_stamped || !timeline_.is_long_past(Duration{packet.dts}, now)) return false;
   drop_held_pictures();
   return true;
 }

@@ -174,7 +174,10 @@ TEST(LinkShare, ALectureIsSureOfItsPartAndBorrowsTheRest) {
     std::array<double, 2> sent{};
     for (Instant now = start; now < start + 1s; now += 1ms) {
       for (std::size_t at = 0; at < (is_small_one_busy ? 2U : 1U); ++at) {
-        for (; shares.at(at).is_open(now); sent.at(at) += 0.008) shares.at(at).spend(now, 1000);
+        while (shares.at(at).is_open(now)) {
+          shares.at(at).spend(now, 1000);
+          sent.at(at) += 0.008;
+        }
       }
     }
     return sent;

@@ -155,6 +155,12 @@ TEST_P(Stranded, IsNotEvicted) {
   EXPECT_EQ(SimulatedRun(scenario, scenario.seeds.front()).report.violations(Rule::kEvicted), 0);
 }
 
+TEST(AStrandedViewer, IsNotEvictedOnARareSeed) {
+  const KnownIssue issue("lost-seat", "kEvicted", KnownIssue::kSometimes);
+  const SimulatedRun run(load_found("replay_falls_ever_further_behind"), 70028);
+  EXPECT_EQ(run.report.violations(Rule::kEvicted), 0);
+}
+
 TEST_P(Stranded, GetsAPictureOrARefusal) {
   const KnownIssue issue("stuck", "Expected: doesn't contain", KnownIssue::kSometimes);
   expect_nobody_stuck(GetParam());

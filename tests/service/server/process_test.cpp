@@ -77,7 +77,8 @@ json capacity_of(const Server& relay) {
 
 TEST(Servers, SeatNoMoreThanAGigabitCarriesByDefaultAndNameTheSetting) {
   const Server encoder = start_encoder();
-  for (const Texts& flags : {Texts{}, Texts{"--max-viewers=1500"}}) {
+  // With one thread, a slow host's CPU is the lower limit.
+  for (const Texts& flags : {Texts{"--threads=4"}, Texts{"--threads=4", "--max-viewers=1500"}}) {
     const json capacity = capacity_of(start_relay(encoder, flags));
     EXPECT_LE(capacity["seats"].get<double>() * kLeastDefaultMbps * 1.25, 1000);
     EXPECT_THAT(capacity["cure"].get<std::string>(), HasSubstr("relay.egress_mbps"));
