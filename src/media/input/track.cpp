@@ -110,7 +110,7 @@ void Track::run(const std::stop_token& stop) {
     std::unique_lock lock(mutex_);
     if (queue_.empty()) {
       lock.unlock();
-      if (!is_stamped || !timeline_.is_long_past(held_stamp_, monotonic_now())) show_held_picture(stop);
+      if (!timeline_.is_long_past(held_stamp_, monotonic_now())) show_held_picture(stop);
       lock.lock();
     }
     if (!changed_.wait(lock, stop, [this] { return !queue_.empty(); })) return;

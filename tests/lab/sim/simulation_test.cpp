@@ -94,6 +94,7 @@ TEST(Simulation, TheModelOfQuicIsNoKinderToAChangeOfAddress) {
   const Figures model = SimulatedRun(scenario).report.all;
   const Figures real = SimulatedRun(scenario, 1, {.real_quic = true}).report.all;
   EXPECT_GT(real.freezes, 0);
+  EXPECT_GE(3 * model.freezes, 2 * real.freezes);
   const KnownIssue issue("freezes-at-a-new-address", "model.freezes", KnownIssue::kSometimes);
   EXPECT_GE(model.freezes, real.freezes);
 }
