@@ -10,7 +10,7 @@ Such a viewer was allowed only the keys that others caused, and in mid-lecture t
 | A rendition of its own, with longer steps | It is the full cure, and a feature of its own. |
 | **Join keys, once it is 1.5 s behind** | Only that viewer is sent them. |
 
-The rule holds where the least round trip is over three quarters of a spine step. A near link that is too thin still asks for no key: it would take longer to fetch than it saves, and on a shared radio others would pay.
+The rule holds where the least round trip that a seat has ever had is over three quarters of a spine step. At first it was the recent least, which an uplink that is jammed for 10 s also raises. A near link that is too thin still asks for no key: it would take longer to fetch than it saves, and on a shared radio others would pay.
 
 Two viewers on each link, in `sim` with the stream of `satellite.json` and sound, seed 1. The figures are the skew's 99th percentile in ms, by how far behind a viewer must be to be sent a key.
 
