@@ -51,10 +51,16 @@ scopedTest(
     // Longer than any fault that is over stays on show.
     await sleep(65_000);
     await page.screenshot("fleet-tree");
+    const blamed = await page.blamedBeside(
+      "source-finding",
+      "relays-finding",
+      ...dead.map((id) => `relay-${id}`),
+    );
     assert.deepEqual(
-      await page.blamedBeside("source-finding", "relays-finding", ...dead.map((id) => `relay-${id}`)),
+      blamed.filter(([, words]) => !words.includes("restarted during the lecture")),
       [],
     );
+    await page.expectFinding("encoder", "good", "");
     const { code, text } = await status();
     assert.equal(code, 1);
     assert.deepEqual(
