@@ -30,3 +30,16 @@ Of 108 allowances, 40 were no longer needed. 18 are new and one is higher, in 14
 
 **What is not luck.** `recovery.gap` appears in six scenarios that had none in 0.5.0, on 9 seeds of 180. That is not traced. A guess is the viewer that now stays dark while it catches up, where it used to show an old picture.
 The stuck viewers of `search-10029510` and the eviction are not traced either. The eviction has a test, `AStrandedViewer.IsNotEvictedOnARareSeed`.
+
+## The same cores on fresh seeds
+
+- `search --first 92000000 --seeds 1000`: 76 fail. One breaks check 10 (`one-report-too-many`), which 0.5.0 passes on that seed. Two have a false refusal, as they do in 0.5.0. None breaks checks 1, 2, 3 or 9, or `no_key`.
+- `search --one-fault --first 93000000 --seeds 1800`: 7 fail. Of each 200, `lone-crash` has 4, `viewer-sleep` 2 and `relay-pause` 1.
+- `trial scenarios/full-gigabit.json` with live AV1 of `make_lecture.py --seed 7`, once on an idle host of 32 cores: all 240 are seated and the twelve checks hold, with 5 freezes and a worst gap of 225 ms.
+- `trial scenarios/lecture.json`, alternated with e217a50f on seeds 611 to 613, on another idle host. All six runs held the twelve checks with no freeze.
+
+| | e217a50f | new |
+|---|---|---|
+| worst gap, ms | 164, 192, 118 | 118, 193, 155 |
+| first picture p99, ms | 1,018, 1,001, 1,012 | 1,035, 1,059, 1,037 |
+| relay CPU for a viewer's second, ms | 1.91, 1.84, 1.79 | 1.95, 1.84, 1.92 |
