@@ -7,15 +7,21 @@
 namespace holdfast::inline core {
 
 enum class FrameKind : std::uint8_t {
-  kInner,      // may be skipped: only inner frames of the same spine step predict from it
-  kSpine,      // predicts from the previous spine frame, anchor or shared key
-  kAnchor,     // a spine frame that predicts from the common frame
-  kSharedKey,  // starts a line of descent, for everyone
-  kJoinKey,    // the picture of the spine frame with the same id, for joiners
+  kInner,       // may be skipped: only inner frames of the same spine step predict from it
+  kSpine,       // predicts from the previous spine frame, anchor or shared key
+  kAnchor,      // a spine frame that predicts from the common frame
+  kSharedKey,   // starts a line of descent, for everyone
+  kJoinKey,     // the picture of the spine frame with the same id, for joiners
+  kCheckpoint,  // the same, but for encoders alone
 };
 
+// It is no step of the stream, but holds the picture of one.
+constexpr bool is_copy(FrameKind kind) {
+  return kind == FrameKind::kJoinKey || kind == FrameKind::kCheckpoint;
+}
+
 constexpr bool is_key(FrameKind kind) {
-  return kind == FrameKind::kSharedKey || kind == FrameKind::kJoinKey;
+  return kind == FrameKind::kSharedKey || is_copy(kind);
 }
 
 inline constexpr std::uint8_t kSlotCount = 8;
@@ -82,6 +88,8 @@ enum class EventKind : std::uint8_t {
   kPlayed,   // by a viewer's speaker: viewer, epoch, report, checksum, count (us since it began to play)
 
   kToldEnded,  // by a viewer: viewer. A relay has said that the lecture is over.
+
+  kCheckpointed,  // by the encoder that leads: epoch, frame, checksum, bytes
 };
 
 struct Event {

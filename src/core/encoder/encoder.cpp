@@ -34,7 +34,6 @@ class Encoder::Core {
         fence_(now, life_, config_, children_, peer_, port),
         inputs_(config_, source, cache_, roster_, peer_, fence_),
         replica_(source, cache_, recorder) {
-    if (fence_.needs_votes()) children_.set_voters(config_.voters);
     stand_by(now);
   }
 
@@ -57,11 +56,14 @@ class Encoder::Core {
   void set_peer(const Address& named) { peer_.on_name_changed(named); }
   void set_replaced(const Address& host) { config_.replaces = host; }
   void set_namesake(const Address& host) { config_.namesake = host; }
+  void set_witnesses(std::vector<Address> relays) { config_.witnesses = std::move(relays); }
   [[nodiscard]] std::optional<Address> peer() const { return config_.peer; }
   bool declare_peer_dead(Instant now) { return fence_.declare_peer_dead(now); }
   [[nodiscard]] std::vector<Address> children() const { return children_.relay_addresses(); }
 
   void withhold(Withholding withholding) { inputs_.withhold(withholding); }
+
+  void set_voters(const wire::VoterRound& planned) { fence_.follow(planned); }
 
   std::unique_ptr<Core> successor(Instant now, std::uint64_t seed) {
     if ((producer_ && !producer_->wind_down(now)) || source_.following(now) == Following::kBusy)
@@ -70,7 +72,7 @@ class Encoder::Core {
     config_.seed = seed;
     auto next = std::make_unique<Core>(now, config_, source_, port_, recorder_);
     next->counts_ = counts_;
-    next->fence_.inherit_declaration(fence_);
+    next->fence_.inherit(fence_);
     return next;
   }
 
@@ -172,7 +174,7 @@ class Encoder::Core {
   void poll_tenure(Instant now) {
     const bool is_contested =
         tenure_.poll(now, {.input = inputs_.own(),
-                           .hears_most_relays = standby_ && standby_->hears_enough_to_be_elected(),
+                           .hears_most_relays = standby_ && standby_->has_enough_witnesses(),
                            .has_picture = standby_ && standby_->has_picture()});
     // The other host may make a key until it has heard of this one. Voters, where they are needed, see to
     // that.
@@ -183,7 +185,7 @@ class Encoder::Core {
   void say_hello(Instant now) {
     next_hello_at_ = now + kHelloInterval;
     if (!tenure_.holds(now)) return;
-    peer_.say_hello(now, run(), inputs_.own());
+    peer_.say_hello(now, run(), inputs_.own(), standby_ && standby_->was_ready_lately(now));
     fence_.review(now);
   }
 
@@ -235,8 +237,8 @@ class Encoder::Core {
 
     const Instant origin = now - inheritance.source_now.value_or(kFirstSourceTime);
     producer_.emplace(
-        Producer::Parts{source_, cache_, children_, fence_, inputs_, replica_, recorder_, counts_}, config_,
-        inheritance, origin);
+        Producer::Parts{source_, cache_, children_, fence_, peer_, inputs_, replica_, recorder_, counts_},
+        config_, inheritance, origin);
     recent_audience_.update(now, {.members = inheritance.recent_audience});
     producer_->record_term(EventKind::kLed);
     children_.set_welcome({.own_run = run()});
@@ -318,6 +320,14 @@ void Encoder::set_replaced(const Address& host) {
 
 void Encoder::set_namesake(const Address& host) {
   core_->set_namesake(host);
+}
+
+void Encoder::set_witnesses(std::vector<Address> relays) {
+  core_->set_witnesses(std::move(relays));
+}
+
+void Encoder::set_voters(const wire::VoterRound& planned) {
+  core_->set_voters(planned);
 }
 
 std::optional<Address> Encoder::peer() const {

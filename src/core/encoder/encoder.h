@@ -10,6 +10,7 @@
 #include "core/base/terms.h"
 #include "core/fleet/server_port.h"
 #include "core/source/source.h"
+#include "core/wire/votes.h"
 
 namespace holdfast::inline core {
 
@@ -21,6 +22,7 @@ struct EncoderConfig {
   std::uint32_t generation = 0;  // of its slot. The fleet refuses a lower one once this has taken the slot.
   std::optional<Address> replaces;  // the host of the generation before, which may still be running
   Address namesake;                 // where its own name led when it started, which is mostly to itself
+  std::vector<Address> witnesses;   // a few relays, which it asks whether another host has its slot
   bool is_replaceable = false;  // hosts may be replaced while they are cut off, so only voters allow a key
   std::optional<Address> peer;  // the other encoder
   std::vector<RelayId> voters;  // sorted, and at most wire::kMaxVoters
@@ -66,6 +68,8 @@ struct EncoderStatus {
   std::uint64_t skipped_captures = 0;
   std::uint64_t anchors = 0;
   std::uint64_t keys = 0;
+  RecordingMark recording;           // its server fills in these two
+  bool has_other_recording = false;  // than the leader, so it has no source
   std::uint64_t wrong_pictures = 0;  // that the source's own check kept from being sent
   std::uint64_t frame_bytes = 0;
   std::uint64_t reports = 0;
@@ -85,6 +89,9 @@ class Encoder {
   void set_peer(const Address& named);
   void set_replaced(const Address& host);
   void set_namesake(const Address& host);
+  void set_witnesses(std::vector<Address> relays);
+  // From each plan, in place of the config's.
+  void set_voters(const wire::VoterRound& planned);
   // Where the fleet has the other encoder, which after a move need not be what its name means here.
   [[nodiscard]] std::optional<Address> peer() const;
   // On the operator's word, it makes keys with no votes until it hears the other encoder again. False if it

@@ -29,11 +29,13 @@ constexpr Duration kFollowerBeaconInterval = 250ms;
 
 }  // namespace
 
-Child::Child(Instant now, SessionId session, const Address& address, wire::Attach attach, ServerPort& port)
+Child::Child(Instant now, SessionId session, const Address& address, wire::Attach attach, ServerPort& port,
+             Upward* upward)
     : session_(session),
       address_(address),
       attach_(std::move(attach)),
       port_(port),
+      upward_(is_follower() ? upward : nullptr),
       sender_(is_follower() ? kFollowerLink : kServerLink),
       granted_at_(now),
       heard_at_(now),
@@ -44,9 +46,13 @@ wire::Grant Child::grant(Instant now, RelayId parent, wire::Footing footing) con
 }
 
 bool Child::on_report(Instant now, const wire::Report& report) {
-  if (is_follower() || (report_ && report.number <= report_->number) || report.echo > stamp(now))
+  if (is_follower() || is_recorder() || (report_ && report.number <= report_->number) ||
+      report.echo > stamp(now))
     return false;
   on_stamps(now, report.stamp, report.echo);
+  if (stamp(now) - report.echo > kRootLagLimit) return false;
+  // A relay that has changed its parent drops its members unless it hears of this in time.
+  if (!report_ && progress_) next_beacon_at_ = now;
   attach_.role = wire::ChildRole::kCounted;
   report_ = report;
   if (now - referred_at_ > kReferralLag) expected_size_ = 1;
@@ -90,8 +96,16 @@ bool Child::is_worth_sending(const CutFrame& frame, const FrameCache& cache) con
   const FrameHeader& header = frame.header();
   if (header.epoch != cache.epoch()) return false;
   const wire::Progress has = progress_->run.epoch == header.epoch ? *progress_ : wire::Progress{};
-  if (&frame == cache.newest_key().get() && header.id > has.newest_key) return true;
-  if (header.kind == FrameKind::kJoinKey) return false;
+  if (is_recorder()) {
+    return header.id > has.newest_spine &&
+           cache.newest_captured() - header.captured <= FrameCache::kSpineKept &&
+           (!is_copy(header.kind) || (requests_.checkpoint && header.id > has.entry()));
+  }
+  if (&frame == cache.checkpoint().get())
+    return header.id > has.entry() && (!is_follower() || header.id > has.newest_spine);
+  if (&frame == (is_follower() ? cache.entry() : cache.newest_key()).get() && header.id > has.newest_key)
+    return true;
+  if (is_copy(header.kind)) return false;
   if (is_follower()) return header.on_spine() && header.id >= has.newest_spine && header.id <= replayed_to_;
   const Duration age = cache.newest_captured() - header.captured;
   if (!header.on_spine()) return age <= kInnerBackfill;
@@ -120,13 +134,20 @@ void Child::extend_replay(const FrameCache& cache) {
 }
 
 void Child::backfill(const FrameCache& cache) {
-  if (is_follower() && progress_) extend_replay(cache);
-  if (!progress_ || std::exchange(is_fed_, true)) return;
+  if (!progress_) return;
+  const bool was_fed = std::exchange(is_fed_, true);
+  if (is_follower()) extend_replay(cache);
+  if (is_follower() || requests_.checkpoint) offer_checkpoint(cache);
+  if (was_fed) return;
   for (const SharedFrame& frame : cache.spine()) {
     if (is_worth_sending(*frame, cache)) on_frame(frame, cache);
   }
   for (const SharedFrame& frame : cache.inner()) on_frame(frame, cache);
   if (cache.newest_key()) on_frame(cache.newest_key(), cache);
+}
+
+void Child::offer_checkpoint(const FrameCache& cache) {
+  if (cache.checkpoint()) on_frame(cache.checkpoint(), cache);
 }
 
 bool Child::awaits_key(const FrameCache& cache) const {
@@ -158,8 +179,8 @@ std::size_t Child::send_beacon(Instant now, const wire::StreamStatus& stream_sta
                                  kMaxMessageBytes - sizeof(SessionId) - wire::write(beacon).view().size());
   }
   const wire::Writer message = wire::write(beacon);
-  send(message.view(), {});
-  if (is_leaving_) send(wire::write(wire::Dismissal{.handover = true}).view(), {});
+  say(now, message.view());
+  if (is_leaving_) say(now, wire::write(wire::Dismissal{.handover = true}).view());
   return message.view().size();
 }
 
@@ -179,6 +200,10 @@ Instant Child::deadline() const {
   return std::min(next_beacon_at_, lease_end());
 }
 
+void Child::say(Instant now, ByteView message) {
+  upward_ == nullptr ? send(message, {}) : upward_->send_at_own_pace(now, address_, session_, message);
+}
+
 void Child::send(ByteView head, ByteView body) {
   sent_bytes_ += head.size() + body.size();
   send_in_session(port_, address_, session_, head, body);
@@ -189,8 +214,7 @@ Duration Child::report_age(Instant now) const {
 }
 
 Instant Child::lease_end() const {
-  return std::min(heard_at_ + kSessionSilence,
-                  echoed_at_ + kParentLease + std::min<Duration>(path().least_round_trip(), 200ms));
+  return echoed_at_ + session_lease(path().least_round_trip());
 }
 
 bool Child::is_responsive(Instant now) const {

@@ -6,6 +6,7 @@
 #include "core/fleet/frame_cache.h"
 #include "core/fleet/map_link.h"
 #include "core/fleet/timing.h"
+#include "core/fleet/upward.h"
 #include "core/repair/sender.h"
 #include "core/repair/sound_sender.h"
 
@@ -14,7 +15,8 @@ namespace holdfast::inline core {
 // A parent's side of one session: feeds the child the frames that it lacks, and keeps its newest report.
 class Child final : private PieceSink {
  public:
-  Child(Instant now, SessionId session, const Address& address, wire::Attach attach, ServerPort& port);
+  Child(Instant now, SessionId session, const Address& address, wire::Attach attach, ServerPort& port,
+        Upward* upward = nullptr);
 
   [[nodiscard]] wire::Grant grant(Instant now, RelayId parent, wire::Footing footing) const;
   // False if the report is not the newest.
@@ -24,6 +26,8 @@ class Child final : private PieceSink {
   void on_frame(const SharedFrame& frame, const FrameCache& cache);
   // Starts whatever its progress shows that it lacks of the cache, unless that has been done.
   void backfill(const FrameCache& cache);
+  // Only the few relays that are to keep it get it, and followers, and those who ask.
+  void offer_checkpoint(const FrameCache& cache);
   void stop_feeding();
   void hurry_beacon(Instant now) { next_beacon_at_ = std::min(next_beacon_at_, progress_ ? now : kNever); }
 
@@ -31,6 +35,8 @@ class Child final : private PieceSink {
   void ask_to_move() { is_leaving_ = true; }
 
   [[nodiscard]] bool is_beacon_due(Instant now) const { return now >= next_beacon_at_; }
+  // Anything but frames and sound.
+  void say(Instant now, ByteView message);
   // Returns its size.
   std::size_t send_beacon(Instant now, const wire::StreamStatus& stream_status, const wire::Place& place,
                           const FleetMap& map);
@@ -53,6 +59,7 @@ class Child final : private PieceSink {
   [[nodiscard]] Instant progress_at() const { return progress_at_; }
   [[nodiscard]] bool is_counted() const { return attach_.role == wire::ChildRole::kCounted; }
   [[nodiscard]] bool is_follower() const { return attach_.role == wire::ChildRole::kFollower; }
+  [[nodiscard]] bool is_recorder() const { return attach_.role == wire::ChildRole::kRecorder; }
   // An upper bound on the time since the newest report was sent.
   [[nodiscard]] Duration report_age(Instant now) const;
   [[nodiscard]] Instant lease_end() const;
@@ -88,6 +95,7 @@ class Child final : private PieceSink {
   Address address_;
   wire::Attach attach_;
   ServerPort& port_;
+  Upward* upward_;  // only to an encoder
   Sender sender_;
   SoundSender sound_{{.patience = kBeaconInterval}};
   Instant granted_at_;

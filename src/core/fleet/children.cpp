@@ -2,21 +2,20 @@
 
 #include <utility>
 
-#include "core/base/fleet_datagram.h"
 #include "core/fleet/holdings.h"
 #include "core/fleet/leadership.h"
 #include "core/fleet/timing.h"
-#include "core/fleet/upward.h"
 
 namespace holdfast::inline core {
 namespace {
 
 constexpr Duration kLongestHold = 1s;  // past the lag limit
+constexpr std::size_t kCheckpointKeepers = 2;
 
 }  // namespace
 
 Children::Children(Instant now, RelayId self, std::string stream, Random random, const FrameCache& cache,
-                   FleetMap& map, ServerPort& port, Recorder& recorder)
+                   FleetMap& map, ServerPort& port, Recorder& recorder, Upward* upward)
     : began_at_(now),
       self_(self),
       stream_(std::move(stream)),
@@ -25,6 +24,7 @@ Children::Children(Instant now, RelayId self, std::string stream, Random random,
       map_(map),
       port_(port),
       recorder_(recorder),
+      upward_(upward),
       names_(random.fork(1)) {}
 
 bool Children::on_message(Instant now, const Address& from, const Envelope& envelope) {
@@ -67,7 +67,7 @@ bool Children::on_message(Instant now, const Address& from, const Envelope& enve
 
 void Children::note_full_queue(Instant now, const Child& child) {
   if (child.is_follower()) return;
-  if (child.full_queue().is_full(now)) {
+  if (child.full_queue().was_full_lately(now)) {
     full_queues_[child.attach().relay] = child.full_queue();
   } else {
     full_queues_.erase(child.attach().relay);
@@ -89,7 +89,7 @@ std::vector<Address> Children::relay_addresses() const {
 // The session may be one that this server had just before it restarted, and then its members need not be
 // lost.
 void Children::on_stranger(Instant now, const Address& from, const Envelope& envelope) {
-  const wire::Dismissal dismissal{.handover = now - began_at_ < kSessionSilence};
+  const wire::Dismissal dismissal{.handover = now - began_at_ < kSessionLease};
   const auto answer = [&](const auto& /*message*/) {
     send_message(port_, from, envelope.session, dismissal);
   };
@@ -101,7 +101,8 @@ void Children::on_stranger(Instant now, const Address& from, const Envelope& env
 Placement Children::placement_of(Instant now, const wire::Attach& attach) const {
   const bool has_room = children_.size() < 4 * kMaxChildren;
   if (attach.relay == self_) return {};
-  if (attach.role == wire::ChildRole::kFollower) return {.here = welcome_.followers && has_room};
+  if (attach.role == wire::ChildRole::kFollower || attach.role == wire::ChildRole::kRecorder)
+    return {.here = welcome_.followers && has_room};
   if (attach.role == wire::ChildRole::kSpare)
     return {.here = welcome_.spares && (self_ == kRoot ? has_room : has_room_for_spare(children_))};
   // An encoder that has only just started has no run yet.
@@ -138,23 +139,13 @@ void Children::on_attach(Instant now, const Address& from, const wire::Attach& a
     recorder_.record({.kind = EventKind::kSessionGranted, .relay = attach.relay, .session = session});
     const auto later = std::ranges::upper_bound(children_, attach.relay, {},
                                                 [](const auto& child) { return child->attach().relay; });
-    granted = children_.insert(later, std::make_unique<Child>(now, session, from, attach, port_));
-    std::erase_if(full_queues_, [&](const auto& each) { return !each.second.is_full(now); });
+    granted = children_.insert(later, std::make_unique<Child>(now, session, from, attach, port_, upward_));
+    std::erase_if(full_queues_, [&](const auto& each) { return !each.second.was_full_lately(now); });
     if (full_queues_.contains(attach.relay) && !(*granted)->is_follower())
       (*granted)->inherit(full_queues_.at(attach.relay));
     deadline_ = std::min(deadline_, (*granted)->deadline());
   }
-  const wire::Writer grant = wire::write((*granted)->grant(now, self_, footing_));
-  note_sent_to(**granted, grant.view().size());
-  (*granted)->send(grant.view(), {});
-}
-
-// Only the frames that an encoder asked for are exempt from the limit on messages to it.
-void Children::note_sent_to(const Child& child, std::size_t bytes) {
-  if (!child.is_follower()) return;
-  recorder_.record({.kind = EventKind::kSentUpward,
-                    .bytes = static_cast<std::uint32_t>(kFleetIdsBytes + bytes),
-                    .peer = peer_label(child.address())});
+  (*granted)->say(now, wire::write((*granted)->grant(now, self_, footing_)).view());
 }
 
 void Children::reject(const Address& to, std::uint64_t nonce, RefusalReason reason) {
@@ -165,6 +156,19 @@ void Children::on_frame(const SharedFrame& frame) {
   for (const auto& child : children_) {
     child->on_frame(frame, cache_);
     deadline_ = std::min(deadline_, deadline_of(*child));
+  }
+}
+
+void Children::deposit_checkpoint(Instant now) {
+  std::vector<Child*> keepers;
+  for (const auto& child : children_) {
+    if (child->is_counted() && child->is_heard(now) && !child->full_queue().was_full_lately(now))
+      keepers.push_back(child.get());
+  }
+  std::ranges::stable_sort(keepers, {}, [](const Child* child) { return child->path().least_round_trip(); });
+  for (Child* keeper : std::span(keepers).first(std::min(keepers.size(), kCheckpointKeepers))) {
+    keeper->offer_checkpoint(cache_);
+    deadline_ = std::min(deadline_, deadline_of(*keeper));
   }
 }
 
@@ -201,9 +205,7 @@ void Children::send_beacon(Instant now, Child& child, const wire::StreamStatus& 
   // A relay that has only just been starved may be the first of all, and the bridge the next.
   if (stream_status.run != Run{} || child.progress()->silence > 2 * kStarvedAfter)
     place.bridge = welcome_.bridge;
-  const std::size_t bytes = child.send_beacon(now, stream_status, place, map_);
-  sent_bytes_ += bytes;
-  note_sent_to(child, bytes);
+  sent_bytes_ += child.send_beacon(now, stream_status, place, map_);
 }
 
 Address Children::next_top_relay(Instant now, const Child& child) {
@@ -256,7 +258,8 @@ Instant Children::deadline_of(const Child& child) const {
 void Children::dismiss(const Child& child, bool handover) {
   recorder_.record(
       {.kind = EventKind::kSessionEnded, .relay = child.attach().relay, .session = child.session()});
-  send_message(port_, child.address(), child.session(), wire::Dismissal{handover});
+  // An encoder has either ended the session itself, or will miss the beacons.
+  if (!child.is_follower()) send_message(port_, child.address(), child.session(), wire::Dismissal{handover});
   std::erase_if(children_, [&](const auto& each) { return each.get() == &child; });
 }
 
@@ -335,6 +338,8 @@ wire::Requests Children::requests(Instant now, wire::Requests own) const {
     own.merge = own.merge || (its.merge && (self_ == kRoot || child->is_counted()));
     // Spares may feed each other in a ring, around which these would go for ever.
     if (child->attach().role == wire::ChildRole::kSpare) continue;
+    own.checkpoint = own.checkpoint || its.checkpoint;
+    if (child->is_recorder()) continue;
     own.key = own.key || (its.key && !child->awaits_key(cache_));
     own.anchor = own.anchor || its.anchor;
   }

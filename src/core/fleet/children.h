@@ -21,12 +21,15 @@ struct Tally {
 // The parent's part, for the root and for any relay: grants sessions, feeds them and merges their reports.
 class Children {
  public:
+  // A relay gives its `upward`, since a child that follows it is an encoder.
   Children(Instant now, RelayId self, std::string stream, Random random, const FrameCache& cache,
-           FleetMap& map, ServerPort& port, Recorder& recorder);
+           FleetMap& map, ServerPort& port, Recorder& recorder, Upward* upward = nullptr);
 
   // Returns true if it was a new report.
   bool on_message(Instant now, const Address& from, const Envelope& envelope);
   void on_frame(const SharedFrame& frame);
+  // Sends the cache's checkpoint to the few relays that an encoder could fetch it from soonest.
+  void deposit_checkpoint(Instant now);
   void send_sound(Instant now);
   // `own` is this server's depth, its own lag limit, and the spare that its children should have.
   void poll(Instant now, const wire::StreamStatus& stream_status, const wire::Place& own);
@@ -84,7 +87,6 @@ class Children {
   void note_full_queue(Instant now, const Child& child);
   void send_pieces(Instant now);
   [[nodiscard]] Instant deadline_of(const Child& child) const;
-  void note_sent_to(const Child& child, std::size_t bytes);
   [[nodiscard]] Placement placement_of(Instant now, const wire::Attach& attach) const;
 
   Instant began_at_;
@@ -95,6 +97,7 @@ class Children {
   FleetMap& map_;
   ServerPort& port_;
   Recorder& recorder_;
+  Upward* upward_;
   ChildList children_;  // in the order of their ids
   EgressPace pace_;
   // A full link ends sessions, and a new one would take its queue for the length of the path.

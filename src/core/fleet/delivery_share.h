@@ -4,6 +4,7 @@
 #include <array>
 
 #include "core/base/time.h"
+#include "core/fleet/timing.h"
 
 namespace holdfast::inline core {
 
@@ -23,7 +24,7 @@ class DeliveryShare {
   }
 
   // `age` leaves out the path's own delay, so a leader is not blamed for being far away.
-  void on_frame(Duration age) { in_time_ += age < kInTime ? 1 : 0; }
+  void on_frame(Duration age) { in_time_ += age < kFrameInTime ? 1 : 0; }
 
   // After a leader that fell short, the other must do far worse before the first is wanted back. So a fault
   // that both share, or that is this relay's own, does not send the lead to and fro.
@@ -40,7 +41,6 @@ class DeliveryShare {
 
  private:
   static constexpr double kLeast = 0.9;
-  static constexpr Duration kInTime = 180ms;
   static constexpr std::uint32_t kSpan = 18;     // captures
   static constexpr std::uint32_t kGrudge = 100;  // good spans in a row, which is a minute
 

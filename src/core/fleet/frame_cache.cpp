@@ -26,9 +26,24 @@ Duration age_of_first_after(const Frames& frames, FrameId id, SourceTime now) {
 
 void FrameCache::add(const SharedFrame& frame) {
   const FrameHeader& header = frame->header();
-  if (is_key(header.kind) && header.id >= newest_key_id() && !is_abandoned(header.id)) newest_key_ = frame;
-  if (header.kind == FrameKind::kJoinKey) return;
+  if (header.kind == FrameKind::kCheckpoint) {
+    checkpoint_ = frame;
+  } else if (is_key(header.kind) && header.id >= newest_key_id() && !is_abandoned(header.id)) {
+    earlier_keys_ = {std::exchange(newest_key_, frame), earlier_keys_.front()};
+  }
+  if (!is_copy(header.kind)) add_to_stream(frame);
+  if (checkpoint_ && header.on_spine() &&
+      (checkpoint_id() <= newest_key_id() || is_bypassed(checkpoint_id())))
+    checkpoint_ = nullptr;
+}
 
+bool FrameCache::is_bypassed(FrameId id) const {
+  return std::any_of(first_after(spine_, id), spine_.end(),
+                     [&](const SharedFrame& frame) { return frame->header().reference < id; });
+}
+
+void FrameCache::add_to_stream(const SharedFrame& frame) {
+  const FrameHeader& header = frame->header();
   Frames& frames = header.on_spine() ? spine_ : inner_;
   frames.insert(first_after(frames, header.id), frame);
   newest_ = std::max(newest_, header.id);
@@ -81,8 +96,16 @@ void FrameCache::evict() {
 bool FrameCache::has(const wire::FrameTag& tag) const {
   if (newest_key_ && newest_key_->tag() == tag) return true;
   if (tag.kind != FrameKind::kInner && is_abandoned(tag.id)) return true;
+  if (tag.kind == FrameKind::kCheckpoint) return tag.id <= entry_id() || is_bypassed(tag.id);
   if (tag.kind == FrameKind::kJoinKey) return tag.id < newest_key_id();
   return find(tag.kind == FrameKind::kInner ? inner_ : spine_, tag.id) != nullptr;
+}
+
+SharedFrame FrameCache::find_key(FrameId id) const {
+  for (const SharedFrame& key : earlier_keys_) {
+    if (key && key->header().id == id) return key;
+  }
+  return id == newest_key_id() ? newest_key_ : nullptr;
 }
 
 SharedFrame FrameCache::find_spine(FrameId id) const {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <deque>
 #include <vector>
 
@@ -30,6 +31,14 @@ class FrameCache {
   [[nodiscard]] const std::deque<SharedFrame>& inner() const { return inner_; }
   [[nodiscard]] const SharedFrame& newest_key() const { return newest_key_; }
   [[nodiscard]] FrameId newest_key_id() const { return newest_key_ ? newest_key_->header().id : FrameId{}; }
+  // Only while it is newer than that key, and the spine goes on from it.
+  [[nodiscard]] const SharedFrame& checkpoint() const { return checkpoint_; }
+  [[nodiscard]] FrameId checkpoint_id() const { return checkpoint_ ? checkpoint_->header().id : FrameId{}; }
+  // Where an encoder that has no picture begins.
+  [[nodiscard]] const SharedFrame& entry() const { return checkpoint_ ? checkpoint_ : newest_key_; }
+  [[nodiscard]] FrameId entry_id() const { return std::max(checkpoint_id(), newest_key_id()); }
+  // The newest key or one of the two before, which a viewer may have begun to fetch from another relay.
+  [[nodiscard]] SharedFrame find_key(FrameId id) const;
   [[nodiscard]] FrameId newest() const { return newest_; }
   [[nodiscard]] FrameId newest_spine() const {
     return spine_.empty() ? FrameId{} : spine_.back()->header().id;
@@ -56,6 +65,8 @@ class FrameCache {
   [[nodiscard]] const SoundTrack& sound() const { return sound_; }
 
  private:
+  void add_to_stream(const SharedFrame& frame);
+  [[nodiscard]] bool is_bypassed(FrameId id) const;
   void resume(const FrameHeader& first);
   void erase_spine(FrameId after, FrameId before);
   void evict();
@@ -64,6 +75,8 @@ class FrameCache {
   std::deque<SharedFrame> spine_;
   std::deque<SharedFrame> inner_;
   SharedFrame newest_key_;
+  std::array<SharedFrame, 2> earlier_keys_;
+  SharedFrame checkpoint_;
   std::size_t spine_bytes_ = 0;
   FrameId newest_{};
   SourceTime newest_captured_{};

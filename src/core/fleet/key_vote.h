@@ -8,9 +8,14 @@
 namespace holdfast::inline core {
 
 inline constexpr Duration kKeySpacing = 2030ms;  // clocks drift
+// A key takes about 300 ms to make. Someone waits for each, so it is begun this long before it may go out.
+inline constexpr Duration kKeyLead = 400ms;
 // A key may go out only this soon after the vote request that was consented to. An encoder whose voters are
 // far away asks for longer, of which the request's way to them has used up the rest.
 inline constexpr Duration kConsentLife = 330ms;
+// A voter that restarts within this time of its last answer has missed no change of voters, whatever its disk
+// holds: control waits for longer before it relies on what a voter has kept.
+inline constexpr Duration kVoterTrustedFor = 20s;
 
 // One voter's part in keeping two encoders' keys apart. Having consented to one encoder's key, it consents to
 // no other's until that key is 2 s old.

@@ -7,7 +7,6 @@
 namespace holdfast::inline core {
 namespace {
 
-constexpr Duration kAttachInterval = 50ms;
 constexpr int kAttachesPerReferral = 6;
 // What is left of a receipt's 256 bytes holds this many.
 constexpr std::size_t kMaxRuns = 24;
@@ -69,6 +68,7 @@ bool ParentLink::on_beacon(Instant now, const wire::Beacon& beacon) {
   const Duration down = stamp(now) - beacon.stamp;
   least_upward_.add(now, up);
   least_downward_.add(now, down);
+  round_trip_ = least_upward_.value() + least_downward_.value();
   // A longer route delays both ways, and a full link of its own only the way out.
   upward_queue_ = (up - least_upward_.value()) - (down - least_downward_.value());
   return true;
@@ -104,7 +104,7 @@ void ParentLink::poll(Instant now, const wire::Requests& requests, const wire::P
       asked_ = servers_[++turn_ % servers_.size()];
       attach_.is_referred = false;
     }
-    attach_due_ = now + kAttachInterval;
+    attach_due_ = now + kBeaconInterval;
     attach_.fed_by = is_starved(progress) ? Run{} : progress.run;
     attach_.is_stranded = is_starved(progress) && stamp(now) > kCutOffAfter;
     if (now >= upward_->ready_at(asked_)) upward_->send(now, asked_, {}, attach_);
@@ -122,15 +122,19 @@ void ParentLink::poll(Instant now, const wire::Requests& requests, const wire::P
 }
 
 Instant ParentLink::deadline() const {
-  return std::max(is_granted() ? receipt_timer_.due() : attach_due_, upward_->ready_at(asked_));
+  return std::max(due(), upward_->ready_at(asked_));
 }
 
 void ParentLink::close(Instant now) {
   if (is_granted()) upward_->send(now, asked_, session_, wire::Dismissal{});
 }
 
+Duration ParentLink::lease() const {
+  return session_lease(round_trip_);
+}
+
 Instant ParentLink::lease_end() const {
-  return std::min(heard_at_ + kSessionSilence, echoed_at_ + kChildLease);
+  return echoed_at_ + lease();
 }
 
 }  // namespace holdfast::inline core

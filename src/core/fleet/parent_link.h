@@ -29,6 +29,8 @@ class ParentLink {
 
   void poll(Instant now, const wire::Requests& requests, const wire::Progress& progress);
   [[nodiscard]] Instant deadline() const;
+  // When it would send next, if it had no pace to keep.
+  [[nodiscard]] Instant due() const { return is_granted() ? receipt_timer_.due() : attach_due_; }
   // Tells the parent that the session is over.
   void close(Instant now);
 
@@ -55,6 +57,7 @@ class ParentLink {
   [[nodiscard]] Instant heard_at() const { return heard_at_; }
   // When the newest of our stamps that the parent has returned was sent.
   [[nodiscard]] Instant echoed_at() const { return echoed_at_; }
+  [[nodiscard]] Duration lease() const;
   [[nodiscard]] Instant lease_end() const;
 
  private:
@@ -78,6 +81,7 @@ class ParentLink {
   std::optional<wire::Beacon> beacon_;
   RecentMinimum least_upward_;  // with the offset between the two clocks
   RecentMinimum least_downward_;
+  Duration round_trip_{};
   Duration upward_queue_{};
   ArrivalLog arrivals_;
   FeedbackTimer receipt_timer_;

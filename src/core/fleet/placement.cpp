@@ -76,7 +76,8 @@ bool outgrows_flat(Instant now, const ChildList& children, std::size_t more) {
 }  // namespace
 
 bool has_room_for_spare(const ChildList& children) {
-  return children.size() - counted(children) < kMaxSparesOfRelay;
+  const auto recorders = static_cast<std::size_t>(std::ranges::count_if(children, &Child::is_recorder));
+  return children.size() - counted(children) - recorders < kMaxSparesOfRelay;
 }
 
 Placement place(Instant now, const ChildList& children, const wire::Attach& newcomer, bool is_root) {

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "core/base/load.h"
+#include "core/base/saturating.h"
 #include "core/base/time.h"
 
 namespace holdfast::inline core {
@@ -17,23 +18,33 @@ class RecentAudience {
 
   std::uint32_t update(Instant now, const Load& fleet) {
     if (now - lost_at_ > kMemory) before_loss_ = 0;
-    const std::uint32_t viewers = fleet.members + fleet.guests;
+    const std::uint32_t viewers = minus_or_zero(fleet.members + fleet.guests, fleet.lent);
     if (fleet.relays < relays_ && steady_ > viewers) {
-      before_loss_ = std::max(before_loss_, steady_);
+      before_loss_ = std::max(before_loss_, former_audience(fleet));
       lost_at_ = now;
     }
     if (std::exchange(relays_, fleet.relays) != fleet.relays) changed_at_ = now;
-    if (now - changed_at_ > kSettled) steady_ = viewers;
-    return std::max(before_loss_, steady_);
+    if (now - changed_at_ > kSettled) {
+      steady_ = viewers;
+      newcomers_ = fleet.newcomers;
+    }
+    return std::max(before_loss_, former_audience(fleet));
   }
 
  private:
   // While the tree changes, a relay may be summed many times over.
   static constexpr Duration kSettled = 600ms;
 
+  // Relays leave the newcomers out of those who are present. If they were expected too, each would count as
+  // missing, and the more came the more seats would be held.
+  [[nodiscard]] std::uint32_t former_audience(const Load& fleet) const {
+    return minus_or_zero(steady_, std::min(newcomers_, fleet.newcomers));
+  }
+
   std::uint32_t relays_ = 0;
   Instant changed_at_ = kLongAgo;
   std::uint32_t steady_ = 0;
+  std::uint32_t newcomers_ = 0;  // among them
   std::uint32_t before_loss_ = 0;
   Instant lost_at_ = kLongAgo;
 };

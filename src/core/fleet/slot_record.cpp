@@ -5,6 +5,12 @@
 #include "core/base/loopback.h"
 
 namespace holdfast::inline core {
+namespace {
+
+// Once a move is this old, its news is repeated only so often. It shares a relay's few messages upward.
+constexpr Duration kOldNews = 1s;
+
+}  // namespace
 
 SlotRecord::SlotRecord(std::string stream, std::uint8_t slot, const Address& named)
     : stream_(std::move(stream)), slot_(slot), named_(named), holder_{.host = named} {}
@@ -24,6 +30,7 @@ void SlotRecord::hear(Instant now, const Address& from, const wire::SlotNews& ne
   if (news.holder.generation > holder_.generation) {
     if (holder != holder_.host) former_ = holder_.host;
     holder_ = {news.holder.generation, holder};
+    moved_at_ = now;
     holders_word_ = {};
     asked_since_ = kNever;
     due_at_ = now;
@@ -69,6 +76,10 @@ std::optional<wire::Appointment> SlotRecord::successor(Instant now) const {
   return successor_;
 }
 
+bool SlotRecord::is_moving(Instant now) const {
+  return now - moved_at_ < kOldNews || successor(now) || is_name_in_doubt();
+}
+
 wire::SlotNews SlotRecord::news(Instant now) const {
   wire::SlotNews news{.stream = stream_, .slot = slot_, .holder = holder_};
   if (const std::optional<wire::Appointment> next = successor(now)) {
@@ -80,7 +91,7 @@ wire::SlotNews SlotRecord::news(Instant now) const {
 
 std::vector<SlotRecord::Letter> SlotRecord::take_letters(Instant now) {
   const bool has_news = holder_.generation > 0 || successor(now) || is_name_in_doubt();
-  due_at_ = has_news ? now + kHelloInterval : kNever;
+  due_at_ = has_news ? now + (is_moving(now) ? kHelloInterval : kOldNews) : kNever;
   asked_since_ = is_name_in_doubt() ? std::min(asked_since_, now) : kNever;
   std::vector<Letter> letters;
   for (const Address& host : {holder_.host, named_, former_}) {

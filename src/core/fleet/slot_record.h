@@ -27,6 +27,8 @@ class SlotRecord {
 
   [[nodiscard]] const wire::Appointment& holder() const { return holder_; }
   [[nodiscard]] std::optional<wire::Appointment> successor(Instant now) const;
+  // Or it has just moved.
+  [[nodiscard]] bool is_moving(Instant now) const;
   [[nodiscard]] wire::SlotNews news(Instant now) const;
 
   // A slot that has never moved has nothing to say.
@@ -49,6 +51,7 @@ class SlotRecord {
   std::uint8_t slot_;
   Address named_;
   wire::Appointment holder_;
+  Instant moved_at_ = kLongAgo;
   Word holders_word_;
   Instant asked_since_ = kNever;  // the holder, whether it lives
   Address former_;                // it may be cut off from everyone else who knows better

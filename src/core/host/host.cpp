@@ -7,6 +7,7 @@
 #include "core/fleet/fleet_map.h"
 #include "core/fleet/holdings.h"
 #include "core/fleet/lecture_port.h"
+#include "core/host/mail.h"
 #include "core/relay/admission/ledger.h"
 #include "core/relay/admission/link_gauge.h"
 #include "core/relay/link_share.h"
@@ -17,6 +18,8 @@ namespace {
 
 constexpr Duration kSharingPeriod = 250ms;
 constexpr Duration kRetryAfter = 3s;
+// A trunk forks its seed by lower numbers.
+constexpr std::uint64_t kFirstSectionFork = 100;
 
 bool names(const LecturePlan& plan, RelayId relay) {
   return plan.relays.empty() || std::ranges::count(plan.relays, relay, &PlannedRelay::id) > 0;
@@ -61,14 +64,26 @@ void add_totals(RelayStatus& sum, const RelayStatus& more) {
 }
 
 // A lecture's relay on this host.
-class Host::Attachment final : private RelayHost {
+class Host::Attachment final : private RelayHost, private WorkerPort {
  public:
   Attachment(Instant now, Host& host, const LecturePlan& plan)
       : id(plan.id),
         turn(host.turns_.push({kNever, id})),
         host_(host),
         port_(host.driver_, id),
-        relay_(now, host.config_for(plan), *this, host.driver_.recorder_for(id)) {}
+        config_(host.config_for(plan)),
+        relay_(now, config_, *this, host.driver_.recorder_for(id),
+               host.budgets_.size() > 1 ? this : nullptr) {}
+
+  void open_section(WorkerIndex worker) {
+    auto opening = std::make_unique<Opening>(Opening{config_});
+    opening->config.seed = Random(config_.seed).fork(kFirstSectionFork + worker).next();
+    opening->config.ledger = nullptr;
+    opening->config.link_gauge = nullptr;
+    host_.driver_.send_to_worker(worker, {id, std::move(opening)});
+    seated.try_emplace(worker);
+    relay_.open_section(worker);
+  }
 
   [[nodiscard]] Relay& relay() { return relay_; }
 
@@ -76,28 +91,50 @@ class Host::Attachment final : private RelayHost {
   const Turns::handle_type turn;
   Drain drain;  // of this lecture alone, once its plan no longer names the host
   bool is_woken = false;
+  std::map<WorkerIndex, int> seated;  // in each of its sections
 
  private:
   void send_to_server(const Address& to, ByteView head, ByteView body) override {
     port_.send_to_server(to, head, body);
   }
   void send_to_viewer(ConnectionId connection, ByteView head, ByteView body) override {
+    host_.sent_bytes_ += head.size() + body.size();
     host_.driver_.send_to_viewer(connection, head, body);
   }
+  [[nodiscard]] Duration round_length() const override { return host_.driver_.round_length(); }
+  void hurry(Duration span) override { host_.driver_.hurry(span); }
   void close_viewer(ConnectionId connection) override {
     host_.connections_.erase(connection);
     host_.driver_.close_viewer(connection);
   }
   void visit_ended(const Visit& visit) override { host_.driver_.visit_ended(visit); }
+  void set_berth_given_up(ConnectionId connection, bool is_given_up) override {
+    if (const SharedBerth& berth = host_.connections_.at(connection).berth) berth->is_given_up = is_given_up;
+  }
+  void send_to_section(WorkerIndex worker, ToSection message) override {
+    host_.driver_.send_to_worker(worker, {id, std::move(message)});
+  }
+  void count_seats(WorkerIndex worker, int change) override {
+    seated[worker] += change;
+    host_.config_.dispatcher->count_seats(worker, change);
+  }
+  [[nodiscard]] bool has_better_worker(WorkerIndex worker, bool for_watcher) const override {
+    return host_.config_.dispatcher->has_better_worker(worker, for_watcher);
+  }
 
   Host& host_;
   LecturePort port_;
+  RelayConfig config_;
   Relay relay_;
 };
 
 Host::Host(HostConfig config, HostDriver& driver)
-    : config_(std::move(config)), driver_(driver), random_(config_.relay.seed), usher_(driver) {
-  config_.relay.ledger = std::make_shared<Ledger>();
+    : config_(std::move(config)),
+      driver_(driver),
+      random_(config_.relay.seed),
+      usher_(driver),
+      budgets_(config_.dispatcher->workers()) {
+  if (!config_.relay.ledger) config_.relay.ledger = std::make_shared<Ledger>();
   if (!config_.relay.link_gauge)
     config_.relay.link_gauge = std::make_shared<LinkGauge>(config_.relay.egress_mbps);
   config_.relay.link = LinkShare::whole_link(config_.relay.egress_mbps);
@@ -147,6 +184,7 @@ void Host::apply_plan(Instant now, Lecture& lecture) {
   if (!lecture.attachment) return;
   Relay& relay = wake(*lecture.attachment);
   relay.set_booked_seats(booked_here(plan, config_.relay.listed.size()));
+  relay.set_voters(plan.round());
   relay.set_listed_relays(neighbours_in(plan));
   if (!is_planned_here(plan) && !lecture.attachment->drain.has_begun()) {
     lecture.attachment->drain.begin(now, config_.drain_timeout);
@@ -174,13 +212,15 @@ RelayConfig Host::config_for(const LecturePlan& plan) {
   config_.relay.seed = random_.next();
   config.stream = plan.stream;
   config.lecture = plan.id;
+  config.planned_kbps = plan.max_kbps;
   config.encoders = encoders_of(plan);
   for (const auto& [address, generation] : plan.encoders) config.appointed.push_back({generation, address});
-  // An encoder that moved during the stream's last lecture stays moved.
+  // An encoder that moved during the stream's last lecture stays moved, unless each lecture gets its own.
   const auto own = lectures_.find(plan.id);
-  const Relay* last = own != lectures_.begin() && are_of_one_stream(std::prev(own)->first, plan.id)
-                          ? relay(std::prev(own)->first)
-                          : nullptr;
+  const Relay* last =
+      !plan.is_replaceable && own != lectures_.begin() && are_of_one_stream(std::prev(own)->first, plan.id)
+          ? relay(std::prev(own)->first)
+          : nullptr;
   const std::vector<wire::Appointment> before = last == nullptr ? config.appointed : last->appointed();
   for (std::size_t slot = 0; slot < std::min(before.size(), config.appointed.size()); ++slot) {
     if (before[slot].generation > config.appointed[slot].generation) config.appointed[slot] = before[slot];
@@ -194,7 +234,8 @@ void Host::attach(Instant now, Lecture& lecture) {
   Relay& relay = lecture.attachment->relay();
   relay.set_cpu_budget(cpu_budget_);
   relay.set_reachable(is_reachable_);
-  if (turns_.size() > 1) next_sharing_at_ = now;
+  if (shares_link()) next_sharing_at_ = now;
+  config_.dispatcher->set_carried(lecture.plan.id, true);
   driver_.on_attached(lecture.plan.id, relay);
 }
 
@@ -205,9 +246,14 @@ void Host::detach(Instant now, Lecture& lecture) {
   add_totals(detached_, attachment->relay().status(now));
   driver_.on_detached(id);
   turns_.erase(attachment->turn);
+  config_.dispatcher->set_carried(id, false);
+  for (const auto& [worker, seated] : attachment->seated) {
+    config_.dispatcher->count_seats(worker, -seated);
+    if (worker != 0) driver_.send_to_worker(worker, {id, Closing{refusal_for(id)}});
+  }
   std::vector<ConnectionId> left;
   for (const auto& [connection, owner] : connections_) {
-    if (owner == attachment.get()) left.push_back(connection);
+    if (owner.attachment == attachment.get()) left.push_back(connection);
   }
   std::ranges::sort(left);
   for (const ConnectionId connection : left) {
@@ -234,19 +280,20 @@ void Host::on_server_message(Instant now, LectureId id, const Address& from, Byt
     wake(*found->second.attachment).on_server_message(now, from, datagram);
 }
 
-void Host::on_viewer_opened(Instant now, LectureId id, ConnectionId connection, Carrier carrier) {
+void Host::on_viewer_opened(Instant now, LectureId id, ConnectionId connection, Carrier carrier,
+                            SharedBerth berth) {
   const auto found = lectures_.find(id);
   if (found == lectures_.end() || !found->second.attachment) {
     usher_.take(now, connection, id);
     return;
   }
-  connections_[connection] = found->second.attachment.get();
+  connections_[connection] = {found->second.attachment.get(), std::move(berth)};
   wake(*found->second.attachment).on_viewer_opened(now, connection, carrier);
 }
 
 void Host::on_viewer_message(Instant now, ConnectionId connection, ByteView message) {
   if (const auto found = connections_.find(connection); found != connections_.end()) {
-    wake(*found->second).on_viewer_message(now, connection, message);
+    wake(*found->second.attachment).on_viewer_message(now, connection, message);
     return;
   }
   const std::optional<LectureId> id = usher_.hear(now, connection);
@@ -269,9 +316,23 @@ void Host::on_viewer_closed(Instant now, ConnectionId connection) {
   usher_.on_closed(connection);
   const auto found = connections_.find(connection);
   if (found == connections_.end()) return;
-  Attachment& attachment = *found->second;
+  Attachment& attachment = *found->second.attachment;
   connections_.erase(found);
   wake(attachment).on_viewer_closed(now, connection);
+}
+
+void Host::on_worker_message(Instant now, WorkerIndex worker, ToHost message) {
+  if (const auto* budget = std::get_if<CpuBudget>(&message.content)) return set_cpu_budget(*budget, worker);
+  const auto found = lectures_.find(message.lecture);
+  Attachment* const attachment = found == lectures_.end() ? nullptr : found->second.attachment.get();
+  if (auto* const content = std::get_if<ToTrunk>(&message.content)) {
+    if (attachment != nullptr) wake(*attachment).on_section_message(now, worker, std::move(*content));
+  } else if (attachment != nullptr) {
+    wake(*attachment);
+    attachment->open_section(worker);
+  } else {
+    driver_.send_to_worker(worker, {message.lecture, Closing{refusal_for(message.lecture)}});
+  }
 }
 
 wire::Refusal Host::refusal_for(LectureId id) {
@@ -302,6 +363,10 @@ std::vector<wire::Offer> Host::carriers_of(LectureId id) {
 
 Instant Host::poll(Instant now) {
   if (now >= next_sharing_at_) share_link(now);
+  if (now >= next_sweep_at_) {
+    next_sweep_at_ = now + 1s;
+    config_.dispatcher->sweep(now);
+  }
   while (!turns_.empty() && turns_.top().first <= now) {
     Attachment& attachment = *lectures_.at(turns_.top().second).attachment;
     turns_.update(attachment.turn, {kNever, attachment.id});
@@ -333,12 +398,16 @@ void Host::run(Instant now, LectureId id) {
 }
 
 void Host::share_link(Instant now) {
-  next_sharing_at_ = turns_.size() > 1 ? now + kSharingPeriod : kNever;
+  next_sharing_at_ = shares_link() ? now + kSharingPeriod : kNever;
   double needed = 0;
   wake_all([&](Relay& relay, const LecturePlan& /*plan*/) { needed += relay.link_need(); });
+  double own_part = 0;
   wake_all([&](Relay& relay, const LecturePlan& /*plan*/) {
     relay.set_link_part(now, relay.link_need() / needed);
+    own_part += relay.link_need() / needed * relay.own_link_share();
   });
+  if (budgets_.size() > 1 && own_part > 0)
+    LinkShare::resize(*config_.relay.link, now, config_.relay.egress_mbps * own_part);
 }
 
 void Host::set_listed_relays(std::vector<Address> relays) {
@@ -346,9 +415,34 @@ void Host::set_listed_relays(std::vector<Address> relays) {
   wake_all([&](Relay& relay, const LecturePlan& plan) { relay.set_listed_relays(neighbours_in(plan)); });
 }
 
-void Host::set_cpu_budget(CpuBudget budget) {
+// One thread that is overloaded shuts no other's seats.
+void Host::set_cpu_budget(CpuBudget budget, WorkerIndex worker) {
+  budgets_.at(worker) = budget;
+  config_.dispatcher->set_capacity(worker, budget.seats);
+  // The first worker's come as often as any, and each wakes every lecture.
+  if (worker != 0) return;
+  const auto add = [](std::uint32_t& sum, std::uint32_t more) { sum += std::min(more, UINT32_MAX - sum); };
   cpu_budget_ = budget;
-  wake_all([&](Relay& relay, const LecturePlan& /*plan*/) { relay.set_cpu_budget(budget); });
+  for (WorkerIndex each = 1; each < budgets_.size(); ++each) {
+    // One that has never been woken has measured nothing.
+    const CpuBudget other = budgets_[each].value_or(budget);
+    config_.dispatcher->set_capacity(each, other.seats);
+    add(cpu_budget_.seats, other.seats);
+    add(cpu_budget_.seats_for_now, other.seats_for_now);
+    cpu_budget_.deepest_level = std::max(cpu_budget_.deepest_level, other.deepest_level);
+    cpu_budget_.busy = std::max(cpu_budget_.busy, other.busy);
+  }
+  wake_all([&](Relay& relay, const LecturePlan& /*plan*/) {
+    relay.set_cpu_budget(cpu_budget_, budget.deepest_level);
+  });
+}
+
+ThreadLoad Host::load() const {
+  ThreadLoad sum{.sent_bytes = sent_bytes_};
+  for (const auto& [id, lecture] : lectures_) {
+    if (lecture.attachment) sum.add(lecture.attachment->relay().own_load());
+  }
+  return sum;
 }
 
 void Host::set_contact(const std::string& contact) {

@@ -5,6 +5,7 @@
 #include <memory>
 
 #include "core/base/random.h"
+#include "core/host/dispatcher.h"
 #include "core/host/drain.h"
 #include "core/host/host_driver.h"
 #include "core/host/usher.h"
@@ -12,17 +13,22 @@
 
 namespace holdfast::inline core {
 
+struct ToHost;
+
 struct HostConfig {
   // For every lecture, with the whole host's limits. A plan gives the stream and the encoders.
   RelayConfig relay;
   Duration drain_timeout = kDefaultDrainTimeout;
+  // Whoever accepts connections asks it where each is to go.
+  std::shared_ptr<Dispatcher> dispatcher = std::make_shared<Dispatcher>(1);
 };
 
 // Adds the figures that only ever rise.
 void add_totals(RelayStatus& sum, const RelayStatus& more);
 
 // A relay host with no I/O, which is one relay in the tree of each lecture that it carries. They share its
-// seats, its link and its drain. Give it any number of inputs, then call poll(). It belongs to one thread.
+// seats, its link and its drain. Give it any number of inputs, then call poll(). It belongs to one thread,
+// which is its first worker. Each other one is a Worker.
 class Host {
  public:
   // After a lecture's end its viewers are served for this long, since what was captured before is owed.
@@ -38,17 +44,25 @@ class Host {
 
   // `datagram` is what followed the lecture's id.
   void on_server_message(Instant now, LectureId id, const Address& from, ByteView datagram);
-  void on_viewer_opened(Instant now, LectureId id, ConnectionId connection, Carrier carrier);
+  void on_viewer_opened(Instant now, LectureId id, ConnectionId connection, Carrier carrier,
+                        SharedBerth berth = {});
   void on_viewer_message(Instant now, ConnectionId connection, ByteView message);
   void on_viewer_closed(Instant now, ConnectionId connection);
+  void on_worker_message(Instant now, WorkerIndex worker, ToHost message);
   // Does all that is due, and returns when to call it again if no input comes first.
   Instant poll(Instant now);
 
   // As Relay's, for every lecture. The first is for those whose plans give no relay's address.
   void set_listed_relays(std::vector<Address> relays);
-  void set_cpu_budget(CpuBudget budget);
+  // In place of RelayConfig::listed.
+  void set_listed_contacts(std::vector<ListedContact> relays) { config_.relay.listed = std::move(relays); }
   void set_contact(const std::string& contact);
   void set_reachable(bool is_reachable);
+  // What one worker can carry. Admission goes by the sum.
+  void set_cpu_budget(CpuBudget budget, WorkerIndex worker = 0);
+  [[nodiscard]] const CpuBudget& cpu_budget() const { return cpu_budget_; }
+  // Of the first worker.
+  [[nodiscard]] ThreadLoad load() const;
 
   // Admits nobody more, and hands every lecture's viewers and child relays over.
   void begin_drain(Instant now);
@@ -73,6 +87,11 @@ class Host {
     std::unique_ptr<Attachment> attachment;
   };
 
+  struct Connection {
+    Attachment* attachment = nullptr;
+    SharedBerth berth;
+  };
+
   [[nodiscard]] bool is_planned_here(const LecturePlan& plan) const;
   [[nodiscard]] std::vector<Address> neighbours_in(const LecturePlan& plan) const;
   [[nodiscard]] bool is_superseded(LectureId id) const;
@@ -85,6 +104,7 @@ class Host {
   Relay& wake(Attachment& attachment);
   void wake_all(const std::function<void(Relay&, const LecturePlan&)>& change);
   void run(Instant now, LectureId id);
+  [[nodiscard]] bool shares_link() const { return turns_.size() * budgets_.size() > 1; }
   void share_link(Instant now);
   wire::Refusal refusal_for(LectureId id);
 
@@ -94,13 +114,16 @@ class Host {
   Usher usher_;
   Drain drain_;
   std::vector<Address> listed_relays_;
+  std::vector<std::optional<CpuBudget>> budgets_;  // by worker
   CpuBudget cpu_budget_;
+  std::uint64_t sent_bytes_ = 0;
   bool is_reachable_ = true;
-  boost::unordered_flat_map<ConnectionId, Attachment*> connections_;
+  boost::unordered_flat_map<ConnectionId, Connection> connections_;
   Turns turns_;  // one for each attachment
   std::vector<LectureId> woken_;
   std::map<LectureId, Lecture> lectures_;  // so those of one stream are neighbours, oldest first
   Instant next_sharing_at_ = kNever;
+  Instant next_sweep_at_ = kLongAgo;
   RelayStatus detached_;  // the totals of lectures that it no longer carries
 };
 

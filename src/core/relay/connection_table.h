@@ -14,6 +14,9 @@ namespace holdfast::inline core {
 struct ViewerConnection {
   static constexpr double kMessagesPerSecond = 500;
   static constexpr double kMessagesBurst = 2000;
+  // A player repeats a request 33 times a second at most.
+  static constexpr double kSeatlessMessagesPerSecond = 40;
+  static constexpr double kSeatlessBurst = 150;
 
   ViewerConnection(ConnectionId own_id, Carrier own_carrier, Instant now)
       : id(own_id), carrier(own_carrier), heard_at(now) {}
@@ -22,6 +25,7 @@ struct ViewerConnection {
   Carrier carrier;
   Instant heard_at;
   TokenBucket allowance{kMessagesPerSecond, kMessagesBurst};
+  TokenBucket seatless_allowance{kSeatlessMessagesPerSecond, kSeatlessBurst};
   std::uint64_t newest_hello = 0;
   std::optional<std::uint64_t> answered_request;  // by its sequence base, with the seat or the refusal
   wire::Refusal refusal;

@@ -14,6 +14,11 @@ class LinkShare {
     return std::make_shared<TokenBucket>(rate_of(mbps), burst_of(mbps));
   }
 
+  // Each of several workers has its own, for its sections' parts together.
+  static void resize(TokenBucket& whole, Instant now, double mbps) {
+    whole.reshape(now, rate_of(mbps), burst_of(mbps));
+  }
+
   // With no `whole`, the lecture is alone.
   LinkShare(double mbps, std::shared_ptr<TokenBucket> whole)
       : mbps_(mbps),
@@ -21,9 +26,7 @@ class LinkShare {
         own_(rate_of(mbps), burst_of(mbps)) {}
 
   // The parts of all lectures add up to 1.
-  void set_part(Instant now, double part) {
-    own_.reshape(now, rate_of(mbps_ * part), burst_of(mbps_ * part));
-  }
+  void set_part(Instant now, double part) { resize(own_, now, mbps_ * part); }
 
   [[nodiscard]] bool is_open(Instant now) const { return whole_->tokens(now) > 0 || own_.tokens(now) > 0; }
   [[nodiscard]] Instant opens_at() const { return std::min(own_.ready_at(1), whole_->ready_at(1)); }

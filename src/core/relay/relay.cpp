@@ -6,8 +6,8 @@
 
 namespace holdfast::inline core {
 
-Relay::Relay(Instant now, const RelayConfig& config, RelayHost& host, Recorder& recorder)
-    : trunk_(std::make_unique<Trunk>(now, config, host, recorder)) {}
+Relay::Relay(Instant now, const RelayConfig& config, RelayHost& host, Recorder& recorder, WorkerPort* workers)
+    : trunk_(std::make_unique<Trunk>(now, config, host, recorder, workers)) {}
 
 Relay::~Relay() = default;
 
@@ -27,11 +27,20 @@ void Relay::on_viewer_closed(Instant now, ConnectionId connection) {
   trunk_->viewers(now).on_closed(now, connection);
 }
 
+void Relay::open_section(WorkerIndex worker) {
+  trunk_->sections().open(worker);
+}
+
+void Relay::on_section_message(Instant now, WorkerIndex worker, ToTrunk message) {
+  trunk_->on_section_message(now, worker, std::move(message));
+}
+
 Instant Relay::poll(Instant now) {
   return trunk_->poll(now);
 }
 
-void Relay::set_cpu_budget(CpuBudget budget) {
+void Relay::set_cpu_budget(CpuBudget budget, std::uint8_t own_deepest_level) {
+  trunk_->set_own_deepest_level(own_deepest_level);
   trunk_->admission().set_cpu_budget(budget);
 }
 
@@ -40,12 +49,24 @@ void Relay::set_booked_seats(std::uint32_t seats) {
 }
 
 void Relay::set_link_part(Instant now, double part) {
-  trunk_->viewers(now).turns().set_link_part(now, part);
+  trunk_->sections().set_link_part(now, part);
+}
+
+double Relay::own_link_share() const {
+  return trunk_->sections().own_share();
+}
+
+ThreadLoad Relay::own_load() const {
+  return trunk_->sections().own().thread_load();
 }
 
 double Relay::link_need() const {
-  const std::size_t streams = 1 + trunk_->seats().size() + trunk_->tree().children().list().size();
+  const std::size_t streams = 1 + trunk_->sections().seated() + trunk_->tree().children().list().size();
   return static_cast<double>(streams) * trunk_->admission().stream_cap_mbps();
+}
+
+void Relay::set_voters(const wire::VoterRound& planned) {
+  trunk_->tree().set_voters(planned);
 }
 
 void Relay::set_encoders(const std::vector<Address>& named) {
@@ -89,14 +110,13 @@ std::vector<Address> Relay::children() const {
 }
 
 std::vector<ConnectionId> Relay::seats() const {
-  std::vector<ConnectionId> connections;
-  for (const Seat* seat : trunk_->seats()) connections.push_back(seat->connection());
-  return connections;
+  return trunk_->sections().seats();
 }
 
 std::vector<Visit> Relay::open_visits(Instant now) const {
   std::vector<Visit> visits;
-  for (const Seat* seat : trunk_->seats()) visits.push_back(seat->visit(now, VisitEnd::kStopped));
+  for (const Seat* seat : trunk_->sections().own().seats())
+    visits.push_back(seat->visit(now, VisitEnd::kStopped));
   return visits;
 }
 

@@ -12,12 +12,18 @@
 #include "core/relay/relay_host.h"
 #include "core/wire/frame.h"
 #include "core/wire/slot_news.h"
+#include "core/wire/votes.h"
 
 namespace holdfast::inline core {
 
 class Ledger;
 class LinkGauge;
 class TokenBucket;
+class WorkerPort;
+struct ToTrunk;
+
+// One of the threads of a host. The first has the trunks.
+using WorkerIndex = std::uint32_t;
 
 struct ListedContact {
   RelayId id{};
@@ -47,6 +53,7 @@ struct RelayConfig {
   std::shared_ptr<LinkGauge> link_gauge;
   std::shared_ptr<TokenBucket> link;  // from LinkShare::whole_link()
   std::uint32_t booked_seats = 0;     // no other lecture's newcomer takes them
+  std::uint32_t planned_kbps = 0;     // the stream's cap, if a plan gives it
   std::uint32_t most_seats = UINT32_MAX;
 };
 
@@ -55,6 +62,20 @@ struct CpuBudget {
   std::uint8_t deepest_level = kDeepestLevel;  // of the frames that there is time to send now
   double busy = 0;  // the share of its time that the relay's thread works or waits for a core
   std::uint32_t seats_for_now = UINT32_MAX;  // newcomers beyond these wait for the next measurement
+};
+
+// What one thread's budget is measured against.
+struct ThreadLoad {
+  std::uint32_t seated = 0;
+  std::uint64_t sent_bytes = 0;  // to viewers, so far
+  double stream_cap_mbps = 0;
+  bool has_sound = false;
+
+  void add(const ThreadLoad& lecture) {
+    seated += lecture.seated;
+    stream_cap_mbps = std::max(stream_cap_mbps, lecture.stream_cap_mbps);
+    has_sound = has_sound || lecture.has_sound;
+  }
 };
 
 struct RelayStatus {
@@ -97,23 +118,32 @@ class Trunk;
 // One lecture's relay, with no I/O. Give it any number of inputs, then call poll(). It belongs to one thread.
 class Relay {
  public:
-  Relay(Instant now, const RelayConfig& config, RelayHost& host, Recorder& recorder);
+  Relay(Instant now, const RelayConfig& config, RelayHost& host, Recorder& recorder,
+        WorkerPort* workers = nullptr);
   ~Relay();
 
   void on_server_message(Instant now, const Address& from, ByteView message);
   void on_viewer_opened(Instant now, ConnectionId connection, Carrier carrier);
   void on_viewer_message(Instant now, ConnectionId connection, ByteView message);
   void on_viewer_closed(Instant now, ConnectionId connection);
+  // For a section on another worker, whose viewers do not come through those three.
+  void open_section(WorkerIndex worker);
+  void on_section_message(Instant now, WorkerIndex worker, ToTrunk message);
   // Does all that is due, and returns when to call it again if no input comes first.
   Instant poll(Instant now);
 
-  // What the CPU can carry, by the driver's measure. Lowering it evicts nobody.
-  void set_cpu_budget(CpuBudget budget);
+  // What the CPU can carry, by the driver's measure. Lowering it evicts nobody. Of several workers,
+  // this one may have time for fewer frames than the budget says.
+  void set_cpu_budget(CpuBudget budget, std::uint8_t own_deepest_level = kDeepestLevel);
   // From a newer plan.
   void set_booked_seats(std::uint32_t seats);
+  void set_voters(const wire::VoterRound& planned);
   // What it is sure of, from 0 to 1, while other lectures want the link too. The parts follow link_need().
   void set_link_part(Instant now, double part);
   [[nodiscard]] double link_need() const;
+  // Of its part, what this thread's section has.
+  [[nodiscard]] double own_link_share() const;
+  [[nodiscard]] ThreadLoad own_load() const;
   // After their names have been resolved again.
   void set_encoders(const std::vector<Address>& named);
   // Where the fleet has them, which in a move need not be what their names mean here.
@@ -137,7 +167,7 @@ class Relay {
   // For what travels beside the stream, as captions do.
   [[nodiscard]] std::vector<Address> children() const;
   [[nodiscard]] std::vector<ConnectionId> seats() const;
-  // The visits that would end if it stopped now.
+  // The visits on this thread that would end if it stopped now.
   [[nodiscard]] std::vector<Visit> open_visits(Instant now) const;
   [[nodiscard]] std::pair<Epoch, SourceTime> source_time(Instant now) const;
   // Outside any session. The relay then sends that much less of its own, so the caller must keep to a few a

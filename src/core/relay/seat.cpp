@@ -5,6 +5,7 @@
 #include <tuple>
 #include <utility>
 
+#include "core/base/prefetch.h"
 #include "core/repair/feedback_timer.h"
 
 namespace holdfast::inline core {
@@ -20,9 +21,8 @@ constexpr Duration kLongestSuspension = 24h;
 constexpr Duration kRestBetweenClaims = 60s;
 constexpr Duration kNoticeInterval = 500ms;
 constexpr Duration kNewsRepeated = 150ms;  // outlasts a burst of loss
+constexpr Duration kNewsInterval = 40ms;
 constexpr Duration kOffersInterval = 4s;
-// After 100 ms of silence a viewer turns to its spare, which one lost packet must not cause.
-constexpr Duration kKeepAlive = 40ms;
 constexpr Duration kSoundPatience = 110ms;  // an idle viewer's pause between reports, after a bundle's wait
 // A viewer is judged by the frames between these two ages, beyond its round trip.
 constexpr Duration kConfirmedWithin = 500ms;
@@ -31,6 +31,7 @@ constexpr double kFewestJudged = 4;
 constexpr double kShortShare = 0.85;
 // Links are promised up to 8%. One that is full loses more, since senders push until it does.
 constexpr double kOwnLoss = 0.1;
+constexpr double kWeakLoss = 0.03;
 constexpr Duration kLongQueue = 40ms;
 // Further away, the gate itself may hold frames back.
 constexpr Duration kLongestTellingRoundTrip = 200ms;
@@ -42,7 +43,10 @@ constexpr double kExtraToCap = 0.35;
 std::size_t first_window(const wire::Hello& hello, SourceTime now) {
   if (!hello.has_seat) return SIZE_MAX;
   const bool is_late = hello.source_now != SourceTime{} && now - hello.source_now > hello.round_trip + 80ms;
-  return is_late ? 0 : 24'000;
+  // On a far link a new slide that waits for the first answer comes too late. A feeder that has gone quiet is
+  // filling no queue.
+  const std::size_t bytes = hello.round_trip > 80ms && !hello.borrows ? 120'000 : 24'000;
+  return is_late ? 0 : bytes;
 }
 
 LinkProfile viewer_link(Carrier carrier, const wire::Hello& hello, SourceTime now, double cap_mbps) {
@@ -57,7 +61,8 @@ LinkProfile viewer_link(Carrier carrier, const wire::Hello& hello, SourceTime no
           .sequence_base = hello.sequence_base,
           .first_rate = hello.kbps == 0 ? HUGE_VAL : std::max<double>(hello.kbps, 100) * kBytesPerKbit,
           .first_window = first_window(hello, now),
-          .extra_rate = kExtraToCap * cap_mbps * 1000 * kBytesPerKbit};
+          .extra_rate = kExtraToCap * cap_mbps * 1000 * kBytesPerKbit,
+          .longest_batch = carrier == Carrier::kWebTransport ? hello.longest_batch : 0U};
 }
 
 auto standing(const wire::Notice& notice) {
@@ -102,7 +107,7 @@ void Seat::relink(Instant now, ConnectionId connection, Carrier carrier, const w
 void Seat::welcome(Instant now) {
   next_notice_at_ = offered_at_ = kLongAgo;
   replan(now);
-  notify(now);
+  notify(now, false);
   on_hello_again();
   sound_ =
       SoundSender({.patience = kSoundPatience, .reliable = carrier_ == Carrier::kWebSocket, .bundles = true});
@@ -115,9 +120,18 @@ void Seat::replan(Instant now) {
   const double two_copies = 2 * context_.admission->stream_cap_mbps() * 1000 * kBytesPerKbit;
   sender_.share_link(now, only_helps && sender_.bytes_per_second() < two_copies);
   feed_.plan(now, context_.stream, attendee_, sender_);
+  if (feed_.sends_membership_key() && is_from_other_site()) {
+    sender_.limit_key_rate(now, KeyDelivery::kMembershipRate *
+                                    key_pace_.share(now, sender_.outward_queue(), context_.paced_keys));
+  }
+}
+
+bool Seat::is_from_other_site() const {
+  return home_site_ != 0 && home_site_ != context_.map.here().site;
 }
 
 void Seat::on_feedback(Instant now, const wire::Feedback& feedback) {
+  sender_.prefetch();
   const std::uint32_t freezes = gate().report().freezes;
   if (!hear(now, feedback.report)) return;
   if (feedback.report.freezes > freezes) froze_at_ = now;
@@ -132,20 +146,56 @@ void Seat::on_feedback(Instant now, const wire::Feedback& feedback) {
   replan(now);
 }
 
+bool Seat::is_link_full() const {
+  return path().whole_loss() > 1.5 * kOwnLoss ||
+         path().round_trip() - path().least_round_trip() >= kLongQueue;
+}
+
+// New sound leaves for all seats at once, so in a full queue that they share, the same ones would always lose
+// it. Theirs goes at their own moments, ahead of their pieces.
+void Seat::on_sound(Instant now) {
+  if (!is_link_full()) send_sound(now);
+}
+
+void Seat::prefetch_for_sound() const {
+  sender_.prefetch_link();
+  prefetch_bytes(&sound_, sizeof(sound_));
+}
+
 void Seat::send_sound(Instant now) {
-  if (sender_.is_unanswered(now)) return;
   const FrameCache& cache = context_.stream.cache;
-  while (const auto sound = sound_.take(now, wire::epoch_tag(cache.epoch()), cache.sound(), path()))
+  if (sender_.is_unanswered(now)) return;
+  using enum SoundSender::Batch;
+  const auto batch = !sender_.sends_batches() ? kNone : sender_.last_sent_at() == now ? kLeaving : kAwaited;
+  while (const auto sound = sound_.take(now, wire::epoch_tag(cache.epoch()), cache.sound(), path(), batch))
     send(sound->view(), {});
 }
 
 void Seat::serve(Instant now) {
-  notify(now);
+  sender_.prefetch();
+  if (!sender_.sends_batches()) {
+    if (is_link_full()) send_sound(now);
+    notify(now, now >= sender_.pause_ends_at() && sender_.deadline() > now);
+    sender_.send(now, *this);
+    return;
+  }
+  // A leaf waits no longer for the next frame.
+  if (now >= sender_.pause_ends_at()) replan(now);
+  // The kernel takes a shorter packet only at the end of a batch.
   sender_.send(now, *this);
+  notify(now, now >= sender_.pause_ends_at());
+  send_sound(now);
 }
 
 Instant Seat::deadline() const {
-  return std::min({next_notice_at_, sender_.last_sent_at() + kKeepAlive, sender_.deadline()});
+  // A notice with no news waits for a batch.
+  const bool notice_waits = sender_.sends_batches() && next_notice_at_ > news_until_ + kNewsInterval;
+  return std::min({notice_waits ? kNever : next_notice_at_, sender_.pause_ends_at(), sender_.deadline()});
+}
+
+bool Seat::needs_head_start() const {
+  return (path().whole_loss() > kWeakLoss || path().least_round_trip() > kFarRoundTrip) &&
+         !sender_.owes_only_key();
 }
 
 Seat::Ration Seat::ration(Instant now) const {
@@ -196,7 +246,13 @@ Term Seat::claim_term(Instant now) {
   return claimed_term_ = least;
 }
 
-void Seat::notify(Instant now) {
+// An answer waits half a round on average. A far viewer would add five times that to its delay.
+Duration Seat::round_trip_of_link() const {
+  const Duration waited = feed_.is_held_by_gate() ? Duration{} : context_.round / 2;
+  return std::max(path().round_trip() - waited, path().round_trip() / 2);
+}
+
+void Seat::notify(Instant now, bool is_idle) {
   const Stream& stream = context_.stream;
   wire::Notice notice{.relay = context_.relay,
                       .site = context_.map.here().site,
@@ -204,7 +260,7 @@ void Seat::notify(Instant now) {
                       .source = stream.stream_status.source,
                       .source_now = stream.clock.at(now),
                       .playout = stream.stream_status.playout,
-                      .round_trip = path().round_trip(),
+                      .round_trip = round_trip_of_link(),
                       .kbps = static_cast<std::uint32_t>(sender_.bytes_per_second() / kBytesPerKbit),
                       .pass = pass_,
                       .statement = context_.membership->state(now, attendee_),
@@ -214,13 +270,13 @@ void Seat::notify(Instant now) {
                       .too_slow = feed_.is_too_slow(),
                       .keyed = attendee_.is_keyed(),
                       .member = attendee_.stage() == wire::Stage::kMember,
-                      .no_key = feed_.lacks_key() || stream.is_stopped_by_fence(now)};
+                      .no_key = feed_.lacks_key() || stream.is_stopped_by_fence(now),
+                      .batches = sender_.sends_batches()};
   const bool is_news = standing(notice) != standing(told_);
-  const bool is_idle = now >= sender_.last_sent_at() + kKeepAlive && sender_.deadline() > now;
   if (!is_news && !is_idle && now < next_notice_at_) return;
   told_ = notice;
   if (is_news) news_until_ = now + kNewsRepeated;
-  next_notice_at_ = now + (now < news_until_ ? kKeepAlive : kNoticeInterval);
+  next_notice_at_ = now + (now < news_until_ ? kNewsInterval : kNoticeInterval);
   const bool is_looking = notice.leave || gate().report().wants_offers;
   // A new viewer has spares to find, and the map comes between the offers.
   if (now >=

@@ -1,6 +1,7 @@
 #pragma once
 
-#include "core/relay/admission/admission.h"
+#include "core/relay/admission/desk.h"
+#include "core/relay/admission/key_pace.h"
 #include "core/relay/admission/signposts.h"
 #include "core/relay/delivery/feed.h"
 #include "core/relay/membership/membership.h"
@@ -17,12 +18,14 @@ struct SeatContext {
   Signposts signposts;
   RelayHost& host;
   Recorder& recorder;
-  const Admission* admission = nullptr;
+  const AdmissionDesk* admission = nullptr;
   Membership* membership = nullptr;
+  Duration round = host.round_length();
   std::uint64_t sent_bytes = 0;
   std::uint64_t sent_messages = 0;
   std::uint64_t repair_bytes = 0;
   std::uint32_t freezes = 0;
+  KeyPace::Crowd paced_keys;
 };
 
 // One admitted viewer.
@@ -38,11 +41,20 @@ class Seat final : private PieceSink {
   void on_feedback(Instant now, const wire::Feedback& feedback);
   // After anything that may change what it is sent.
   void replan(Instant now);
-  void send_sound(Instant now);
+  void on_sound(Instant now);
+  void prefetch_for_sound() const;
 
+  // Its turn has come, after so long a wait for the relay's link.
+  void on_turn(Duration waited) { sender_.set_own_queue(waited); }
   // Sends a notice and a burst, if they are due.
   void serve(Instant now);
   [[nodiscard]] Instant deadline() const;
+  // Its viewer would see it if its answers or its turn waited for the driver's next round.
+  [[nodiscard]] bool is_pressed() const {
+    return feed_.is_held_by_gate() || sender_.is_slowed_by(context_.round);
+  }
+  // Its link is lossy or long, and it is owed frames.
+  [[nodiscard]] bool needs_head_start() const;
 
   // The term that the leader must reach before this viewer can follow it, if the viewer is to be believed.
   Term claim_term(Instant now);
@@ -74,13 +86,17 @@ class Seat final : private PieceSink {
   [[nodiscard]] Visit visit(Instant now, VisitEnd end) const;
 
  private:
+  [[nodiscard]] bool is_link_full() const;
+  [[nodiscard]] bool is_from_other_site() const;
+  [[nodiscard]] Duration round_trip_of_link() const;
+  void send_sound(Instant now);
   void on_burst(const CutFrame& frame, std::size_t bytes, bool is_repair) override;
   void send(ByteView head, ByteView body) override;
   bool hear(Instant now, const wire::ViewerReport& report) {
     return context_.membership->hear(now, attendee_, report);
   }
   void welcome(Instant now);
-  void notify(Instant now);
+  void notify(Instant now, bool is_idle);
 
   SeatContext& context_;
   SeatPass pass_;
@@ -104,6 +120,7 @@ class Seat final : private PieceSink {
   std::size_t relays_told_ = 0;
   Term claimed_term_{};
   Instant claimed_at_ = kLongAgo;
+  KeyPace key_pace_;
 };
 
 }  // namespace holdfast::inline core

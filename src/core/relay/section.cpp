@@ -2,39 +2,42 @@
 
 namespace holdfast::inline core {
 
-Section::Section(const RelayConfig& config, const Stream& stream, const FleetMap& map, Admission& admission,
-                 RelayHost& host, Recorder& recorder)
+Section::Section(const RelayConfig& config, const Stream& stream, const FleetMap& map,
+                 AdmissionDesk& admission, RelayHost& host, Recorder& recorder)
     : context_{config.id, stream,   map,        {map, config.id, Random(config.seed).fork(1)},
                host,      recorder, &admission, &membership_},
       membership_(stream, Notary(config.fleet_secret, config.stream), recorder),
       viewers_(config, context_, admission, membership_) {}
 
 void Section::on_running(Instant now) {
+  membership_.on_running(now);
   if (!context_.stream.is_cut_off(now)) census_.on_running(now);
 }
 
 void Section::on_sound(Instant now) {
-  for (Seat* seat : seats()) seat->send_sound(now);
+  constexpr std::size_t kAhead = 4;
+  const auto all = seats();
+  for (std::size_t at = 0; at < all.size(); ++at) {
+    if (at + kAhead < all.size()) all[at + kAhead]->prefetch_for_sound();
+    all[at]->on_sound(now);
+  }
 }
 
-void Section::on_moved() {
-  membership_.carry_over(attendees());
+void Section::on_upheaval(Instant now, Upheaval upheaval) {
+  if (upheaval == Upheaval::kMoved) membership_.carry_over(attendees());
+  if (upheaval == Upheaval::kDetached) membership_.end_session(attendees());
+  if (upheaval == Upheaval::kMembersLost) membership_.drop_all(now, attendees());
+  if (upheaval == Upheaval::kNewEpoch) membership_.end_epoch(attendees());
 }
 
-void Section::on_detached() {
-  membership_.end_session(attendees());
+wire::Holdings Section::review(Instant now, Hearing others) {
+  return membership_.review(now, attendees(), others);
 }
 
-void Section::on_members_lost(Instant now) {
-  membership_.drop_all(now, attendees());
-}
-
-void Section::on_new_epoch() {
-  membership_.end_epoch(attendees());
-}
-
-wire::Holdings Section::review(Instant now) {
-  return membership_.review(now, attendees());
+std::vector<ConnectionId> Section::seated_connections() const {
+  std::vector<ConnectionId> connections;
+  for (const Seat* seat : seats()) connections.push_back(seat->connection());
+  return connections;
 }
 
 bool Section::has_members() {
@@ -48,6 +51,12 @@ void Section::add_load(Load& load) const {
     if (seat->path().whole_loss() > 0.05) ++load.lossy;
     if (seat->is_lent()) ++load.lent;
   }
+}
+
+ThreadLoad Section::thread_load() const {
+  return {.seated = static_cast<std::uint32_t>(seats().size()),
+          .stream_cap_mbps = context_.stream.stream_status.max_kbps / 1000.0,
+          .has_sound = !context_.stream.cache.sound().by_arrival().empty()};
 }
 
 void Section::describe(Instant now, RelayStatus& status) const {

@@ -8,9 +8,8 @@
 
 namespace holdfast::inline core {
 
-// What a relay knows of the stream.
-struct Stream {
-  FrameCache cache;
+// What a relay knows of the stream, beside its frames. The trunk sends each other worker a copy.
+struct StreamState {
   TimelyFrames timely;
   SourceClock clock;
   wire::StreamStatus stream_status;  // the newest
@@ -25,6 +24,10 @@ struct Stream {
   Duration lag_limit = kRootLagLimit - kLagMarginPerHop;  // how far behind a member may be
   std::uint64_t received_bytes = 0;
   std::uint8_t deepest_level = kDeepestLevel;  // an overloaded relay sends viewers no deeper frame
+};
+
+struct Stream : StreamState {
+  FrameCache cache;
 
   // Nothing of the leading encoder reaches this relay.
   [[nodiscard]] bool is_starved(Instant now) const { return now - heard_at >= kStarvedAfter; }

@@ -1,9 +1,10 @@
 #pragma once
 
 #include <algorithm>
-#include <deque>
+#include <vector>
 
 #include "core/fleet/frame_cache.h"
+#include "core/fleet/timing.h"
 
 namespace holdfast::inline core {
 
@@ -16,7 +17,7 @@ class TimelyFrames {
     std::erase_if(frames_, [&](const FrameHeader& each) {
       return each.epoch != frame.epoch || now - each.captured > kKept;
     });
-    if (frame.kind != FrameKind::kInner || now - frame.captured > kInTime) return;
+    if (frame.kind != FrameKind::kInner || now - frame.captured > kFrameInTime) return;
     // A hole in the spine holds every viewer up.
     if (cache.spine_age(cache.chain_from(), now) < kKept) return;
     if (cache.find_spine(frame.reference) ||
@@ -24,13 +25,12 @@ class TimelyFrames {
       frames_.push_back(frame);
   }
 
-  [[nodiscard]] const std::deque<FrameHeader>& all() const { return frames_; }
+  [[nodiscard]] const std::vector<FrameHeader>& all() const { return frames_; }
 
  private:
-  static constexpr Duration kInTime = 180ms;
   static constexpr Duration kKept = 2s;
 
-  std::deque<FrameHeader> frames_;
+  std::vector<FrameHeader> frames_;
 };
 
 }  // namespace holdfast::inline core

@@ -18,15 +18,28 @@ class Turns {
   [[nodiscard]] Instant deadline() const;
   // Child relays are served first, and viewers share the rest of the link.
   void charge_egress(Instant now, std::uint64_t bytes) { egress_.spend(now, static_cast<double>(bytes)); }
+  // A child relay takes only short bursts, so the next must not wait for a round.
+  void keep_deadline(Instant now, Instant due) const {
+    if (due < now + context_.round) context_.host.hurry(std::max(due, now) - now);
+  }
   void set_link_part(Instant now, double part) { egress_.set_part(now, part); }
 
  private:
   using Turn = std::pair<Instant, ConnectionId>;
 
+  using Line = std::priority_queue<Turn, std::vector<Turn>, std::greater<>>;  // some turns are out of date
+
+  ViewerConnection* first_in(Line& line);
+  Line& next_line(Instant now);
+
   const ConnectionTable& table_;
   const SeatContext& context_;
   LinkShare egress_;
-  std::priority_queue<Turn, std::vector<Turn>, std::greater<>> turns_;  // some are out of date
+  Instant served_at_ = kLongAgo;
+  Instant link_busy_from_ = kLongAgo;
+  Instant link_busy_until_ = kLongAgo;
+  Line turns_;
+  Line early_turns_;
 };
 
 }  // namespace holdfast::inline core

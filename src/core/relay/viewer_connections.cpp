@@ -13,11 +13,11 @@ bool is_of_later_release(ByteView message) {
 
 }  // namespace
 
-ViewerConnections::ViewerConnections(const RelayConfig& config, SeatContext& context, Admission& admission,
-                                     Membership& membership)
+ViewerConnections::ViewerConnections(const RelayConfig& config, SeatContext& context,
+                                     AdmissionDesk& admission, Membership& membership)
     : turns_(config, table_, context),
       attendance_(table_, turns_, context, admission, membership),
-      door_(table_, turns_, attendance_, context, admission) {}
+      door_(config, table_, turns_, attendance_, context, admission) {}
 
 void ViewerConnections::on_message(Instant now, ConnectionId id, ByteView message) {
   ViewerConnection* const found = table_.find(id);
@@ -25,7 +25,7 @@ void ViewerConnections::on_message(Instant now, ConnectionId id, ByteView messag
   ViewerConnection& connection = *found;
   prefetch_bytes(&connection, sizeof(connection));
   connection.heard_at = now;
-  if (!connection.allowance.try_spend(now, 1)) {
+  if (!door_.lets_speak(now, connection)) {
     door_.drop(now, connection, VisitEnd::kFlooded);
     return;
   }

@@ -9,7 +9,7 @@ namespace holdfast::inline core {
 // A section's viewer connections. It hands each message to the Door or to Attendance.
 class ViewerConnections {
  public:
-  ViewerConnections(const RelayConfig& config, SeatContext& context, Admission& admission,
+  ViewerConnections(const RelayConfig& config, SeatContext& context, AdmissionDesk& admission,
                     Membership& membership);
 
   void on_opened(Instant now, ConnectionId id, Carrier carrier) { door_.on_opened(now, id, carrier); }

@@ -6,7 +6,7 @@ std::optional<Frame> Assembler::add(const wire::Piece& piece) {
   if (piece.frame_bytes == 0) return std::nullopt;
   const Layout layout(piece.frame_bytes);
   if (piece.block >= layout.blocks() || piece.index >= layout.indexes(piece.block) ||
-      piece.data.size() != layout.piece_bytes()) {
+      piece.data.size() < layout.piece_bytes()) {
     return std::nullopt;
   }
   Partial& partial = partial_for(piece, layout);
@@ -14,12 +14,13 @@ std::optional<Frame> Assembler::add(const wire::Piece& piece) {
   const std::size_t needed = layout.data_pieces(piece.block);
   if (block.count == needed || block.present[piece.index]) return std::nullopt;
 
+  const ByteView data = piece.data.last(layout.piece_bytes());  // after any padding
   block.present[piece.index] = true;
   if (piece.index < needed) {
     const std::size_t offset = (layout.first_piece(piece.block) + piece.index) * layout.piece_bytes();
-    std::copy(piece.data.begin(), piece.data.end(), partial.data.data() + offset);
+    std::copy(data.begin(), data.end(), partial.data.data() + offset);
   } else {
-    block.parity.push_back({piece.index, Bytes(piece.data.begin(), piece.data.end())});
+    block.parity.push_back({piece.index, Bytes(data.begin(), data.end())});
   }
   if (++block.count < needed) return std::nullopt;
   recover(partial, piece.block);
@@ -42,6 +43,15 @@ double Assembler::still_to_come(const wire::FrameTag& tag) const {
   double present = 0;
   for (const Block& block : partials_.back().blocks) present += static_cast<double>(block.count);
   return static_cast<double>(partials_.back().layout.pieces()) / present - 1;
+}
+
+Assembler::BegunKey Assembler::begun_key() const {
+  const auto key = std::find_if(partials_.rbegin(), partials_.rend(),
+                                [](const Partial& each) { return is_key(each.tag.kind); });
+  if (key == partials_.rend()) return {};
+  std::uint32_t whole = 0;
+  while (key->blocks[whole].count == key->layout.data_pieces(whole)) ++whole;
+  return {key->tag, whole};
 }
 
 Assembler::Partial& Assembler::partial_for(const wire::Piece& piece, const Layout& layout) {

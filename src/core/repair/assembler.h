@@ -21,6 +21,12 @@ class Assembler {
 
   // Of the frame that the last piece was for: how many pieces it lacks for each that it has.
   [[nodiscard]] double still_to_come(const wire::FrameTag& tag) const;
+  struct BegunKey {
+    wire::FrameTag tag;
+    std::uint32_t whole_blocks = 0;  // from the first on
+  };
+  // The key that got a piece last.
+  [[nodiscard]] BegunKey begun_key() const;
   [[nodiscard]] bool empty() const { return partials_.empty(); }
   [[nodiscard]] std::uint64_t checksum_failures() const { return checksum_failures_; }
 

@@ -2,13 +2,13 @@
 
 namespace holdfast::inline core {
 
-CutFrame::CutFrame(const Frame& frame)
-    : header_(frame.header()),
-      bytes_(static_cast<std::uint32_t>(frame.sealed().size())),
+CutFrame::CutFrame(const FrameHeader& header, ByteView sealed)
+    : header_(header),
+      bytes_(static_cast<std::uint32_t>(sealed.size())),
       layout_(bytes_),
       padded_(layout_.pieces() * layout_.piece_bytes()),
       parity_(layout_.blocks()) {
-  std::copy(frame.sealed().begin(), frame.sealed().end(), padded_.begin());
+  std::copy(sealed.begin(), sealed.end(), padded_.begin());
 }
 
 ByteView CutFrame::piece(std::size_t block, std::size_t index) const {

@@ -9,9 +9,11 @@
 namespace holdfast::inline core {
 
 // A frame ready to send. Each parity piece is made when first needed, once for all who share the frame.
+// So another thread may read only its header and its sealed bytes.
 class CutFrame {
  public:
-  explicit CutFrame(const Frame& frame);
+  explicit CutFrame(const Frame& frame) : CutFrame(frame.header(), frame.sealed()) {}
+  CutFrame(const FrameHeader& header, ByteView sealed);
 
   [[nodiscard]] const FrameHeader& header() const { return header_; }
   [[nodiscard]] wire::FrameTag tag() const {

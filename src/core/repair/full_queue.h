@@ -12,7 +12,7 @@ class FullQueue {
  public:
   // `outward` and `backward` are how much the delay has grown each way.
   void add(Instant now, const Path& path, Duration round_trip, Duration outward, Duration backward) {
-    if (!is_full(now) || round_trip < *empty_round_trip_ + kShortQueue) empty_round_trip_.reset();
+    if (!is_full(now) || round_trip < *empty_round_trip_ + kTellingQueue) empty_round_trip_.reset();
     if (path.loss() > kLittleLoss) lossy_at_ = now;
     // A longer route would delay both ways.
     const bool is_deep = std::min(outward, round_trip - path.least_round_trip()) > kDeepQueue;
@@ -22,6 +22,10 @@ class FullQueue {
   }
 
   [[nodiscard]] bool is_full(Instant now) const { return empty_round_trip_ && lossy_at_ > now - kMemory; }
+  // It has no room for anything but the stream.
+  [[nodiscard]] bool was_full_lately(Instant now) const {
+    return is_full(now) || since_ > now - 3 * kTryInterval;
+  }
 
   // A queue that stays full may be full of other traffic, and parity is then of use. So after the first try
   // it is left out only now and then, by all of a server's senders at once.
@@ -30,7 +34,6 @@ class FullQueue {
   }
 
  private:
-  static constexpr Duration kShortQueue = 15ms;
   static constexpr Duration kDeepQueue = 60ms;
   static constexpr double kHeavyLoss = 0.05;  // more than a flow that backs off, as TCP does, would cause
   static constexpr double kLittleLoss = 0.01;

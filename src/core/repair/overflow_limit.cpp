@@ -10,6 +10,8 @@ namespace {
 // Where delays are longer, a radio's jitter and bursts of loss can look the same.
 constexpr Duration kShortQueue = 9ms;
 constexpr std::uint64_t kLeastAnswers = 140;  // about 3 s, in which such jitter would have shown
+// So many may meet a rare queue by chance.
+constexpr double kFewLosses = 2.5;
 constexpr double kMemoryPackets = 700;
 
 // In bytes a second. A little over what a busy screen takes.
@@ -48,7 +50,8 @@ void OverflowLimit::add(Duration queue, double arrived, double lost) {
     limit_ *= std::exp(kStep * std::max(limit_ / kAmple, 1.0) * (tolerated_loss() * seen - lost));
     limit_ = std::max(limit_, kLowestLimit);
     if (limit_ > kHighestLimit) limit_ = kNone;
-  } else if (answers_ >= kLeastAnswers && queued_.share > 3 * calm_.share + 0.05) {
+  } else if (answers_ >= kLeastAnswers && queued_.share > 3 * calm_.share + 0.05 &&
+             queued_.share * queued_.packets > kFewLosses) {
     limit_ = kFirstLimit;
   }
 }

@@ -10,7 +10,7 @@ double tolerable_failure(const FrameHeader& frame, const Path& path) {
   // Leaves cost only themselves when lost, and a key's delay is a wait, not a freeze.
   const double on_far_link = frame.is_leaf() ? 0.05 : frame.on_spine() && !is_key(frame.kind) ? 0.002 : 0.01;
   // Under 60 ms a second resend hides there too.
-  return on_far_link * std::pow(shortness, 3) * std::max(1.0, shortness / 2);
+  return on_far_link * shortness * shortness * shortness * std::max(1.0, shortness / 2);
 }
 
 std::size_t pieces_to_send(std::size_t needed, double loss, double failure) {

@@ -6,6 +6,11 @@
 
 namespace holdfast::inline core {
 
+// Any less delay may be jitter, and not a queue.
+inline constexpr Duration kTellingQueue = 15ms;
+// Beyond this, the waits at the gate and for a resend take most of the playout delay.
+inline constexpr Duration kFarRoundTrip = 80ms;
+
 // A sender's estimate of one link's round trip and random loss.
 class Path {
  public:

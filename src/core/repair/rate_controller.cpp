@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "core/repair/path.h"
+
 namespace holdfast::inline core {
 namespace {
 
@@ -10,7 +12,6 @@ constexpr Duration kInterval = 40ms;
 constexpr Duration kUsualBurst = 5ms;
 constexpr Duration kProvingBurst = 20ms;
 
-constexpr Duration kShortQueue = 15ms;
 constexpr Duration kLongQueue = 30ms;
 constexpr Duration kQueueStep = 20ms;  // growth that earns another cut
 constexpr Duration kClearFall = 12ms;  // in one interval
@@ -33,6 +34,9 @@ constexpr double kMostProven = 4;
 // Behind a policer any packet proves a high speed, which would undo each cut at once.
 constexpr Duration kPolicedRest = 200ms;
 
+constexpr double kFastLink = 10e6 / 8;
+constexpr Duration kRestAfterCut = 10s;
+
 constexpr Duration kCongestionMemory = 4s;
 constexpr Duration kLullInterval = 3s;
 constexpr Duration kLull = 200ms;
@@ -52,7 +56,7 @@ void RateController::add(Instant now, const Delivery& delivery, double random_lo
   // So all who have met congestion lately hold back at the same moment, and everyone sees the empty link.
   const bool is_congested = cuts_in_a_row_ >= 3 && now - cut_at_ < kCongestionMemory;
   const Duration phase = delivery.fleet_time % kLullInterval;
-  in_lull_ = is_congested && phase < kLull && queue >= kShortQueue;
+  in_lull_ = is_congested && phase < kLull && queue >= kTellingQueue;
   overflow_.add(queue, static_cast<double>(delivery.arrived_bytes) / kPacketBytes,
                 static_cast<double>(delivery.lost_bytes) / kPacketBytes);
   interval_.least_queue = std::min(interval_.least_queue, queue);
@@ -97,6 +101,15 @@ void RateController::set_need(double bytes_per_second) {
                     std::min({kMostProven * need_, proven_, limits_.usual})});
 }
 
+Duration RateController::queue_before(std::size_t burst_bytes) const {
+  return std::max(queue_ - from_seconds(static_cast<double>(burst_bytes) / std::max(proven_, kFastLink)), {});
+}
+
+bool RateController::is_fast(Instant now) const {
+  return proven_ >= std::max(kFastLink, kMostPush * usual_offered_) && pace() >= limits_.usual &&
+         now - cut_at_ > kRestAfterCut;
+}
+
 // A long burst proves more of a link's speed than jitter can hide, but only a link with a queue can take one.
 double RateController::burst_bytes() const {
   return pace() * to_seconds(cut_for_queue_ ? kProvingBurst : kUsualBurst);
@@ -122,11 +135,11 @@ bool RateController::loses_too_much(const Measure& measure) {
   // A policer shows no queue. A radio's burst of loss is as heavy, but lasts three intervals at most.
   lossy_intervals_ = interval_.lost_bytes > kHeavyLoss * total ? lossy_intervals_ + 1 : 0;
   // At a standing queue, loss beyond what the link has when calm is overflow, as TCP would take it.
-  if (measure.queue < kShortQueue) {
+  if (measure.queue < kTellingQueue) {
     calm_loss_ += (std::min(interval_.lost_bytes / total, 0.2) - calm_loss_) *
                   std::min(0.1, total / (300 * kPacketBytes));
     excess_lost_bytes_ /= 2;
-  } else if (standing_queue_ > kShortQueue && previous_queue_ > kShortQueue) {
+  } else if (standing_queue_ > kTellingQueue && previous_queue_ > kTellingQueue) {
     excess_lost_bytes_ = std::max(0.0, excess_lost_bytes_ + interval_.lost_bytes - 1.5 * calm_loss_ * total);
   }
   lasting_loss_ += (std::min(interval_.lost_bytes / total, 0.4) - lasting_loss_) *
@@ -138,7 +151,7 @@ bool RateController::loses_too_much(const Measure& measure) {
 
 // It first goes lower still, for long enough to take back what the queue has grown by.
 void RateController::cut(Instant now, const Measure& measure) {
-  cut_for_queue_ = measure.queue > kShortQueue;
+  cut_for_queue_ = measure.queue > kTellingQueue;
   const bool is_overloaded = measure.carried < 0.6 * measure.offered && now - cut_at_ < 1s;
   const double least = (measure.in_full_use && !is_overloaded ? 0.7 : 0.5) * rate_;
   resume_rate_ = std::max(limits_.floor, std::clamp(0.9 * measure.carried, least, 0.85 * rate_));
@@ -159,7 +172,7 @@ void RateController::cut(Instant now, const Measure& measure) {
 
 // Near a known limit the steps are nearly equal for all, which is what makes shares converge.
 void RateController::raise(Instant now, const Measure& measure) {
-  const bool is_calm = measure.queue < kShortQueue;
+  const bool is_calm = measure.queue < kTellingQueue;
   if (!is_calm && now - cut_at_ < kDrainTime) return;
   rate_ = std::max(rate_, std::exchange(resume_rate_, 0));
 

@@ -48,6 +48,10 @@ class RateController {
   // On the way to the receiver, whatever its answers meet on their way back.
   [[nodiscard]] Duration queue() const { return queue_; }
   [[nodiscard]] Duration backward_queue() const { return backward_queue_; }
+  // What a burst of that size found in front of it, if its last packet met queue().
+  [[nodiscard]] Duration queue_before(std::size_t burst_bytes) const;
+  // It has proved to be several times as fast as the stream, and nothing has held it back for a while.
+  [[nodiscard]] bool is_fast(Instant now) const;
   // How much may leave at one instant.
   [[nodiscard]] double burst_bytes() const;
 

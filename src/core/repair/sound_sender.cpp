@@ -1,5 +1,8 @@
 #include "core/repair/sound_sender.h"
 
+#include <array>
+#include <span>
+
 namespace holdfast::inline core {
 namespace {
 
@@ -21,6 +24,19 @@ Duration last_call(const Path& path) {
   return (copies - 1) * kAudioPacketTime;
 }
 
+// A Sound that only points to its packets.
+struct Bundle {
+  static constexpr std::uint8_t kType = wire::Sound::kType;
+  struct Packet {
+    SourceTime captured;
+    ByteView opus;
+  };
+  std::uint32_t epoch = 0;
+  std::span<const Packet> packets;
+
+  static void fields(auto& io, auto& self) { wire::Sound::fields(io, self); }
+};
+
 }  // namespace
 
 void SoundSender::hear(Instant now, const wire::SoundHeld& held) {
@@ -29,7 +45,7 @@ void SoundSender::hear(Instant now, const wire::SoundHeld& held) {
 }
 
 SoundSender::Need SoundSender::need(Instant now, const SoundTrack::Entry& entry, bool is_newest,
-                                    const Path& path) const {
+                                    const Path& path, Batch batch) const {
   const bool is_new = entry.serial > sent_serial_;
   const std::uint32_t first = sound_number(held_.from);
   // The newest goes even if it seems too late, so that the receiver learns how late sound is.
@@ -43,38 +59,43 @@ SoundSender::Need SoundSender::need(Instant now, const SoundTrack::Entry& entry,
       (entry.packet.captured - held_.from) - (now - heard_at_) - path.least_round_trip();
   const Duration age = now - entry.arrived_at;
   if (is_new) {
-    const bool may_wait = profile_.bundles && age < kLongestBundle &&
-                          time_left > path.round_trip() + kReserve + last_call(path);
+    const bool expects_company = batch == Batch::kNone ? age < kLongestBundle : batch == Batch::kAwaited;
+    const bool may_wait =
+        profile_.bundles && expects_company && time_left > path.round_trip() + kReserve + last_call(path);
     return may_wait ? Need::kSoon : Need::kNow;
   }
   if (profile_.reliable || time_left < 0ms || now - sent_at_ < kRepeatSpacing ||
       now - heard_at_ > kLongestSilence)
     return Need::kNone;
+  const Duration queue = path.round_trip() - path.least_round_trip();
   const bool is_missed = held_from_here != 0 || age > path.round_trip() + profile_.patience;
-  return is_missed || time_left < last_call(path) ? Need::kNow : Need::kNone;
+  return is_missed || time_left - queue < last_call(path) ? Need::kNow : Need::kNone;
 }
 
 std::optional<wire::Writer> SoundSender::take(Instant now, std::uint32_t epoch, const SoundTrack& track,
-                                              const Path& path) {
+                                              const Path& path, Batch batch) {
   const auto& entries = track.by_arrival();
   if (entries.empty()) return std::nullopt;
   // The track has begun again, with a new epoch.
   if (entries.back().serial < sent_serial_) sent_serial_ = 0;
-  wire::Sound sound{.epoch = epoch};
+  std::array<Bundle::Packet, wire::Sound::kMaxPackets> packets{};
+  std::size_t count = 0;
   std::uint64_t serial = sent_serial_;
   bool is_due = false;
+  const std::uint32_t first = sound_number(held_.from);
   for (const SoundTrack::Entry& entry : entries) {
-    const Need its = need(now, entry, &entry == &entries.back(), path);
+    if (entry.number < first && &entry != &entries.back()) continue;
+    const Need its = need(now, entry, &entry == &entries.back(), path, batch);
     if (its == Need::kNone) continue;
-    if (sound.packets.size() == wire::Sound::kMaxPackets) break;
-    sound.packets.push_back(entry.packet);
+    if (count == packets.size()) break;
+    packets[count++] = {entry.packet.captured, entry.packet.opus};
     serial = std::max(serial, entry.serial);
     is_due = is_due || its == Need::kNow;
   }
   if (!is_due) return std::nullopt;
   sent_serial_ = serial;
   sent_at_ = now;
-  return wire::write(sound);
+  return wire::write(Bundle{epoch, std::span(packets).first(count)});
 }
 
 }  // namespace holdfast::inline core

@@ -17,18 +17,21 @@ class SoundSender {
     bool bundles = false;   // a receiver with time to spare gets fewer, larger messages
   };
 
+  // Whether the link's picture goes in batches, for which new sound waits if it has the time.
+  enum class Batch : std::uint8_t { kNone, kAwaited, kLeaving };
+
   explicit SoundSender(const Profile& profile) : profile_(profile) {}
 
   void hear(Instant now, const wire::SoundHeld& held);
   // The next message that is due. Take all there are whenever the track has news, and after hear().
   std::optional<wire::Writer> take(Instant now, std::uint32_t epoch, const SoundTrack& track,
-                                   const Path& path);
+                                   const Path& path, Batch batch = Batch::kNone);
 
  private:
   enum class Need : std::uint8_t { kNone, kSoon, kNow };
 
-  [[nodiscard]] Need need(Instant now, const SoundTrack::Entry& entry, bool is_newest,
-                          const Path& path) const;
+  [[nodiscard]] Need need(Instant now, const SoundTrack::Entry& entry, bool is_newest, const Path& path,
+                          Batch batch) const;
 
   Profile profile_;
   wire::SoundHeld held_;

@@ -9,10 +9,14 @@ SoundTrack::News SoundTrack::add(Instant now, const wire::Sound& sound, SourceTi
     if (packet.captured < from || has(number)) continue;
     news.has_packets = true;
     news.has_hole = news.has_hole || (!entries_.empty() && !has(number - 1));
-    if (entries_.size() == wire::SoundHeld::kSpan) entries_.erase(entries_.begin());
-    entries_.push_back({packet, number, ++arrivals_, now});
+    append({packet, number, ++arrivals_, now});
   }
   return news;
+}
+
+void SoundTrack::append(Entry entry) {
+  if (entries_.size() == wire::SoundHeld::kSpan) entries_.erase(entries_.begin());
+  entries_.push_back(std::move(entry));
 }
 
 bool SoundTrack::has(std::uint32_t number) const {

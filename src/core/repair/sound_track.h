@@ -26,6 +26,8 @@ class SoundTrack {
 
   // Leaves out the packets captured before `from`, and those whose number it has.
   News add(Instant now, const wire::Sound& sound, SourceTime from);
+  // The next entry of the track of which this is a copy.
+  void append(Entry entry);
   // The packet with that number, or else the next that it has.
   [[nodiscard]] const Entry* first_from(std::uint32_t number) const;
   [[nodiscard]] wire::SoundHeld describe(SourceTime from) const;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <bitset>
+#include <span>
 #include <vector>
 
 #include "core/repair/cut_frame.h"
@@ -44,11 +45,13 @@ class Transfer {
     std::size_t next_index = 0;
   };
 
+  std::span<Block> blocks() { return blocks_.empty() ? std::span(&only_block_, 1) : blocks_; }
   void owe(Block& block, std::size_t pieces);
 
   std::uint32_t number_;
   SharedFrame frame_;
-  std::vector<Block> blocks_;
+  Block only_block_;           // nearly every frame has just one, which then needs no allocation
+  std::vector<Block> blocks_;  // of any other
   std::size_t missing_;
   std::size_t owed_ = 0;
   std::size_t sent_ = 0;

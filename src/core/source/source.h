@@ -7,6 +7,7 @@
 #include "core/base/bytes.h"
 #include "core/base/event.h"
 #include "core/base/ids.h"
+#include "core/base/recording_mark.h"
 #include "core/base/terms.h"
 #include "core/base/time.h"
 
@@ -80,6 +81,10 @@ class Source {
   [[nodiscard]] virtual Duration played(Instant /*now*/) const { return {}; }
   // The leader had played its own so far at that time.
   virtual void keep_step(Instant /*said_at*/, Duration /*played*/) {}
+  // These two are for the server round the core. A source that finds that the leader plays another recording
+  // says so, and is disconnected from then on.
+  [[nodiscard]] virtual RecordingMark recording() const { return {}; }
+  virtual bool refuse_if_other_than(const RecordingMark& /*leaders*/) { return false; }
 
   // The oldest capture not yet taken. The core takes all there are, and encodes at most the last.
   // It takes none while an encode() is unfinished.

@@ -2,12 +2,12 @@
 
 #include "core/repair/assembler.h"
 #include "core/viewer/failover/links.h"
+#include "core/wire/viewer_timing.h"
 
 namespace holdfast::inline core {
 namespace {
 
 constexpr Duration kLongPause = 120ms;
-constexpr Duration kIdleFeedback = 75ms;
 constexpr Duration kFirstRepeat = 4ms;
 constexpr Duration kProbeSpacing = 10ms;
 constexpr Duration kFirstDoubt = 30ms;
@@ -45,6 +45,7 @@ void note_packet(Instant now, Link& link, std::uint64_t sequence, wire::Echo ech
   if (sequence <= link.seat.arrivals.newest()) return;
   link.seat.arrivals.on_echo(now, echo);
   const std::uint64_t hole = sequence - link.seat.arrivals.newest() - 1;
+  link.seat.lost += hole;
   link.seat.lost_since += hole;
   if (hole > 0) ++link.seat.holes_since;
   if (now - link.heard_at > kLongPause) {
@@ -101,9 +102,10 @@ class Viewer::Core {
     if (overslept > kOverslept) {
       links_.on_woken(now, expected_at_);
       playout_.on_woken();
+      playout_.on_slept(overslept);
     }
     const Instant key_due = release_key(now);
-    playout_.set_asked_at(links_.asked_at());
+    playout_.set_asked_at(links_.asked_at(), links_.refusal().has_value());
     playout_.poll(now);
     if (playout_.withdrawals() != told_withdrawals_) {
       told_withdrawals_ = playout_.withdrawals();
@@ -207,6 +209,8 @@ class Viewer::Core {
     }
     link.seat.feedback.on_piece(now);
     std::optional<Frame> frame = assembler_.add(piece);
+    if (is_key(piece.frame.kind))
+      links_.set_begun_key(frame ? Assembler::BegunKey{} : assembler_.begun_key());
     if (piece.frame.kind == FrameKind::kSpine) playout_.on_spine_piece(assembler_.still_to_come(piece.frame));
     if (!frame) return;
     if (is_key(piece.frame.kind)) {
@@ -255,7 +259,7 @@ class Viewer::Core {
       announce(now);
     } else if (assembler_.empty() && link.seat.repeats == 0) {
       link.seat.feedback.on_sent();
-      link.seat.feedback.request(std::max(link.seat.told_at + kIdleFeedback, now + kProbeSpacing));
+      link.seat.feedback.request(std::max(link.seat.told_at + wire::kIdleReport, now + kProbeSpacing));
     }
   }
 
@@ -304,7 +308,7 @@ class Viewer::Core {
       link.seat.feedback.request(now + link.seat.repeat_wait);
       link.seat.repeat_wait *= 3;
     } else {
-      link.seat.feedback.request(now + kIdleFeedback);
+      link.seat.feedback.request(now + wire::kIdleReport);
     }
   }
 

@@ -18,6 +18,7 @@ struct ViewerConfig {
   Duration decode_time{};             // each decode is ordered up to this long before its picture is due
   bool has_webtransport = true;
   bool has_websocket = true;
+  bool takes_long_batches = true;  // of datagrams, as Chromium does
   // The wait after a refusal is drawn from this span. If it is zero, the relay's advice is taken.
   Duration retry_min{};
   Duration retry_max{};

@@ -141,8 +141,9 @@ struct Beacon {
 struct Requests {
   bool key = false;
   bool anchor = false;
-  bool merge = false;  // its viewers follow the other encoder, and a shared key would bring them over
-  Term least_term{};   // someone has seen a later run than the leader's, and can follow none before this
+  bool merge = false;       // its viewers follow the other encoder, and a shared key would bring them over
+  Term least_term{};        // someone has seen a later run than the leader's, and can follow none before this
+  bool checkpoint = false;  // a recorder has no picture to go on from
 };
 
 // What a child has of the stream. Parents feed it from there, and encoders judge by it who should lead.
@@ -163,8 +164,12 @@ struct Progress {
   // As the leader last told them.
   std::uint32_t fleet_relays = 0;
   std::uint32_t recent_audience = 0;
+  FrameId checkpoint{};
+
+  [[nodiscard]] FrameId entry() const { return std::max(newest_key, checkpoint); }
 
   static void fields(auto& io, auto& self) {
+    io.tagged(30, self.checkpoint);
     Run::fields(io, self.run);
     Standing::fields(io, self.standing);
     io.number(self.newest_key);
@@ -195,6 +200,7 @@ struct Receipt {
     io.duration(self.echo);
     io.flags(self.requests.key, self.requests.anchor, self.requests.merge);
     io.number(self.requests.least_term);
+    io.tagged(47, self.requests.checkpoint);
     Progress::fields(io, self.progress);
     Arrivals::fields(io, self.arrivals);
   }

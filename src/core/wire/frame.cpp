@@ -20,7 +20,7 @@ void fields(Io& io, Header& header) {
   io.number(header.serial);
   io.duration(header.captured);
   io.number(header.codec, CodecId::kAv1);
-  io.number(header.kind, FrameKind::kJoinKey);
+  io.number(header.kind, FrameKind::kCheckpoint);
   io.number(header.level, kDeepestLevel);
   io.number(header.reference);
   io.fixed(header.read_slot);
@@ -78,7 +78,7 @@ std::optional<Frame> Frame::verify(Bytes sealed) {
 }
 
 std::uint64_t Frame::decoded_over(std::uint64_t reference) const {
-  if (header_.kind == FrameKind::kJoinKey) return header_.reference_checksum;
+  if (is_copy(header_.kind)) return header_.reference_checksum;
   return chain(content_hash_, header_.kind == FrameKind::kSharedKey ? 0 : reference);
 }
 

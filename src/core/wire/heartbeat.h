@@ -5,6 +5,7 @@
 #include "core/base/census.h"
 #include "core/base/ids.h"
 #include "core/base/load.h"
+#include "core/base/recording_mark.h"
 #include "core/base/sound_state.h"
 #include "core/wire/link_messages.h"
 
@@ -167,6 +168,9 @@ struct EncoderHeartbeat {
   MadeCounts made;
   std::uint32_t peak_kbps = 0;  // of what it has made, over a few seconds
   std::string admin;            // HOST:PORT of its fleet page, as it listens; empty if it has none
+  RecordingMark recording;
+  bool has_other_recording = false;  // than the leader
+  std::uint32_t generation = 0;
 
   static void fields(auto& io, auto& self) {
     HeartbeatStamp::fields(io, self.stamp);
@@ -181,6 +185,9 @@ struct EncoderHeartbeat {
     MadeCounts::fields(io, self.made);
     io.number(self.peak_kbps);
     io.text(self.admin, kMaxAdminBytes);
+    io.tagged(50, self.recording);
+    io.tagged(51, self.has_other_recording);
+    io.tagged(52, self.generation);
   }
 };
 

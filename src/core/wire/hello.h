@@ -35,6 +35,7 @@ struct Hello {
   bool borrows = false;              // it has stalled, but its feeder is there, so it is owed no other seat
   bool is_queued_elsewhere = false;  // another relay tells the fleet if it is owed a seat
   bool was_refused = false;          // it holds a refusal, and asks again
+  std::uint8_t longest_batch = 0;    // the pieces that it takes at once, padded or not
   Audience audience;                 // as a relay last told it
   ViewerReport report;
 
@@ -53,6 +54,7 @@ struct Hello {
     ViewerReport::fields(io, self.report);
     io.tagged(1, self.older_versions);
     io.tagged(2, self.audience);
+    io.tagged(40, self.longest_batch);
   }
 };
 

@@ -18,11 +18,6 @@ struct PlannedRelay {
   Address address;  // of its fleet port
 
   friend bool operator==(const PlannedRelay&, const PlannedRelay&) = default;
-
-  static void fields(auto& io, auto& self) {
-    io.number(self.id);
-    wire::address_fields(io, self.address);
-  }
 };
 
 struct EncoderSlot {
@@ -30,11 +25,6 @@ struct EncoderSlot {
   std::uint32_t generation = 0;  // rises each time that another host takes the slot
 
   friend bool operator==(const EncoderSlot&, const EncoderSlot&) = default;
-
-  static void fields(auto& io, auto& self) {
-    wire::address_fields(io, self.address);
-    io.number(self.generation);
-  }
 };
 
 struct LecturePlan {
@@ -46,15 +36,21 @@ struct LecturePlan {
   bool needs_new_source = false;  // the last lecture was cut off, so a source that goes on does not begin it
   std::uint64_t held_until = 0;   // in seconds since 1970. Before then it does not end by itself.
   std::uint64_t last_end = 0;     // the same: when the stream last had a lecture on, before this one
-  // Whatever is left empty is as each server's config file has it.
+  // The rest is not in the message. It comes from control's bulletin, or from a server's own config file.
   std::uint32_t max_kbps = 0;
   std::uint32_t booked_seats = 0;
   std::vector<PlannedRelay> relays;  // those that carry it
   wire::Voters voters;
   std::vector<EncoderSlot> encoders;  // one or two
   bool is_replaceable = false;        // its encoders are, so a key needs most voters
+  std::vector<RelayId> reserves;      // each carries it too once a viewer asks it to
+  std::uint32_t voter_round = 0;      // this and the next two are as in wire::VoterRound
+  wire::Voters former_voters;
+  bool is_recalled = false;
 
   friend bool operator==(const LecturePlan&, const LecturePlan&) = default;
+
+  [[nodiscard]] wire::VoterRound round() const { return {voter_round, voters, former_voters, is_recalled}; }
 
   // Of two plans of one stream. That of a later lecture ends the earlier one.
   [[nodiscard]] bool is_newer_than(const LecturePlan& other) const {
@@ -66,12 +62,6 @@ struct LecturePlan {
     io.number(self.revision);
     io.text(self.stream, kMaxNameBytes);
     io.tagged(1, self.phase, LecturePhase::kPlayedOut);
-    io.tagged(2, self.max_kbps);
-    io.tagged(3, self.booked_seats);
-    io.tagged(4, self.relays, std::size_t{32});
-    io.tagged(5, self.voters, wire::kMaxVoters);
-    io.tagged(6, self.encoders, std::size_t{2});
-    io.tagged(7, self.is_replaceable);
     io.tagged(8, self.needs_new_source);
     io.tagged(9, self.held_until);
     io.tagged(10, self.last_end);

@@ -46,7 +46,7 @@ struct Piece {
     io.fixed(self.echo);
     io.fixed(self.frame.epoch);
     io.number(self.frame.id);
-    io.number(self.frame.kind, FrameKind::kJoinKey);
+    io.number(self.frame.kind, FrameKind::kCheckpoint);
     io.number(self.frame_bytes, std::uint32_t{kMaxFrameBytes});
     io.fixed(self.block);
     io.fixed(self.index);

@@ -26,7 +26,8 @@ struct Notice {
   bool too_slow = false;
   bool keyed = false;  // the viewer has a tenure here, and needs no key for it
   bool member = false;
-  bool no_key = false;  // the viewer needs a key, and none can be made
+  bool no_key = false;   // the viewer needs a key, and none can be made
+  bool batches = false;  // frames come two at a time
   std::vector<Offer> offers;
   Audience audience;  // it comes with offers
 
@@ -46,6 +47,7 @@ struct Notice {
     io.flags(self.starved, self.cut_off, self.leave, self.too_slow, self.keyed, self.member, self.no_key);
     offer_list(io, self.offers);
     io.tagged(20, self.audience);
+    io.tagged(40, self.batches);
   }
 };
 

@@ -18,6 +18,7 @@ struct PeerHello {
   Run run;  // none if it does not lead
   Input input{};
   bool has_only_test_picture = false;  // it was given no input
+  bool has_picture = false;            // as a standby, it could go on from the newest spine frame
 
   static void fields(auto& io, auto& self) {
     io.fixed(self.life);
@@ -29,6 +30,7 @@ struct PeerHello {
     Run::fields(io, self.run);
     io.number(self.input, Input::kMoving);
     io.flags(self.has_only_test_picture);
+    io.tagged(30, self.has_picture);
   }
 };
 

@@ -12,6 +12,7 @@ enum class ChildRole : std::uint8_t {
   kCounted,   // a relay that reports its holdings here
   kSpare,     // a relay that is only fed. Its first report makes it counted.
   kFollower,  // an encoder that does not lead, and is fed the spine
+  kRecorder,  // is fed all that viewers are, and has no say
 };
 
 // Its type, version and nonce are the same in every version.
@@ -35,7 +36,7 @@ struct Attach {
     io.text(self.stream, kMaxNameBytes);
     io.number(self.relay);
     io.text(self.site, kMaxNameBytes);
-    io.number(self.role, ChildRole::kFollower);
+    io.number(self.role, ChildRole::kRecorder);
     Run::fields(io, self.fed_by);
     io.flags(self.is_stranded, self.is_referred);
     io.tagged(1, self.older_versions);

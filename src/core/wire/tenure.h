@@ -6,8 +6,9 @@
 // credit.
 namespace holdfast::inline core::wire {
 
-// A relay may count a viewer for this long, and a round trip, after the viewer last heard it.
-inline constexpr Duration kLease = 1630ms;
+// A relay may count a viewer for this long, and a round trip, after the viewer last heard it. It outlasts a
+// break of 1,500 ms and the time that a browser takes to send again.
+inline constexpr Duration kLease = 1800ms;
 // For a relay to look at its members, and tell its parent of one that it has let go.
 inline constexpr Duration kReportTakes = 150ms;
 

@@ -22,10 +22,12 @@ struct ViewerReport {
   SoundHeld sound;
   std::uint64_t tenure = 0;  // zero, unless it has chosen this relay to count it
   Claim claim{};
-  Credit credit;         // that pays for it, until the relay says that it is a member
-  Duration lease{};      // by the relay's stamps; it is not to be counted after that
-  bool settled = false;  // this relay is its feeder, and is not just being tried
-  bool member = false;   // at its counter, which may be another relay; only shown to the operator
+  Credit credit;                 // that pays for it, until the relay says that it is a member
+  Duration lease{};              // by the relay's stamps; it is not to be counted after that
+  FrameId begun_key{};           // while it asks for one: a key of which it has a part,
+  std::uint32_t key_blocks = 0;  // and how many blocks of that are whole, from the first on
+  bool settled = false;          // this relay is its feeder, and is not just being tried
+  bool member = false;           // at its counter, which may be another relay; only shown to the operator
   bool wants_offers = false;
   bool asks_for_key = false;  // to pay for this tenure
   bool holds_key = false;     // it has a whole key, and waits for a former counter to let it go
@@ -50,6 +52,8 @@ struct ViewerReport {
     Credit::fields(io, self.credit);
     io.duration(self.lease);
     io.flags(self.settled, self.member, self.wants_offers, self.asks_for_key, self.holds_key);
+    io.tagged(60, self.begun_key);
+    io.tagged(61, self.key_blocks);
   }
 };
 

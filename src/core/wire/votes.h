@@ -14,6 +14,32 @@ void voter_list(auto& io, auto& voters) {
   io.list(voters, kMaxVoters, [&](auto& voter) { io.number(voter); });
 }
 
+// A lecture's voters, as one server knows them.
+struct VoterRound {
+  std::uint32_t number = 0;  // rises with each change of the next two. A config file's is 0.
+  Voters voters;
+  Voters former;             // while they give way, a key needs most of these as well
+  bool is_recalled = false;  // the server has started from its disk, and control has not answered it since
+
+  [[nodiscard]] bool names(RelayId relay) const {
+    return std::ranges::count(voters, relay) + std::ranges::count(former, relay) > 0;
+  }
+
+  // False unless that one is later.
+  bool advance_to(const VoterRound& other) {
+    if (other.number <= number) return false;
+    *this = {other.number, other.voters, other.former, is_recalled};
+    return true;
+  }
+
+  static void fields(auto& io, auto& self) {
+    voter_list(io, self.voters);
+    io.tagged(1, self.number);
+    io.tagged(2, self.former, kMaxVoters);
+    io.tagged(3, self.is_recalled);
+  }
+};
+
 // An encoder's request to publish a key. With no `wants_vote` it only tells the other encoder and the relays
 // of its voters. Neither this nor its answer belongs to a session.
 struct VoteRequest {
@@ -26,7 +52,8 @@ struct VoteRequest {
   Run run;              // none if it does not lead
   Duration key_wait{};  // until its last key is old enough for another
   bool wants_vote = false;
-  Voters voters;
+  VoterRound round;
+  bool wants_news = false;
 
   static void fields(auto& io, auto& self) {
     io.fixed(self.life);
@@ -36,7 +63,25 @@ struct VoteRequest {
     Run::fields(io, self.run);
     io.duration(self.key_wait);
     io.flags(self.wants_vote);
-    voter_list(io, self.voters);
+    VoterRound::fields(io, self.round);
+    io.tagged(4, self.wants_news);
+  }
+};
+
+// A relay's answer to a request that wants it, or is of an earlier round than its own.
+struct VoterNews {
+  static constexpr std::uint8_t kType = 29;
+
+  std::uint64_t life = 0;  // as in the vote request
+  Duration stamp{};
+  RelayId voter{};
+  VoterRound round;
+
+  static void fields(auto& io, auto& self) {
+    io.fixed(self.life);
+    io.duration(self.stamp);
+    io.number(self.voter);
+    VoterRound::fields(io, self.round);
   }
 };
 

@@ -53,6 +53,45 @@ TEST(KeyFence, KeepsKeysApartWhenTheEncodersNameOtherVoters) {
   }
 }
 
+TEST(KeyFence, IsTheReasonThatAWatcherIsGivenThoughTheOtherRelaysAreFull) {
+  const std::vector absent{RelayId{7}, RelayId{8}, RelayId{9}};
+  // Either relay may have the last word.
+  for (Duration silence = 2100ms; silence < 3s; silence += 200ms) {
+    MiniFleet fleet(steady_screen(4000), {absent, absent});
+    for (int count = 0; count < 2; ++count) fleet.add_viewer(fleet.add_relay(0, {.max_viewers = 1}));
+    fleet.run(8s);
+    fleet.suspend_encoder(1h, 1);
+    fleet.run(25s);
+    fleet.viewer(0).on_decoder_lost(fleet.now());
+    fleet.tamper = [&, until = fleet.now() + silence](const Packet& packet) {
+      return packet.hop != Hop::kToViewer || packet.from != 2 || packet.viewer != 0 || fleet.now() > until;
+    };
+    fleet.run(4500ms);
+    EXPECT_EQ(fleet.viewer(0).status(fleet.now()).refusal, RefusalReason::kNoKey);
+  }
+}
+
+TEST(KeyFence, LetsARestartedEncoderDoWithoutItsOwnVoteOnlyIfItHasTheOthersAndTheVoters) {
+  for (const bool encoders_meet : {true, false}) {
+    const ScreenModel screen = steady_screen(4000);
+    MiniFleet fleet(screen, 2);
+    for (int count = 0; count < 2; ++count) fleet.add_relay();
+    fleet.end_source(1);
+    fleet.run(30s);
+    fleet.tamper = [&](const Packet& packet) {
+      return encoders_meet || packet.from + packet.to != MiniFleet::kSecondEncoder;
+    };
+    fleet.restart_encoder(
+        screen, 0, {.peer = MiniFleet::address_of(MiniFleet::kSecondEncoder), .voters = first_relays(2)});
+    const Instant from = fleet.now();
+    fleet.add_viewer(1);
+    fleet.run(3s);
+    const Duration took = fleet.events(EventKind::kKeyAccepted, from).at(0).at - from;
+    EXPECT_GE(took, kKeySpacing);
+    EXPECT_EQ(took < kKeySpacing + kConsentLife, encoders_meet);
+  }
+}
+
 // The voters have only just started, and the encoders cannot hear each other.
 TEST(KeyFence, TellsTheRelaysWhenTheNextKeyCanCome) {
   MiniFleet fleet(steady_screen(4000), 2);

@@ -253,6 +253,28 @@ TEST_F(BadViewer, ThatFloodsIsCutOff) {
   EXPECT_EQ(fleet.relay(1).status(fleet.now()).dropped_connections, 1U);
 }
 
+TEST_F(BadViewer, ThatSpreadsAFloodOverConnectionsWithNoSeatIsCutOff) {
+  silence_its_core();
+  std::vector<ConnectionId> flooding(100);
+  std::ranges::generate(flooding, [&] { return connect(); });
+  const ConnectionId at_a_players_pace = connect();
+  const wire::Hello waiting{.stream = "lecture", .viewer = ViewerId{77}, .waits = true};
+  for (int round = 0; round < 600; ++round) {
+    for (const ConnectionId connection : flooding) say(connection, waiting);
+    if (round % 12 == 0) say(at_a_players_pace, waiting);
+    fleet.run(2500us);
+  }
+  const std::uint64_t dropped = fleet.relay(1).status(fleet.now()).dropped_connections;
+  EXPECT_GE(dropped, 90U);
+  for (int round = 0; round < 4000; ++round) {
+    for (const ConnectionId connection : flooding) say(connection, waiting);
+    if (round % 12 == 0) say(at_a_players_pace, waiting);
+    fleet.run(2500us);
+  }
+  EXPECT_EQ(fleet.relay(1).status(fleet.now()).dropped_connections, dropped);
+  expect_others_unharmed();
+}
+
 TEST_F(BadViewer, ThatTalksAndNeverReadsIsSentAlmostNothing) {
   silence_its_core();
   const ConnectionId connection = connect();

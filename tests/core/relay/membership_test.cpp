@@ -50,7 +50,7 @@ class Members : public testing::Test {
 
   Instant now{10s};
   Frame key = shared_key(1);
-  Stream stream{.cache = FrameCache(kEpoch), .fresh_until = kNever};
+  Stream stream{{.fresh_until = kNever}, FrameCache(kEpoch)};
   NullRecorder recorder;
   Notary notary{"secret", "lecture"};
   Membership membership{stream, notary, recorder};
@@ -147,6 +147,17 @@ TEST_F(Members, OneThatTrailedIsReleasedOnlyOnceTheRootHasHeardAViewWithoutIt) {
   review();
   EXPECT_EQ(trailing.stage(), wire::Stage::kReleased);
   EXPECT_TRUE(notary.honours(ViewerId{}, kEpoch, {.credit = membership.state(now, trailing).credit}));
+}
+
+TEST_F(Members, OneThatLosesItsDecoderIsCreditedForTheSameKeyAgain) {
+  Attendee& viewer = seat(ids(1, 9, 17, 25));
+  membership.on_key_sent(viewer, FrameId{1});
+  review();
+  wire::ViewerReport report = report_of(ids(1));
+  report.keys_verified = report.confirmed.withdrawals = 1;
+  membership.hear(now, viewer, report);
+  membership.on_key_sent(viewer, FrameId{1});
+  EXPECT_EQ(membership.state(now, viewer).credit.keys, 2U);
 }
 
 TEST_F(Members, OneOnProbationHoldsBackEveryFrameUntilItsOldRelayHasBeenWellSince) {

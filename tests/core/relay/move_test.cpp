@@ -2,7 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "core/wire/slot_news.h"
-#include "kits/core_kit/mini_fleet.h"
+#include "kits/core_kit/key_spacing.h"
 #include "kits/known_kit/known_issue.h"
 
 namespace holdfast {
@@ -13,28 +13,6 @@ constexpr std::size_t kThird = 2 * kSecond;
 
 EncoderConfig in_place_of(std::size_t host, std::uint32_t generation = 1) {
   return {.seed = 10 + generation, .generation = generation, .replaces = MiniFleet::address_of(host)};
-}
-
-bool is_between_servers(const Packet& packet) {
-  return packet.hop <= Hop::kServerToRelay;
-}
-
-Duration least_key_spacing(const MiniFleet& fleet, Instant from) {
-  std::set<FrameId> seen;
-  std::vector<Instant> times;
-  for (const auto& [at, accepted] : fleet.events(EventKind::kKeyAccepted, from)) {
-    if (seen.insert(accepted.frame).second) times.push_back(at);
-  }
-  EXPECT_GE(times.size(), 2U);
-  Duration least = 1h;
-  for (std::size_t next = 1; next < times.size(); ++next)
-    least = std::min(least, times[next] - times[next - 1]);
-  return least;
-}
-
-// A change of size makes each encoder that serves anyone send a key as soon as it may.
-void run_asking_for_keys(MiniFleet& fleet, Duration span) {
-  for (const Instant end = fleet.now() + span; fleet.now() < end; fleet.run(700ms)) fleet.resize_screen();
 }
 
 // A lone encoder, and three relays with a member each.
@@ -385,7 +363,26 @@ TEST_F(ChangedName, GivesNoSecondStreamFromAHostThatStartedUnderTheOldRecord) {
   EXPECT_EQ(status(1).keys, 0U);
 }
 
-// The same, but the name was changed first. So no server knows both hosts.
+// The same, but the name was changed first. The file gives the new host the ports of some relays.
+TEST_F(ChangedName, GivesNoSecondStreamFromAHostThatCanAskARelay) {
+  const std::vector witnesses{MiniFleet::address_of(3), MiniFleet::address_of(4)};
+  fleet.encoder(0).set_witnesses(witnesses);
+  fleet.add_encoder_on_new_host(
+      screen, {.seed = 2, .namesake = MiniFleet::address_of(kSecond), .witnesses = witnesses});
+  fleet.add_viewer(fleet.add_relay(kSecond));
+  fleet.run(10s);
+  expect_all_at(0, 4);
+  expect_nobody_noticed();
+  EXPECT_TRUE(status(1).is_twin);
+  EXPECT_EQ(status(1).keys, 0U);
+
+  fleet.suspend_encoder(1h, 0);
+  point_name_at(kSecond);
+  fleet.run(12s);
+  EXPECT_EQ(status(1).fleet.members, 4U);
+}
+
+// It can reach no running server, so none knows both hosts.
 TEST_F(ChangedName, GivesNoSecondStreamFromAHostThatStartedUnderTheNewRecord) {
   fleet.add_encoder_on_new_host(screen, {.seed = 2, .namesake = MiniFleet::address_of(kSecond)});
   fleet.add_viewer(fleet.add_relay(kSecond));

@@ -19,13 +19,13 @@ std::uint32_t keys_after_break(Duration length, Hop lost) {
 }
 
 TEST(Session, OutlastsTheLongestBreakThatMustCostNoKey) {
-  EXPECT_EQ(keys_after_break(1300ms, Hop::kToEncoder), 1U);
-  EXPECT_EQ(keys_after_break(1300ms, Hop::kServerToRelay), 1U);
+  EXPECT_EQ(keys_after_break(1499ms, Hop::kToEncoder), 1U);
+  EXPECT_EQ(keys_after_break(1499ms, Hop::kServerToRelay), 1U);
 }
 
 TEST(Session, EndsInAnyBreakLongEnoughToBeLeftOutOfADeclaration) {
-  EXPECT_EQ(keys_after_break(1510ms, Hop::kToEncoder), 2U);
-  EXPECT_EQ(keys_after_break(1510ms, Hop::kServerToRelay), 2U);
+  EXPECT_EQ(keys_after_break(1700ms, Hop::kToEncoder), 2U);
+  EXPECT_EQ(keys_after_break(1700ms, Hop::kServerToRelay), 2U);
 }
 
 TEST(Session, IsNotTrustedWhileItsBeaconsPassAndItsFramesDoNot) {

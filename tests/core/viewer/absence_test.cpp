@@ -53,7 +53,7 @@ TEST_F(AnAbsence, OfAJoinerIsProlongedOnlyByABlockThatItWasToldOf) {
   now += 2s;
   EXPECT_EQ(absence.deadline(now), due_at);
   for (const Instant end = now + 2s; now <= end; now += 50ms) absence.on_starved(now);
-  EXPECT_EQ(absence.deadline(now), due_at + 1500ms);
+  EXPECT_EQ(absence.deadline(now), due_at + 1875ms);
 }
 
 TEST_F(AnAbsence, OfAJoinerLeavesOutItsDialingIfTheFirstAnswerTellsOfABlock) {
@@ -61,7 +61,7 @@ TEST_F(AnAbsence, OfAJoinerLeavesOutItsDialingIfTheFirstAnswerTellsOfABlock) {
   const Instant due_at = now + kAnswerDue;
   now += 600ms;
   for (const Instant end = now + 2s; now <= end; now += 50ms) absence.on_starved(now);
-  EXPECT_EQ(absence.deadline(now), due_at + 2100ms);
+  EXPECT_EQ(absence.deadline(now), due_at + 2475ms);
 }
 
 }  // namespace

@@ -34,7 +34,7 @@ class ThePresenter : public testing::Test, protected ViewerHost {
       arrivals.emplace(arrival(id), frame);
     }
     Playout playout(ViewerId{}, *this, recorder, decode_time);
-    playout.set_asked_at(asked_at);
+    playout.set_asked_at(asked_at, holds_refusal);
     for (now = captured_at(1); now < captured_at(frames) + 100ms; now += 1ms) {
       if (now >= asleep.first && now < asleep.second) continue;
       if (now - asleep.second < 1ms && now >= asleep.second) playout.on_woken();
@@ -75,6 +75,7 @@ class ThePresenter : public testing::Test, protected ViewerHost {
   Duration budget = 240ms;
   Duration round_trip = 20ms;
   Instant asked_at = kLongAgo;
+  bool holds_refusal = false;
   Duration decode_time{};
   std::pair<Instant, Instant> asleep{kLongAgo, kLongAgo};
   std::vector<Shown> shown;
@@ -96,6 +97,17 @@ TEST_F(ThePresenter, HoldsNoFirstPicturePastThePromiseThoughTheSeatIsNew) {
   asked_at = captured_at(1) - 2450ms;
   play(30, [](std::uint64_t id) { return captured_at(id) + (id == 1 ? kUsualLateness : 500ms); });
   EXPECT_LE(shown.front().at, asked_at + 2500ms + 3 * round_trip);
+}
+
+TEST_F(ThePresenter, ShowsAStaleFrameAtTheDeadlineUnlessItHoldsARefusal) {
+  for (const bool each : {false, true}) {
+    holds_refusal = each;
+    shown.clear();
+    play(300, [](std::uint64_t id) {
+      return id > 31 ? kNever : captured_at(id) + (id == 31 ? 3s : kUsualLateness);
+    });
+    EXPECT_NE(was_shown(31), holds_refusal);
+  }
 }
 
 TEST_F(ThePresenter, ShowsEachFrameTheBudgetAfterItsCapture) {

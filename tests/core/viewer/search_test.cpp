@@ -7,6 +7,24 @@ namespace {
 
 using Searches = Watching;
 
+TEST_F(Searches, KeepTheirPlaceInTheQueueAtADoor) {
+  fleet.add_relay();
+  fleet.run(2s);
+  fleet.answers = [](const MiniFleet::Dial& /*dial*/) { return false; };
+  fleet.add_viewer(1);
+  fleet.run(25s);
+  const auto is_queued = [](const MiniFleet::Dial& dial) {
+    return dial.carrier == Carrier::kWebSocket && !dial.is_closed;
+  };
+  const MiniFleet::Dial first =
+      *std::ranges::find(fleet.dials, Carrier::kWebSocket, &MiniFleet::Dial::carrier);
+  ASSERT_TRUE(is_queued(first));
+  fleet.tamper = [](Packet& packet) { return packet.hop != Hop::kToViewer; };
+  fleet.open(0, first.connection, 1, Carrier::kWebSocket);
+  fleet.run(100ms);
+  EXPECT_EQ(std::ranges::count_if(fleet.dials, is_queued), 1) << "the later ones would each cost a handshake";
+}
+
 // Only relay 5 says that it is ready, as when it has restarted in a fleet that is nearly full.
 class UnevenFleet : public Watching {
  protected:

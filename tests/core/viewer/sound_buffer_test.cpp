@@ -122,9 +122,21 @@ TEST_F(SoundBufferTest, FollowsASmallChangeOfDelayWithNoHole) {
   EXPECT_EQ(holes(), 0);
 }
 
-TEST_F(SoundBufferTest, FollowsALargeChangeWithOneHole) {
+TEST_F(SoundBufferTest, FollowsAQueueThatComesAndGoesWithNoHole) {
   stream(100, 150);
-  delay_ -= 100ms;
+  delay_ += 150ms;
+  stream(151, 1000);
+  EXPECT_EQ(played_.back().delay, 400ms);
+  delay_ -= 150ms;
+  stream(1001, 1850);
+  EXPECT_EQ(played_.back().delay, 250ms);
+  EXPECT_EQ(holes(), 0);
+}
+
+TEST_F(SoundBufferTest, FollowsALargeChangeWithOneHole) {
+  delay_ += 150ms;
+  stream(100, 150);
+  delay_ -= 250ms;
   stream(151, 200);
   EXPECT_EQ(played_.back().delay, 150ms);
   EXPECT_EQ(holes(), 1);

@@ -12,10 +12,11 @@ namespace holdfast {
 
 // Calls `Use<Messages...>` with every message of the protocol.
 template <template <typename...> typename Use>
-using EveryMessage = Use<wire::Hello, wire::Refusal, wire::Piece, wire::Sound, wire::Notice, wire::Feedback,
-                         wire::Goodbye, wire::WaitAck, wire::Attach, wire::Rejection, wire::Grant,
-                         wire::Referral, wire::Dismissal, wire::Beacon, wire::Report, wire::Receipt,
-                         wire::MapPage, wire::VoteRequest, wire::KeyConsent, wire::SlotNews, wire::PeerHello>;
+using EveryMessage =
+    Use<wire::Hello, wire::Refusal, wire::Piece, wire::Sound, wire::Notice, wire::Feedback, wire::Goodbye,
+        wire::WaitAck, wire::Attach, wire::Rejection, wire::Grant, wire::Referral, wire::Dismissal,
+        wire::Beacon, wire::Report, wire::Receipt, wire::MapPage, wire::VoteRequest, wire::KeyConsent,
+        wire::SlotNews, wire::PeerHello, wire::VoterNews>;
 
 // Walks a message as a Writer does, and sets each field to what `change` makes of it, within its limit.
 class FieldSetter {

@@ -118,7 +118,7 @@ struct MiniFleet::EncoderNode final : ServerPort {
 
 struct MiniFleet::RelayNode final : RelayHost {
   RelayNode(MiniFleet& owner, const RelayConfig& config)
-      : fleet(owner), number(raw(config.id)), core(owner.now_, config, *this, owner) {}
+      : fleet(owner), number(raw(config.id)), first_config(config), core(owner.now_, config, *this, owner) {}
 
   void send_to_server(const Address& to, ByteView head, ByteView body) override {
     fleet.post(server_packet(number, to), head, body);
@@ -134,9 +134,14 @@ struct MiniFleet::RelayNode final : RelayHost {
     fleet.close(raw(name) >> kViewerShift, ConnectionId{static_cast<std::uint32_t>(raw(name))});
   }
   void visit_ended(const Visit& /*visit*/) override {}
+  [[nodiscard]] Duration round_length() const override { return fleet.declared_round; }
+  void hurry(Duration span) override {
+    fleet.hurried_until = std::max(fleet.hurried_until, fleet.now_ + span);
+  }
 
   MiniFleet& fleet;
   std::size_t number;
+  RelayConfig first_config;
   Relay core;
   Instant due = kLongAgo;
 };
@@ -221,6 +226,12 @@ std::size_t MiniFleet::add_relay(std::size_t parent, const RelayConfig& limits, 
                                                      .booked_seats = limits.booked_seats,
                                                      .most_seats = limits.most_seats}));
   return number;
+}
+
+void MiniFleet::restart_relay(std::size_t number) {
+  RelayConfig config = relays_.at(number - 1)->first_config;
+  config.seed += static_cast<std::uint64_t>(now_.time_since_epoch().count());
+  relays_[number - 1] = std::make_unique<RelayNode>(*this, config);
 }
 
 void MiniFleet::add_encoder_on_new_host(const ScreenModel& screen, const EncoderConfig& config) {

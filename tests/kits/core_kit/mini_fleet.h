@@ -57,6 +57,7 @@ class MiniFleet final : private Recorder {
   // Starts an encoder once more, at the next index and the next multiple of kSecondEncoder.
   void add_encoder_on_new_host(const ScreenModel& screen, const EncoderConfig& config = {.seed = 2});
   void restart_encoder(const ScreenModel& screen, std::size_t index, EncoderConfig config);
+  void restart_relay(std::size_t number);
   static Address address_of(std::size_t server);
 
   // A new core with the same seat pass takes its place.
@@ -94,6 +95,9 @@ class MiniFleet final : private Recorder {
 
   // The relays' time of day, which otherwise stands still.
   Duration wall_clock_ahead{};
+  // What relays are told of their driver, though nothing waits, and how long they have asked it to hurry.
+  Duration declared_round{};
+  Instant hurried_until = kLongAgo;
   // Every dial so far. One for which `answers` is false is never answered, unless it is asked again.
   std::vector<Dial> dials;
   bool resends_syn = false;  // as TCP does, after 1 s, 2 s more and so on

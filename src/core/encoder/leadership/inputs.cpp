@@ -1,5 +1,8 @@
 #include "core/encoder/leadership/inputs.h"
 
+#include <utility>
+
+#include "core/encoder/leadership/election.h"
 #include "core/fleet/leadership.h"
 
 namespace holdfast::inline core {
@@ -9,18 +12,18 @@ namespace {
 constexpr Duration kLongestAbsence = 3s;
 // By then a standby's copy of the recording is over too, so it does not take over to play the last of it.
 constexpr Duration kEndIsKnown = 1s;
-// Until then, relays may still tell of the time before it led.
-constexpr Duration kNewLeaderIsKnown = 150ms;
 
 }  // namespace
 
 void Inputs::poll(Instant now) {
   if (!config_.peer) return;
   is_rival_new_ = false;
+  const wire::Merit before = std::exchange(merit_, merit_if_leading(now));
   if (const wire::PeerHello* peer = peer_.word(now)) {
     has_heard_peer_ = true;
-    if (peer->run == Run{}) peer_stood_by_at_ = now;
-    is_rival_new_ = peer->run != Run{} && now - peer_stood_by_at_ < kNewLeaderIsKnown;
+    // Relays need a moment to tell of a new leader, or that it too has its presenter or its voters back.
+    if (peer->run == Run{} || merit_ > before) uncontested_at_ = now;
+    is_rival_new_ = peer->run != Run{} && now < uncontested_at_ + kPresenceCheck;
     is_withheld_ = config_.has_only_test_picture && !peer->has_only_test_picture;
   } else if (config_.has_only_test_picture && !has_heard_peer_ && last_known_ && !cache_.spine().empty()) {
     is_withheld_ = cache_.spine().back()->header().codec != source_.format().codec;
@@ -28,7 +31,7 @@ void Inputs::poll(Instant now) {
   if (state() != SourceState::kEnded) moving_at_ = own() == wire::Input::kMoving ? now : kLongAgo;
   rivals_ = judge_rival(now);
   misses_voter_ = peer_.word(now) == nullptr && !fence_.is_peer_declared_dead() &&
-                  !std::ranges::all_of(config_.voters, [&](RelayId voter) { return roster_.hears(voter); });
+                  !std::ranges::all_of(fence_.voters(), [&](RelayId voter) { return roster_.hears(voter); });
   // After a recording's end, all that the other encoder could come back with is its start.
   const bool are_both_over = state() == SourceState::kEnded && peer_.word(now) != nullptr;
   if (rivals_ < lately_ && now - lately_at_ < kLongestAbsence && !are_both_over) return;

@@ -32,7 +32,7 @@ class Inputs {
     return {own(), fence_.hears_most_voters(now)};
   }
   // It must not begin to lead, since viewers may do better by waiting for the other encoder, or by moving to
-  // its relays. Or the other encoder has only just begun to.
+  // its relays. Or the other encoder has only just begun to, or may just have gained as much.
   [[nodiscard]] bool must_give_way() const { return lately_ > own() || is_rival_new_; }
   // The other encoder is a standby too, and has as much to show.
   [[nodiscard]] bool is_rival_candidate(Instant now) const;
@@ -53,10 +53,11 @@ class Inputs {
   wire::Input rivals_{};
   wire::Input lately_{};  // the best of those
   Instant lately_at_ = kLongAgo;
+  wire::Merit merit_;  // at the last poll
   Instant moving_at_ = kLongAgo;
   // And the other encoder too. That is the only sign of a split for servers that all started behind it.
   bool misses_voter_ = false;
-  Instant peer_stood_by_at_ = kLongAgo;
+  Instant uncontested_at_ = kLongAgo;  // the other encoder did not lead, or this one's merit rose
   bool is_rival_new_ = false;
   bool has_heard_peer_ = false;
   bool is_withheld_ = false;

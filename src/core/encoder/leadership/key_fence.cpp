@@ -13,7 +13,7 @@ constexpr Duration kBlockedAfter = 1s;
 
 }  // namespace
 
-KeyFence::KeyFence(Instant now, std::uint64_t life, const EncoderConfig& config, const Children& children,
+KeyFence::KeyFence(Instant now, std::uint64_t life, const EncoderConfig& config, Children& children,
                    const Peer& peer, ServerPort& port)
     : began_at_(now),
       life_(life),
@@ -23,24 +23,36 @@ KeyFence::KeyFence(Instant now, std::uint64_t life, const EncoderConfig& config,
       port_(port),
       limiter_(now),
       own_vote_(now),
-      electorates_{{config.voters, kNever}},
+      electorate_(config.voters),
       had_quorum_at_(now),
-      reviewed_at_(now) {}
+      reviewed_at_(now) {
+  begin_round();
+}
 
 void KeyFence::on_message(Instant now, const Address& from, ByteView message) {
   if (!needs_votes()) return;
   wire::dispatch<wire::VoteRequest>(
       message, [&](const auto& vote_request) { on_peer_vote_request(now, from, vote_request); });
   wire::dispatch<wire::KeyConsent>(message, [&](const wire::KeyConsent& consent) {
-    if (consent.life != life_ || began_at_ + consent.stamp > now) return;
+    const Instant asked_at = began_at_ + consent.stamp;
+    if (consent.life != life_ || asked_at > now) return;
     if (consent.wait != Duration{}) {
       bound_until_[consent.voter] = now + std::min(consent.wait, 2 * kConsentLife + kKeySpacing);
       return;
     }
     Instant& newest = consents_.try_emplace(consent.voter, kLongAgo).first->second;
     newest = std::max(newest, began_at_ + consent.stamp + consent.lasts);
-    if (consent.voter != kRoot && consent.others != config_.voters) electorates_[consent.others] = now;
+    if (consent.voter != kRoot) note_others_voters(now, consent.others);
   });
+  wire::dispatch<wire::VoterNews>(message, [&](const wire::VoterNews& news) {
+    if (news.life == life_ && news.stamp <= now - began_at_ && electorate_.hear(began_at_ + news.stamp, news))
+      begin_round();
+  });
+}
+
+// Only config files can differ. Plans are put in order by their rounds.
+void KeyFence::note_others_voters(Instant now, const wire::Voters& voters) {
+  if (electorate_.round().number == 0 && voters != config_.voters) voter_sets_[voters] = now;
 }
 
 void KeyFence::on_peer_vote_request(Instant now, const Address& from, const wire::VoteRequest& vote_request) {
@@ -51,8 +63,8 @@ void KeyFence::on_peer_vote_request(Instant now, const Address& from, const wire
   limiter_.on_others_wait(now, std::min(vote_request.key_wait, kKeySpacing));
   // A relay may remember an older file of the other encoder's, and its word counts for as long as it is
   // repeated.
-  std::erase_if(electorates_, [&](const auto& each) { return each.second < now - kEncoderSilence; });
-  if (vote_request.voters != config_.voters) electorates_[vote_request.voters] = now;
+  std::erase_if(voter_sets_, [&](const auto& each) { return each.second < now - kEncoderSilence; });
+  note_others_voters(now, vote_request.round.voters);
   if (led_ != Run{}) return;
   const Duration wait = std::max(own_vote_.free_at(vote_request.life), now) - now;
   if (vote_request.wants_vote ? own_vote_.consent(now, vote_request.life, vote_request.lasts)
@@ -69,6 +81,27 @@ void KeyFence::set_run(Instant now, const Run& led) {
   if (std::exchange(led_, led) == Run{}) had_quorum_at_ = now;
 }
 
+void KeyFence::follow(const wire::VoterRound& planned) {
+  if (electorate_.follow(planned)) begin_round();
+}
+
+void KeyFence::inherit(const KeyFence& last) {
+  is_peer_declared_dead_ = last.is_peer_declared_dead_;
+  electorate_ = last.electorate_;
+  begin_round();
+}
+
+void KeyFence::begin_round() {
+  const wire::VoterRound& round = electorate_.round();
+  voter_sets_ = {{round.voters, kNever}};
+  if (!round.former.empty()) voter_sets_[round.former] = kNever;
+  if (needs_votes()) children_.set_voters(electorate_.everyone());
+}
+
+bool KeyFence::do_voters_differ() const {
+  return electorate_.round().number == 0 && voter_sets_.size() > 1;
+}
+
 void KeyFence::review(Instant now) {
   // While this process stood still it could hear nobody, which says nothing of the voters.
   const Duration late = std::max(now - std::exchange(reviewed_at_, now) - kHelloInterval, Duration{});
@@ -76,8 +109,14 @@ void KeyFence::review(Instant now) {
   if (late > kHelloInterval) woken_at_ = now;
   if (is_peer_followed(now)) is_peer_declared_dead_ = false;
   if (!lacks_quorum(now)) had_quorum_at_ = now;
-  if (config_.peer) send_vote_request(now, *config_.peer, false);
-  for (const auto& child : children_.list()) send_vote_request(now, child->address(), false);
+  others_free_at_ = kNever;
+  if (now < began_at_ + kConsentLife + kKeySpacing && suffice_alone(votes_within_reach(now))) {
+    others_free_at_ = now;
+    for (const auto& [voter, until] : bound_until_) others_free_at_ = std::max(others_free_at_, until);
+  }
+  if (config_.peer) send_vote_request(now, *config_.peer, kRoot, false);
+  for (const auto& child : children_.list())
+    send_vote_request(now, child->address(), child->attach().relay, false);
 }
 
 bool KeyFence::seek_votes(Instant now) {
@@ -88,25 +127,34 @@ bool KeyFence::seek_votes(Instant now) {
     // It asks again at the very moment when enough voters are free.
     const Instant free_at = likely_opens_at(now);
     next_vote_request_at_ = std::min(now + kVoteRequestInterval, free_at > now ? free_at : kNever);
-    if (std::ranges::none_of(children_.list(), is_heard) || !is_quorum(votes_within_reach(now)) ||
-        !own_vote_.consent(now, life_, consent_life(now)))
-      return false;
-    if (config_.peer) send_vote_request(now, *config_.peer, true);
+    if (std::ranges::none_of(children_.list(), is_heard) || !is_quorum(votes_within_reach(now))) return false;
+    const bool has_own_vote = own_vote_.consent(now, life_, consent_life(now));
+    if (!has_own_vote && now < others_free_at_) return false;
+    asked_without_own_vote_ = !has_own_vote;
+    if (config_.peer) send_vote_request(now, *config_.peer, kRoot, true);
     for (const auto& child : children_.list()) {
       const auto has_child = [&](const auto& each) {
         return std::ranges::count(each.first, child->attach().relay) > 0;
       };
-      if (std::ranges::any_of(electorates_, has_child)) send_vote_request(now, child->address(), true);
+      if (std::ranges::any_of(voter_sets_, has_child))
+        send_vote_request(now, child->address(), child->attach().relay, true);
     }
   }
   std::vector<RelayId> votes;
   for (const auto& [voter, good_until] : consents_) {
-    if (now <= good_until) votes.push_back(voter);
+    if (now <= good_until && electorate_.may_count(now, voter)) votes.push_back(voter);
   }
-  return now >= own_vote_.free_at(life_) && is_quorum(votes);
+  if (now < own_vote_.free_at(life_)) return suffice_alone(votes);
+  // Its own vote may have come free since it asked, and must then not go to the other encoder too.
+  return is_quorum(votes) && (!asked_without_own_vote_ || own_vote_.consent(now, life_, consent_life(now)));
 }
 
-void KeyFence::send_vote_request(Instant now, const Address& to, bool wants_vote) {
+bool KeyFence::suffice_alone(std::vector<RelayId> votes) const {
+  const bool has_peers_vote = std::erase(votes, kRoot) > 0;
+  return (has_peers_vote || config_.is_replaceable) && !is_peer_declared_dead_ && is_quorum(votes);
+}
+
+void KeyFence::send_vote_request(Instant now, const Address& to, RelayId voter, bool wants_vote) {
   const wire::VoteRequest vote_request{.life = life_,
                                        .stamp = now - began_at_,
                                        .lasts = wants_vote ? consent_life(now) : kConsentLife,
@@ -114,7 +162,8 @@ void KeyFence::send_vote_request(Instant now, const Address& to, bool wants_vote
                                        .run = led_,
                                        .key_wait = limiter_.own_wait(now),
                                        .wants_vote = wants_vote,
-                                       .voters = config_.voters};
+                                       .round = electorate_.round(),
+                                       .wants_news = !wants_vote && electorate_.wants_news_of(now, voter)};
   send_message(port_, to, {}, vote_request);
 }
 
@@ -124,7 +173,7 @@ bool KeyFence::is_quorum(const std::vector<RelayId>& votes) const {
     return 2 * std::ranges::count_if(each.first, has_voted) > std::ssize(each.first);
   };
   const bool has_peers_leave = !config_.peer || is_peer_declared_dead_ || has_voted(kRoot);
-  return (has_peers_leave && !config_.is_replaceable) || std::ranges::all_of(electorates_, has_majority);
+  return (has_peers_leave && !config_.is_replaceable) || std::ranges::all_of(voter_sets_, has_majority);
 }
 
 std::vector<RelayId> KeyFence::votes_within_reach(Instant now) const {
@@ -134,7 +183,7 @@ std::vector<RelayId> KeyFence::votes_within_reach(Instant now) const {
       now - peer_.heard_at() < std::max(peer_.round_trip(), kConsentLife) + 2 * kHelloInterval)
     votes.push_back(kRoot);
   for (const auto& child : children_.list()) {
-    if (child->is_heard(now) &&
+    if (child->is_heard(now) && electorate_.may_count(now, child->attach().relay) &&
         (have_same_encoder(child->progress()->run, led_) || child->requests(now).merge))
       votes.push_back(child->attach().relay);
   }
@@ -172,7 +221,8 @@ Instant KeyFence::likely_opens_at(Instant now) const {
 bool KeyFence::hears_most_voters(Instant now) const {
   std::vector<RelayId> votes;
   for (const auto& child : children_.list()) {
-    if (child->is_heard(now)) votes.push_back(child->attach().relay);
+    if (child->is_heard(now) && electorate_.may_count(now, child->attach().relay))
+      votes.push_back(child->attach().relay);
   }
   return is_quorum(votes);
 }

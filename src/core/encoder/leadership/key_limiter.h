@@ -7,9 +7,6 @@
 
 namespace holdfast::inline core {
 
-// Someone waits for every key, so it is begun in time to be ready when it may go out.
-inline constexpr Duration kKeyLead = 400ms;
-
 // Keeps one encoder's key frames of every kind over 2 s apart, as relays get them. The process may stand
 // still at any point between making a key and sending its last piece. So the wait runs from the first reading
 // of the clock after the key has stopped being on its way.

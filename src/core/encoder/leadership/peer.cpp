@@ -37,7 +37,7 @@ void Peer::on_hello(Instant now, const wire::PeerHello& hello) {
   round_trip_.add(now, std::max(now - echoed_at - hello.echo_age, Duration{}));
 }
 
-void Peer::say_hello(Instant now, const Run& led, wire::Input input) {
+void Peer::say_hello(Instant now, const Run& led, wire::Input input, bool has_picture) {
   if (!config_.peer) return;
   send_message(port_, *config_.peer, {},
                wire::PeerHello{.life = life_,
@@ -48,7 +48,8 @@ void Peer::say_hello(Instant now, const Run& led, wire::Input input) {
                                .generation = config_.generation,
                                .run = led,
                                .input = input,
-                               .has_only_test_picture = config_.has_only_test_picture});
+                               .has_only_test_picture = config_.has_only_test_picture,
+                               .has_picture = has_picture});
 }
 
 void Peer::tell(Instant now, const std::vector<Address>& relays) {

@@ -19,7 +19,7 @@ class Peer {
   // `news` is of the other slot.
   void hear(Instant now, const Address& from, const wire::SlotNews& news);
   void on_hello(Instant now, const wire::PeerHello& hello);
-  void say_hello(Instant now, const Run& led, wire::Input input);
+  void say_hello(Instant now, const Run& led, wire::Input input, bool has_picture);
   // Passes the news of the other slot on to those relays.
   void poll(Instant now, const auto& relays) {
     if (now >= slot_.deadline()) tell(now, relays());

@@ -41,8 +41,7 @@ void Replica::poll(Instant now) {
 // The newest frame that can be decoded, as an anchor or a new term may bypass others.
 SharedFrame Replica::next_frame() {
   const auto& spine = cache_.spine();
-  SharedFrame key =
-      cache_.newest_key_id() > std::max(position_, undecodable_) ? cache_.newest_key() : nullptr;
+  SharedFrame key = cache_.entry_id() > std::max(position_, undecodable_) ? cache_.entry() : nullptr;
   if (key && cache_.spine_trail(position_, key->header().captured) > kWorthAKey) return key;
   bool has_passed_reference = false;
   for (auto frame = spine.rbegin(); position_ != FrameId{} && frame != spine.rend(); ++frame) {
@@ -55,7 +54,7 @@ SharedFrame Replica::next_frame() {
   }
   // It followed a line that was abandoned, too far to leave it.
   if (has_passed_reference) position_ = {};
-  return cache_.newest_key_id() > std::max(position_, undecodable_) ? cache_.newest_key() : nullptr;
+  return cache_.entry_id() > std::max(position_, undecodable_) ? cache_.entry() : nullptr;
 }
 
 void Replica::decode(Instant now, const CutFrame& cut) {

@@ -6,7 +6,6 @@ namespace holdfast::inline core {
 namespace {
 
 constexpr Duration kStalledFetch = 150ms;
-constexpr Duration kFailureMemory = 5s;
 // More than two steps of the spine.
 constexpr Duration kFarBehind = 1s;
 constexpr Duration kReadyWithin = 4500ms;
@@ -73,7 +72,7 @@ void SpineFetcher::choose_run() {
 }
 
 void SpineFetcher::look(Instant now) {
-  std::erase_if(failed_at_, [&](const auto& each) { return now - each.second > kFailureMemory; });
+  std::erase_if(failed_at_, [&](const auto& each) { return !roster_.hears(each.first); });
   choose_run();
   for (const Child* child : roster_.present()) {
     const wire::Progress& its = *child->progress();
@@ -92,23 +91,29 @@ void SpineFetcher::look(Instant now) {
         child->path().is_measured() && !knows_way_round_ ? child->path().least_round_trip() : Duration{};
     clock_.observe(child->progress_at(), its.source_now + way_round);
     if (its.newest_spine > replica_.position()) sight_.ahead += its.relays;
+    if (child->attach().relay == feeder_) sight_.fed_from = start_at(*child);
     if (sight_.donor == nullptr || donor_rank(now, *child) > donor_rank(now, *sight_.donor))
       sight_.donor = child;
   }
 }
 
+FrameId SpineFetcher::start_at(const Child& child) const {
+  return std::max(replica_.position(), child.progress()->entry());
+}
+
 bool SpineFetcher::leads_on(const Child& child) const {
-  const wire::Progress& its = *child.progress();
-  return its.chain_from <= std::max(replica_.position(), its.newest_key);
+  return child.progress()->chain_from <= start_at(child);
 }
 
 // A relay may have the frames and yet not give them, as when it drains. So those that fail take turns.
-std::tuple<bool, bool, Duration, FrameId, Duration> SpineFetcher::donor_rank(Instant now,
-                                                                             const Child& child) const {
+SpineFetcher::DonorRank SpineFetcher::donor_rank(Instant now, const Child& child) const {
   const FrameId newest = child.progress()->newest_spine;
   const auto failed = failed_at_.find(child.attach().relay);
-  return {leads_on(child), newest > replica_.position(),
-          failed == failed_at_.end() ? Duration::max() : now - failed->second, newest,
+  return {leads_on(child),
+          newest > replica_.position(),
+          failed == failed_at_.end() ? Duration::max() : now - failed->second,
+          start_at(child),
+          newest,
           -child.path().least_round_trip()};
 }
 
@@ -117,7 +122,7 @@ void SpineFetcher::drop_feed(Instant now) {
   feed_.reset();
 }
 
-// It keeps its relay until another has frames that do not come.
+// It keeps its relay until another has frames that do not come, or a checkpoint that saves a replay.
 void SpineFetcher::fetch(Instant now) {
   const Child* donor = sight_.donor;
   if (donor == nullptr || donor->progress()->newest_spine <= replica_.position()) progressed_at_ = now;
@@ -133,6 +138,11 @@ void SpineFetcher::fetch(Instant now) {
     feed_->close(now);
     drop_feed(now);
   }
+  if (feed_ && donor != nullptr && sight_.fed_from != FrameId{} &&
+      donor->progress()->checkpoint > sight_.fed_from) {
+    feed_->close(now);
+    feed_.reset();
+  }
   if (!feed_ && donor != nullptr) {
     const wire::Attach attach{.nonce = random_.next(),
                               .stream = config_.stream,
@@ -143,17 +153,19 @@ void SpineFetcher::fetch(Instant now) {
     progressed_at_ = now;
   }
   if (!feed_) return;
-  feed_->poll(
-      now, {.key = (is_stalled && is_hopeless) || is_replay_too_slow(now)},
-      {.run = {cache_.epoch()}, .newest_key = cache_.newest_key_id(), .newest_spine = replica_.position()});
+  feed_->poll(now, {.key = (is_stalled && is_hopeless) || is_replay_too_slow(now)},
+              {.run = {cache_.epoch()},
+               .newest_key = cache_.newest_key_id(),
+               .newest_spine = replica_.position(),
+               .checkpoint = cache_.checkpoint_id()});
 }
 
 bool SpineFetcher::is_replay_too_slow(Instant now) const {
   const Duration spent = now - replaying_since_;
   if (spent < kReplayTrial) return false;
   const wire::Progress& donor = *sight_.donor->progress();
-  const std::int64_t done = minus_or_zero(capture_of(replica_.position()), capture_of(donor.newest_key));
-  const std::int64_t whole = minus_or_zero(capture_of(donor.newest_spine), capture_of(donor.newest_key));
+  const std::int64_t done = minus_or_zero(capture_of(replica_.position()), capture_of(donor.entry()));
+  const std::int64_t whole = minus_or_zero(capture_of(donor.newest_spine), capture_of(donor.entry()));
   return spent * whole > kReadyWithin * done;
 }
 

@@ -50,6 +50,7 @@ class SpineFetcher {
   [[nodiscard]] bool was_ready_lately(Instant now) const { return now - ready_at_ < kCutOffAfter; }
 
  private:
+  using DonorRank = std::tuple<bool, bool, Duration, FrameId, FrameId, Duration>;
   struct Sight {
     std::uint64_t relays = 0;
     std::uint64_t ahead = 0;  // of this encoder's picture
@@ -57,14 +58,16 @@ class SpineFetcher {
     wire::Progress newest;  // of the run that was heard last
     Term highest_term{};
     const Child* donor = nullptr;  // the best to fetch from
+    FrameId fed_from{};            // start_at() the relay that feeds it
   };
 
   void on_beacon(Instant now, const wire::Beacon& beacon);
   void choose_run();
+  // The frame from which it would replay that relay's spine.
+  [[nodiscard]] FrameId start_at(const Child& child) const;
   // Whether that relay's cache can bring this encoder to its newest frame.
   [[nodiscard]] bool leads_on(const Child& child) const;
-  [[nodiscard]] std::tuple<bool, bool, Duration, FrameId, Duration> donor_rank(Instant now,
-                                                                               const Child& child) const;
+  [[nodiscard]] DonorRank donor_rank(Instant now, const Child& child) const;
   void drop_feed(Instant now);
   [[nodiscard]] bool is_replay_too_slow(Instant now) const;
   [[nodiscard]] bool is_ready() const;

@@ -14,6 +14,11 @@ constexpr Duration kSilenceOnBadLink = 300ms;
 // off.
 constexpr Duration kLongestDoubt = 6s;
 
+// A pool may have no host for the other slot.
+bool has_peer(const EncoderConfig& config) {
+  return config.peer && (*config.peer != Address{} || !config.is_replaceable);
+}
+
 }  // namespace
 
 Standby::Standby(Instant now, const EncoderConfig& config, Random random, const Roster& roster,
@@ -22,14 +27,15 @@ Standby::Standby(Instant now, const EncoderConfig& config, Random random, const 
       roster_(roster),
       fetcher_(now, config, random, roster, cache, replica, source, port),
       candidate_{.index = config.index,
-                 .has_peer = config.peer.has_value(),
-                 .is_newcomer = config.generation > 0,
+                 .has_peer = has_peer(config),
+                 .is_newcomer = config.generation > 0 || config.is_replaceable,
                  .only_fetches = std::ranges::any_of(
                      roster.present(), [](const Child* child) { return is_starved(*child->progress()); })},
       began_at_(now) {}
 
 std::optional<Inheritance> Standby::poll(Instant now, const Inputs& inputs, bool holds_slot,
                                          bool is_source_idle) {
+  candidate_.has_peer = has_peer(config_);
   fetcher_.look(now);
   take_survey(now, inputs.merit_if_leading(now));
   candidate_.holds_slot = holds_slot;
@@ -92,15 +98,21 @@ void Standby::take_survey(Instant now, const wire::Merit& own) {
 // A relay that has just come back, or this encoder's successor, has had no time to be heard of. And a relay
 // that does not hear this encoder either says nothing about the other.
 bool Standby::is_witness(Instant now, const Child& child) const {
-  if (!config_.peer) return true;
-  return std::min(child.age(now), now - began_at_) >= kPresenceCheck &&
+  if (!candidate_.has_peer) return true;
+  // One that followed this encoder until it restarted has given the other that time already.
+  const wire::Progress& its = *child.progress();
+  const bool was_orphaned =
+      its.run != Run{} && slot_of(its.run.term) == config_.index &&
+      its.run.generation == config_.generation && its.silence >= kPresenceCheck + kStarvedAfter &&
+      now - child.age(now) >= began_at_ && now - child.age(now) < began_at_ + kPresenceCheck;
+  return (was_orphaned || std::min(child.age(now), now - began_at_) >= kPresenceCheck) &&
          child.progress_at() - child.echoed_at() < child.path().least_round_trip() + kStarvedAfter;
 }
 
 // A split that has taken the leader and some relays may have taken the source too. Viewers that are sent even
 // one frame of a later run cannot go on at the leader's relays without a key, which that side may not get.
 bool Standby::may_have_lost_source(Instant now, Instant heard_until) const {
-  return config_.peer && survey_.leaderless < survey_.fleet &&
+  return candidate_.has_peer && survey_.leaderless < survey_.fleet &&
          heard_until < starved_from_ + kBeaconInterval && now - starved_from_ < kLongestDoubt;
 }
 

@@ -28,6 +28,10 @@ class Standby {
   [[nodiscard]] bool hears_enough_to_be_elected() const {
     return survey_.heard > 0 && is_most_of(survey_.fleet, survey_.heard, candidate_);
   }
+  // And it has heard them for long enough that their votes count.
+  [[nodiscard]] bool has_enough_witnesses() const {
+    return survey_.witnesses > 0 && is_most_of(survey_.fleet, survey_.witnesses, candidate_);
+  }
   // It could take over now, with no key that would not be needed anyway.
   [[nodiscard]] bool has_picture() const { return candidate_.is_up_to_date || !candidate_.knows_of_picture; }
 

@@ -11,6 +11,8 @@ namespace {
 
 // By then it does without the old host's address, or without the picture, which may be of another codec.
 constexpr Duration kLongestPreparation = 10s;
+// A twin stays one though an answer is lost.
+constexpr Duration kInquiryInterval = kEncoderSilence / 3;
 
 }  // namespace
 
@@ -41,30 +43,49 @@ void Tenure::hear(Instant now, const Address& from, const wire::SlotNews& news) 
     predecessors_input_ = news.input;
     is_contested_ = true;
   }
-  if (!news.is_question) return hear_namesake(now, news);
+  if (!news.is_question) return hear_answer(now, from, news);
   wire::SlotNews answer = this->news(now);
   answer.asked = news.asked;
   send_message(port_, from, {}, answer);
 }
 
-// A host that is started with another's file, before the name is pointed at it, must not serve beside that
-// one.
-void Tenure::hear_namesake(Instant now, const wire::SlotNews& answer) {
-  if (answer.asked != namesake_ || answer.speaker != wire::Speaker::kHolder) return;
-  if (answer.life == life_) {
-    next_question_at_ = kNever;
-  } else if (answer.holder.generation == config_.generation && answer.uptime > now - began_at_) {
-    twin_ = namesake_;
+// A host that is started with another's file must not serve beside that one. Its name leads there, or else
+// the relays still do.
+void Tenure::hear_answer(Instant now, const Address& from, const wire::SlotNews& answer) {
+  if (answer.asked == Address{} || answer.holder.generation != config_.generation) return;
+  if (answer.speaker != wire::Speaker::kHolder) {
+    if (std::ranges::count(config_.witnesses, answer.asked) > 0 && answer.holder.host != Address{})
+      ask(as_named_by(from, answer.holder.host));
+  } else if (answer.life == life_) {
+    if (answer.asked == namesake_) next_question_at_ = kNever;
+  } else if (answer.uptime > now - began_at_ &&
+             (answer.asked == namesake_ || answer.asked != config_.replaces)) {
+    twin_ = answer.asked;
     twin_heard_at_ = now;
   }
 }
 
+void Tenure::ask(const Address& whom) {
+  const auto slot = static_cast<std::uint8_t>(config_.index);
+  send_message(port_, whom, {},
+               wire::SlotNews{.stream = config_.stream, .slot = slot, .asked = whom, .is_question = true});
+}
+
 void Tenure::ask_namesake(Instant now) {
   next_question_at_ = now + kHelloInterval;
-  wire::SlotNews question = slot_.news(now);
-  question.asked = namesake_;
-  question.is_question = true;
-  send_message(port_, namesake_, {}, question);
+  ask(namesake_);
+}
+
+Instant Tenure::next_inquiry_at() const {
+  return config_.witnesses.empty() ? kNever : inquired_at_ + kInquiryInterval;
+}
+
+void Tenure::ask_witnesses(Instant now) {
+  inquired_at_ = now;
+  const std::vector<Address> own = children_.relay_addresses();
+  for (const Address& witness : config_.witnesses) {
+    if (witness != Address{} && std::ranges::count(own, witness) == 0) ask(witness);
+  }
 }
 
 bool Tenure::poll(Instant now, const Fitness& own) {
@@ -77,6 +98,7 @@ bool Tenure::poll(Instant now, const Fitness& own) {
   if (now >= std::min(slot_.deadline(), next_claim_at_)) tell_neighbours(now);
   if (std::exchange(namesake_, config_.namesake) != config_.namesake || now >= next_question_at_)
     ask_namesake(now);
+  if (now >= next_inquiry_at()) ask_witnesses(now);
   return std::exchange(is_contested_, false) || replacement(now).has_value();
 }
 

@@ -26,7 +26,7 @@ class Tenure {
   // Returns true if another host may just have made a key in this slot.
   bool poll(Instant now, const Fitness& own);
   [[nodiscard]] Instant deadline() const {
-    return std::min({slot_.deadline(), next_claim_at_, next_question_at_});
+    return std::min({slot_.deadline(), next_claim_at_, next_question_at_, next_inquiry_at()});
   }
 
   // It may lead, and vote.
@@ -40,7 +40,10 @@ class Tenure {
   void note_predecessors_relays(Instant now);
   [[nodiscard]] bool may_take_slot(Instant now, const Fitness& own);
   void ask_namesake(Instant now);
-  void hear_namesake(Instant now, const wire::SlotNews& answer);
+  void hear_answer(Instant now, const Address& from, const wire::SlotNews& answer);
+  [[nodiscard]] Instant next_inquiry_at() const;
+  void ask_witnesses(Instant now);
+  void ask(const Address& whom);
   void tell_neighbours(Instant now);
 
   Instant began_at_;
@@ -62,6 +65,7 @@ class Tenure {
   Instant next_claim_at_;
   Address namesake_;
   Instant next_question_at_ = kNever;
+  Instant inquired_at_ = kLongAgo;
 };
 
 }  // namespace holdfast::inline core

@@ -36,6 +36,7 @@ Producer::Producer(const Parts& parts, const EncoderConfig& config, const Inheri
       cache_(parts.cache),
       children_(parts.children),
       fence_(parts.fence),
+      peer_(parts.peer),
       inputs_(parts.inputs),
       replica_(parts.replica),
       recorder_(parts.recorder),
@@ -56,6 +57,8 @@ void Producer::poll(Instant now) {
       discard(*encoded);
     } else if (encoded->is_put_off) {
       put_off(*encoded);
+    } else if (encoded->is_join_key && is_making_checkpoint()) {
+      publish_checkpoint(now, *encoded);
     } else if (encoded->is_join_key || (encoding_ && is_key(encoding_->kind))) {
       held_key_ = std::move(encoded);
       held_since_ = now;
@@ -67,8 +70,15 @@ void Producer::poll(Instant now) {
   if (held_key_) is_making_merge_key() ? release_merge_key(now) : release_key(now);
   if (std::exchange(holdings_changed_, false)) declare_common(now);
   if (!encoding_ || (held_key_ && !held_key_->is_join_key)) take_captures(now);
-  if (now + kKeyLead >= fence_.opens_at() && children_.requests(now, {}).key && !is_merge_wanted(now))
-    start_join_key(now);
+  if (is_join_key_wanted(now)) {
+    is_making_checkpoint() ? turn_checkpoint_into_join_key(now) : start_copy(now, FrameKind::kJoinKey);
+  } else if (is_checkpoint_due(now)) {
+    start_copy(now, FrameKind::kCheckpoint);
+  }
+}
+
+bool Producer::is_join_key_wanted(Instant now) const {
+  return now + kKeyLead >= fence_.opens_at() && children_.requests(now, {}).key && !is_merge_wanted(now);
 }
 
 Instant Producer::deadline() const {
@@ -262,6 +272,7 @@ void Producer::note_capture(Instant now, const Capture& capture) {
   has_new_size_ = capture.needs_key;
   // Nothing else goes out once that key is begun, so it is begun only when it need not wait.
   const auto is_key_due = [&] {
+    if (encoding_ && is_key(encoding_->kind)) return false;  // the fence is about to close
     return !fence_.is_blocked(now) && now + std::min(key_takes_, kKeyLead) >= fence_.likely_opens_at(now);
   };
   needs_shared_key_ = needs_shared_key_ || (has_new_size_ && (!capture.can_wait || is_key_due()));
@@ -289,7 +300,7 @@ void Producer::start_frame(Instant now, const Capture& capture, const Plan& plan
 }
 
 // Not while a spine frame is being made: if that is an anchor, it bypasses the frame to be keyed.
-void Producer::start_join_key(Instant now) {
+void Producer::start_copy(Instant now, FrameKind kind) {
   if (needs_shared_key_ || has_new_size_ || newest_made_ == FrameId{} || is_making_key() ||
       mending_ != Mending::kNone || (encoding_ && encoding_->on_spine()) ||
       inputs_.state() != SourceState::kLive) {
@@ -304,9 +315,9 @@ void Producer::start_join_key(Instant now) {
              .serial = spine.serial,
              .captured = spine.captured,
              .codec = spine.codec,
-             .kind = FrameKind::kJoinKey,
+             .kind = kind,
              .reference_checksum = slot_checksums_[slot_of(spine)]};
-  planner_.on_join_key(spine.id);
+  kind == FrameKind::kJoinKey ? planner_.on_join_key(spine.id) : planner_.on_checkpoint(spine.id);
   key_begun_at_ = now;
   source_.encode_join_key(now, spine.id);
 }
@@ -420,7 +431,8 @@ void Producer::account(Instant now, const Frame& frame) {
 void Producer::declare_common(Instant now) {
   const Tally tally = children_.tally(now, source_time(now), {}, kRootLagLimit, common_age(now));
   if (tally.holdings.abstains && tally.skipped_some) return;
-  if (has_just_merged(now)) return;
+  // From here, a member who is still on the other line seems to trail by the whole split.
+  if (has_just_merged(now) || (tally.skipped_some && now - merged_at_ < kRootLagLimit)) return;
   if (tally.cited.empty() && fence_.needs_votes()) return;
   const std::vector<FrameId>& held = tally.holdings.frames;
   FrameId common{};

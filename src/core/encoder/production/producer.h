@@ -19,6 +19,7 @@ class Producer {
     FrameCache& cache;
     Children& children;
     KeyFence& fence;
+    const Peer& peer;
     const Inputs& inputs;
     const Replica& replica;
     Recorder& recorder;
@@ -74,7 +75,14 @@ class Producer {
   [[nodiscard]] Duration time_led(Instant now) const;
   void note_capture(Instant now, const Capture& capture);
   void start_frame(Instant now, const Capture& capture, const Plan& plan);
-  void start_join_key(Instant now);
+  void start_copy(Instant now, FrameKind kind);
+  [[nodiscard]] bool is_join_key_wanted(Instant now) const;
+  [[nodiscard]] bool is_making_checkpoint() const {
+    return keying_ && keying_->kind == FrameKind::kCheckpoint;
+  }
+  [[nodiscard]] bool is_checkpoint_due(Instant now) const;
+  void turn_checkpoint_into_join_key(Instant now);
+  void publish_checkpoint(Instant now, const Encoded& encoded);
   [[nodiscard]] bool is_join_key_outdated(Instant now) const;
   [[nodiscard]] bool is_merge_wanted(Instant now) const;
   [[nodiscard]] bool is_making_merge_key() const { return keying_ && keying_->kind == FrameKind::kSharedKey; }
@@ -95,6 +103,7 @@ class Producer {
   FrameCache& cache_;
   Children& children_;
   KeyFence& fence_;
+  const Peer& peer_;
   const Inputs& inputs_;
   const Replica& replica_;
   Recorder& recorder_;
@@ -128,7 +137,8 @@ class Producer {
   Instant held_since_ = kLongAgo;
   Instant merged_at_ = kLongAgo;
   Instant key_begun_at_ = kLongAgo;
-  Duration key_takes_{};            // as the last one did
+  Duration key_takes_{};  // as the last one did
+  Instant next_checkpoint_at_ = kLongAgo;
   bool is_key_unaccepted_ = false;  // it is out, and no relay has said that it has it
   Slots<std::uint64_t> slot_checksums_;
 };

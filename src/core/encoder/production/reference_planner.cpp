@@ -77,7 +77,8 @@ Plan ReferencePlanner::plan_spine(const Capture& capture, bool anchor_wanted, bo
   for (std::size_t at = 1; at < spine_.size(); ++at) bypassed += spine_[at].bytes;
   const std::uint64_t own_step = is_large ? total_change_ - spine_.back().change_before : spine_.back().bytes;
   const bool is_affordable =
-      bypassed <= kFreeAnchorBytes || (anchor_wanted && bypassed + own_step <= kLargestAnchorBytes);
+      (bypassed <= kFreeAnchorBytes && (anchor_wanted || pinned_ >= newest_checkpoint_)) ||
+      (anchor_wanted && bypassed + own_step <= kLargestAnchorBytes);
   const std::uint8_t newest_slot = spine_.back().slot;
   const bool is_anchor = can_anchor(capture.id) && is_affordable;
   if (is_anchor) {

@@ -40,10 +40,13 @@ class ReferencePlanner {
   void on_spine_made(std::size_t bytes) { spine_.back().bytes = bytes; }
   // Joiners hold nothing older than this, so no anchor may reach behind it.
   void on_join_key(FrameId spine) { newest_join_key_ = spine; }
+  // Only an anchor that a viewer needs may bypass it.
+  void on_checkpoint(FrameId spine) { newest_checkpoint_ = spine; }
   // The spine frames in the slots that could become the common frame, oldest first.
   [[nodiscard]] std::vector<FrameId> candidates() const;
   void pin(FrameId common);
 
+  [[nodiscard]] FrameId newest_anchor() const { return newest_anchor_; }
   [[nodiscard]] std::uint64_t period() const { return shape_.period; }
   [[nodiscard]] std::uint32_t references_kept() const;
 
@@ -79,6 +82,7 @@ class ReferencePlanner {
       levels_;  // for each level from the spine outward, the newest frame at it or nearer the spine
   FrameId pinned_{};
   FrameId newest_anchor_{};
+  FrameId newest_checkpoint_{};
   FrameId newest_join_key_{};
   std::uint64_t total_change_ = 0;
   double usual_change_ = 0;

@@ -16,6 +16,10 @@ constexpr double kNewsWeight = 0.1;
 constexpr double kToleratedExcess = 1.1;
 // Nor does a figure for the CPU that dips for less than this.
 constexpr Duration kToleratedDip = 1s;
+constexpr double kTooBusyToLend = 0.95;
+constexpr Duration kJam = 60ms;
+constexpr std::ptrdiff_t kWitnessesOfAJam = 3;
+constexpr Duration kJamMemory = 5s;
 constexpr double kBytesPerMbit = 1e6 / 8;
 
 }  // namespace
@@ -26,7 +30,6 @@ Admission::Admission(const RelayConfig& config, const Stream& stream, const Flee
       map_(map),
       random_(Random(config.seed).fork(4)),
       signposts_(map, config.id, random_.fork(1)),
-      passes_(config),
       account_(config.ledger),
       link_(config.link_gauge ? config.link_gauge : std::make_shared<LinkGauge>(config.egress_mbps)) {}
 
@@ -36,6 +39,7 @@ std::optional<wire::Refusal> Admission::judge(Instant now, const wire::Hello& he
   reservations_.on_viewer_heard(now);
   const auto whole_host = account_.lock();
   const bool is_watcher = pass != SeatPass{};
+  if (would_be_as_late(hello)) return wire::Refusal{RefusalReason::kUnavailable, kRetryAfter};
   const bool is_owed_to_others = has_seat_elsewhere(hello) && are_all_owed(seated);
   if (is_owed_to_others && hello.borrows) return wire::Refusal{RefusalReason::kUnavailable};
   const bool is_owed = is_watcher && !hello.by_choice && !is_owed_to_others;
@@ -48,7 +52,7 @@ std::optional<wire::Refusal> Admission::judge(Instant now, const wire::Hello& he
   if (has_seat_elsewhere(hello) && is_watcher) {
     reservations_.remove(pass.holder);
   } else {
-    reservations_.on_admitted(pass.holder, is_watcher);
+    reservations_.on_admitted(now, pass.holder, is_watcher);
   }
   post(seated + 1);
   return std::nullopt;
@@ -76,16 +80,36 @@ std::uint64_t Admission::seats_elsewhere(Signposts::Seats seats) const {
   return sum;
 }
 
+// For a viewer that has a feeder. A second feed would also delay those whose only feed this is.
+bool Admission::would_be_as_late(const wire::Hello& hello) const {
+  const bool is_beyond_jam =
+      reviewed_at_ < jammed_at_ + kJamMemory && jammed_at_ != kLongAgo && hello.home_site != map_.here().site;
+  return has_seat_elsewhere(hello) &&
+         (is_beyond_jam || (cpu_.busy > kTooBusyToLend && (hello.borrows || hello.by_choice)));
+}
+
 bool Admission::must_newcomers_wait(Instant now) const {
   // Out of touch with the fleet, it gives away only the seats that it knew were owed to nobody.
   const bool stood_still = now - reviewed_at_ > kCutOffAfter;
   return (reservations_.is_blind() || stood_still) && open_seats_ == 0;
 }
 
+void Admission::measure_link(Instant now, const LinkGauge::Sample& sample) {
+  if (!sample.viewer_queues.empty()) reservations_.on_seats_answered(now);
+  // A queue at the parent would hold up no viewer.
+  const auto is_long = [](Duration queue) { return queue > kJam; };
+  if (is_long(sample.upward_queue) &&
+      std::ranges::count_if(sample.viewer_queues, is_long) >= kWitnessesOfAJam)
+    jammed_at_ = now;
+  link_->add(now, sample, cpu_.busy, this);
+}
+
 void Admission::review(Instant now, std::size_t seated, std::size_t lossy, std::size_t children) {
   lossy_ = lossy;
   children_ = children;
   if (seated > 0) reservations_.on_viewer_heard(now);
+  if (seated == 0 || stream_.is_starved(now) || stream_.stream_status.source != SourceState::kLive)
+    reservations_.on_seats_answered(now);
   reservations_.review(now, stream_.is_cut_off(now) ? nullptr : &stream_.stream_status);
   const std::uint32_t refusals = stream_.stream_status.fleet.refusals;
   // The sum leaps when a relay comes back with its old count.
@@ -117,9 +141,10 @@ void Admission::post(std::size_t seated) {
                  .booked = closed_ ? 0 : config_.booked_seats});
 }
 
-// Until the root has told it, it is taken to be the default.
+// Until the root has told it, it is taken to be the plan's, or else the default.
 double Admission::stream_cap_mbps() const {
-  const std::uint32_t kbps = stream_.stream_status.max_kbps;
+  const std::uint32_t told = stream_.stream_status.max_kbps;
+  const std::uint32_t kbps = told == 0 ? config_.planned_kbps : told;
   return kbps == 0 ? kDefaultMaxMbps : kbps / 1000.0;
 }
 
@@ -222,6 +247,8 @@ Load Admission::load(Instant /*now*/, std::size_t seated) const {
             .cpu_bound = limit == RefusalReason::kCpu ? 1U : 0U,
             .overloaded = deepest_level() < kDeepestLevel ? 1U : 0U,
             .missing = reservations_.missing(stream_.stream_status.fleet, seated)};
+  // Those of the owed seats that are dealt to this relay may be out of their reach.
+  if (reservations_.are_seats_silent()) load.missing += std::min(load.missing, load.free_seats);
   reservations_.add_load(load);
   return load;
 }

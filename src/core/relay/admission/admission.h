@@ -6,7 +6,6 @@
 #include "core/relay/admission/capacity.h"
 #include "core/relay/admission/ledger.h"
 #include "core/relay/admission/link_gauge.h"
-#include "core/relay/admission/passes.h"
 #include "core/relay/admission/reservations.h"
 #include "core/relay/admission/signposts.h"
 #include "core/relay/relay.h"
@@ -25,7 +24,6 @@ class Admission {
  public:
   Admission(const RelayConfig& config, const Stream& stream, const FleetMap& map);
 
-  [[nodiscard]] const Passes& passes() const { return passes_; }
   // Nothing if it is admitted. `pass` is genuine, or none.
   std::optional<wire::Refusal> judge(Instant now, const wire::Hello& hello, SeatPass pass,
                                      std::size_t seated);
@@ -34,13 +32,11 @@ class Admission {
 
   // `children` are all the relays that it feeds.
   void review(Instant now, std::size_t seated, std::size_t lossy, std::size_t children);
-  void measure_link(Instant now, const LinkGauge::Sample& sample) {
-    link_->add(now, sample, cpu_.busy, this);
-  }
+  void measure_link(Instant now, const LinkGauge::Sample& sample);
   void set_cpu_budget(CpuBudget budget) { cpu_ = budget; }
   void set_reachable(bool is_reachable) { is_reachable_ = is_reachable; }
   // For a drain.
-  void close() { closed_ = true; }
+  void set_closed(bool is_closed) { closed_ = is_closed; }
   [[nodiscard]] bool is_closed() const { return closed_; }
 
   [[nodiscard]] double stream_cap_mbps() const;
@@ -78,6 +74,7 @@ class Admission {
   [[nodiscard]] std::uint32_t excess(std::size_t seated) const;
   // An excess that has lasted.
   [[nodiscard]] std::uint32_t surplus(std::size_t seated) const;
+  [[nodiscard]] bool would_be_as_late(const wire::Hello& hello) const;
   [[nodiscard]] bool must_newcomers_wait(Instant now) const;
 
   const RelayConfig& config_;
@@ -85,11 +82,11 @@ class Admission {
   const FleetMap& map_;
   Random random_;
   Signposts signposts_;
-  Passes passes_;
   Ledger::Account account_;
   Reservations reservations_;
   CpuBudget cpu_;
   std::shared_ptr<LinkGauge> link_;
+  Instant jammed_at_ = kLongAgo;  // the way out of its site
   std::size_t children_ = 0;
   std::size_t lossy_ = 0;
   Instant reviewed_at_ = kLongAgo;

@@ -67,14 +67,27 @@ void BoxOffice::drain(Instant now, Duration timeout) {
 }
 
 void BoxOffice::close_if_permitted(Instant now) {
+  if (!is_draining()) return;
   const wire::MapRow* own = map_.row(config_.id);
-  const bool is_permitted = own != nullptr && own->drain == wire::Drain::kPermitted;
-  if (is_draining() && (is_permitted || seated() == 0 || now >= closes_at_)) admission_.close();
+  const bool is_permitted =
+      admission_.is_closed() || (own != nullptr && own->drain == wire::Drain::kPermitted);
+  admission_.set_closed(now >= closes_at_ || ((is_permitted || seated() == 0) && !is_last_to_serve(now)));
+}
+
+// The relays that were to take its viewers have failed since, or drain too.
+bool BoxOffice::is_last_to_serve(Instant now) const {
+  // Just after the leader's own pause, the others' rows still say that they are starved.
+  const bool is_fed = !stream_.may_lack_lecture(now) && now - stream_.resumed_at > kFleetGathers;
+  const auto serves = [&](const wire::MapRow& row) {
+    return row.relay != config_.id && !row.is_shut && !(row.is_starved && is_fed) &&
+           row.drain <= wire::Drain::kAsked;
+  };
+  return map_.known().size() > 1 && std::ranges::none_of(map_.rows(), serves);
 }
 
 Load BoxOffice::own_load(Instant now) const {
   Load load = admission_.load(now, seated());
-  section_.add_load(load);
+  sections_.add_load(load);
   return load;
 }
 

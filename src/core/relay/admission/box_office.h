@@ -1,7 +1,7 @@
 #pragma once
 
 #include "core/relay/admission/admission.h"
-#include "core/relay/section.h"
+#include "core/relay/sections/sections.h"
 #include "core/relay/uplink/tree_node.h"
 
 namespace holdfast::inline core {
@@ -11,8 +11,13 @@ namespace holdfast::inline core {
 class BoxOffice {
  public:
   BoxOffice(const RelayConfig& config, const Stream& stream, FleetMap& map, Admission& admission,
-            TreeNode& tree, const Section& section)
-      : config_(config), stream_(stream), map_(map), admission_(admission), tree_(tree), section_(section) {}
+            TreeNode& tree, const Sections& sections)
+      : config_(config),
+        stream_(stream),
+        map_(map),
+        admission_(admission),
+        tree_(tree),
+        sections_(sections) {}
 
   // Before each report.
   void review(Instant now);
@@ -24,21 +29,22 @@ class BoxOffice {
   void tell_of_seats(Instant now);
   void fill_in(Instant now, wire::Report& report) const;
   void drain(Instant now, Duration timeout);
-  // After the tree and the section have described themselves.
+  // After the tree and the sections have described themselves.
   void describe(Instant now, RelayStatus& status) const;
 
  private:
   void close_if_permitted(Instant now);
+  [[nodiscard]] bool is_last_to_serve(Instant now) const;
   [[nodiscard]] bool is_draining() const { return closes_at_ != kNever; }
   [[nodiscard]] Load own_load(Instant now) const;
-  [[nodiscard]] std::size_t seated() const { return section_.seats().size(); }
+  [[nodiscard]] std::size_t seated() const { return sections_.seated(); }
 
   const RelayConfig& config_;
   const Stream& stream_;
   FleetMap& map_;
   Admission& admission_;
   TreeNode& tree_;
-  const Section& section_;
+  const Sections& sections_;
   Instant closes_at_ = kNever;  // in a drain, even with no permit
 };
 

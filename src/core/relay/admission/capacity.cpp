@@ -14,8 +14,8 @@ constexpr double kFewestCpuSeats = 16;
 
 }  // namespace
 
-std::uint32_t cpu_seats(double threads, double stream_cap_mbps, double slowness) {
-  const double viewer = kViewerCost + stream_cap_mbps * 1e6 / 8 * kSentPerStreamByte * kByteCost;
+std::uint32_t cpu_seats(double threads, double stream_cap_mbps, bool has_sound, double slowness) {
+  const double viewer = viewer_cost(has_sound) + stream_cap_mbps * 1e6 / 8 * kSentPerStreamByte * kByteCost;
   return static_cast<std::uint32_t>(
       std::clamp(kTargetBusy * threads / (viewer * slowness), kFewestCpuSeats, 1e6));
 }

@@ -7,14 +7,19 @@
 // How many viewers a relay takes. All are pure functions.
 namespace holdfast::inline core {
 
-// In seconds, on one thread of a server of today.
+// In seconds, on one thread of a server of today. bench/relay/cost_fit.py fits them.
 inline constexpr double kViewerCost = 250e-6;  // each second
+inline constexpr double kSoundCost = 150e-6;  // more for each viewer, in messages too small to count as bytes
 inline constexpr double kByteCost = 1e-9;
 // The rest is for slide flips, handshakes, and a neighbour that slows a shared core down.
 inline constexpr double kTargetBusy = 0.8;
 
+constexpr double viewer_cost(bool has_sound) {
+  return kViewerCost + (has_sound ? kSoundCost : 0);
+}
+
 // How many viewers of a stream at its cap keep the threads that busy, on a host `slowness` times as slow.
-std::uint32_t cpu_seats(double threads, double stream_cap_mbps, double slowness = 1);
+std::uint32_t cpu_seats(double threads, double stream_cap_mbps, bool has_sound = true, double slowness = 1);
 
 struct Limits {
   std::uint32_t max_viewers = 0;

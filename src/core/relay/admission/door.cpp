@@ -29,7 +29,7 @@ void Door::on_goodbye(Instant now, ViewerConnection& connection, const wire::Goo
   if (goodbye.may_return && connection.seat) {
     // A seat begins anew with each reload and each move.
     const Duration watched = connection.had_watched ? Duration::max() : now - connection.seat->admitted_at();
-    admission_.reservations().on_reloading(now, connection.pass.holder, watched);
+    tell(&Reservations::on_reloading, now, connection.pass.holder, watched);
   }
   const std::optional<ViewerId> viewer = connection.viewer;
   drop(now, connection, VisitEnd::kLeft);
@@ -53,11 +53,12 @@ void Door::on_hello(Instant now, ViewerConnection& connection, const wire::Hello
   if (!attendance_.accept_hello(now, hello)) return;
   connection.newest_hello = hello.report.number;
   connection.viewer = hello.viewer;
-  admission_.reservations().on_told_of_audience(hello.audience);
-  if (connection.pass == SeatPass{} && admission_.passes().is_valid(hello.pass)) connection.pass = hello.pass;
+  tell(&Reservations::on_told_of_audience, hello.audience);
+  if (connection.pass == SeatPass{} && passes_.is_valid(hello.pass)) connection.pass = hello.pass;
   if (hello.waits && connection.seat) {
     const bool lacks_key = connection.seat->feed().lacks_key();
-    if (lacks_key) admission_.on_turned_away();
+    if (lacks_key) admission_.tell(&Admission::on_turned_away);
+    if (hello.has_seat) tell(&Reservations::on_second_seat_released, now);
     keep_counting(now, connection, lacks_key ? VisitEnd::kNoKey : VisitEnd::kLeft);
   }
   if (hello.waits && !hello.report.settled) leave_silent_seat(now, hello);
@@ -87,6 +88,10 @@ void Door::on_hello(Instant now, ViewerConnection& connection, const wire::Hello
   }
 }
 
+void Door::reconsider(Instant now, ConnectionId id, const wire::Hello& hello) {
+  if (ViewerConnection* connection = table_.find(id)) on_hello(now, *connection, hello);
+}
+
 // The viewer is fed elsewhere, and could not say so on the connection that has its seat.
 void Door::leave_silent_seat(Instant now, const wire::Hello& hello) {
   const auto found = table_.by_viewer.find(hello.viewer);
@@ -99,13 +104,16 @@ void Door::leave_silent_seat(Instant now, const wire::Hello& hello) {
 
 void Door::admit(Instant now, ViewerConnection& connection, const wire::Hello& hello) {
   if (connection.pass != SeatPass{}) end_former_life(now, connection);
-  if (const auto refusal = admission_.judge(now, hello, connection.pass, table_.seats.size())) {
-    refuse(now, connection, hello, *refusal);
-    return;
-  }
+  const std::optional<SeatVerdict> verdict = admission_.judge(now, connection.id, hello, connection.pass);
+  if (!verdict) return;
+  if (verdict->is_pass_in_use)
+    tell(&Reservations::on_hung_up, std::exchange(connection.pass, {}).holder, connection.id);
+  if (verdict->refusal) return refuse(now, connection, hello, *verdict->refusal);
+  context_.host.set_berth_given_up(connection.id, verdict->must_redial);
+  if (verdict->must_redial) return drop(now, connection, VisitEnd::kLeft);
   context_.recorder.record({.kind = EventKind::kAdmitted, .viewer = hello.viewer});
   connection.had_watched = connection.pass != SeatPass{};
-  connection.pass = admission_.passes().issue(connection.had_watched ? connection.pass.holder : hello.viewer);
+  connection.pass = passes_.issue(holder_of(hello, connection.pass));
   connection.answered_request = hello.sequence_base;
   connection.seat.emplace(now, connection.id, connection.carrier, hello, connection.pass,
                           attendance_.take_attendee(now, hello.viewer), context_);
@@ -124,19 +132,17 @@ void Door::end_former_life(Instant now, ViewerConnection& connection) {
   if (now - (*former)->heard_at >= kPageGone) {
     drop(now, **former, VisitEnd::kReplaced);
   } else {
-    admission_.reservations().on_hung_up(std::exchange(connection.pass, {}).holder, connection.id);
+    tell(&Reservations::on_hung_up, std::exchange(connection.pass, {}).holder, connection.id);
   }
 }
 
 void Door::acknowledge_wait(Instant now, ViewerConnection& connection, const wire::Hello& hello) {
-  Reservations& reservations = admission_.reservations();
-  reservations.on_viewer_heard(now);
+  tell(&Reservations::on_viewer_heard, now);
   if (connection.pass != SeatPass{}) {
-    if (hello.has_seat && !hello.stalled) reservations.remove(connection.pass.holder);
+    if (hello.has_seat && !hello.stalled) tell(&Reservations::remove, connection.pass.holder);
     if (!hello.has_seat || (hello.stalled && !hello.borrows && is_of_use(now, hello))) {
-      reservations.on_waiting(now, connection.pass.holder, connection.id,
-                              has_seat_elsewhere(hello) || table_.by_viewer.contains(hello.viewer),
-                              hello.is_queued_elsewhere);
+      tell(&Reservations::on_waiting, now, connection.pass.holder, connection.id,
+           has_seat_elsewhere(hello) || table_.by_viewer.contains(hello.viewer), hello.is_queued_elsewhere);
     }
   }
   wire::WaitAck ack = attendance_.standing(now, hello);
@@ -152,11 +158,12 @@ void Door::acknowledge_wait(Instant now, ViewerConnection& connection, const wir
 bool Door::is_overbooked() const {
   const Load& fleet = context_.stream.stream_status.fleet;
   const std::size_t others = std::max(fleet.relays, 2U) - 1;
-  const std::size_t free_seats = admission_.free_seats(table_.seats.size());
-  const std::size_t waiting = table_.open.size() - table_.seats.size();  // each viewer waits at two relays
+  const auto [free_seats, waiting_elsewhere] = admission_.room();
+  // Each viewer waits at two relays.
+  const std::size_t waiting = waiting_elsewhere + table_.open.size() - table_.seats.size();
   // A spare with no seat at all costs a new connection in the middle of a failover.
   if (free_seats == 0) return others <= fleet.free_seats;
-  return free_seats * others <= waiting && (free_seats + 2) * 3 / 2 * others <= fleet.free_seats;
+  return free_seats * others <= waiting && (std::size_t{free_seats} + 2) * 3 / 2 * others <= fleet.free_seats;
 }
 
 void Door::take_over(Instant now, ViewerConnection& connection, ViewerConnection& former,
@@ -167,7 +174,7 @@ void Door::take_over(Instant now, ViewerConnection& connection, ViewerConnection
     const auto at = std::ranges::find(table_.seated, &former) - table_.seated.begin();
     table_.seats[at] = &connection.seat.emplace(std::move(*former.seat));
     table_.by_viewer[hello.viewer] = table_.seated[at] = &connection;
-    admission_.reservations().on_hung_up(std::exchange(connection.pass, former.pass).holder, connection.id);
+    tell(&Reservations::on_hung_up, std::exchange(connection.pass, former.pass).holder, connection.id);
     connection.had_watched = former.had_watched;
     vacate(former);
   }
@@ -209,17 +216,17 @@ void Door::refuse(Instant now, ViewerConnection& connection, const wire::Hello& 
   connection.answered_request = hello.sequence_base;
   connection.refusal = refusal;
   if (connection.pass != SeatPass{} && !hello.borrows) {
-    admission_.reservations().on_waiting(now, connection.pass.holder, connection.id,
-                                         has_seat_elsewhere(hello), hello.is_queued_elsewhere);
+    tell(&Reservations::on_waiting, now, connection.pass.holder, connection.id, has_seat_elsewhere(hello),
+         hello.is_queued_elsewhere);
   }
   if (refusal.offers.empty()) {
-    admission_.on_turned_away();
+    admission_.tell(&Admission::on_turned_away);
     context_.recorder.record(
         {.kind = EventKind::kTurnedAway, .viewer = hello.viewer, .count = raw(refusal.reason)});
   } else {
     ++redirects_;
     // A viewer that cannot reach the seats that it is told of gives up by itself, and asks again.
-    if (hello.was_refused) admission_.on_turned_away();
+    if (hello.was_refused) admission_.tell(&Admission::on_turned_away);
     context_.recorder.record({.kind = EventKind::kRedirected, .viewer = hello.viewer});
   }
 }
@@ -249,10 +256,10 @@ void Door::sweep(Instant now) {
 }
 
 void Door::renew_passes() {
-  const std::int64_t period = admission_.passes().period();
+  const std::int64_t period = passes_.period();
   if (std::exchange(pass_period_, period) == period) return;
   for (ViewerConnection* connection : table_.seated) {
-    connection->pass = admission_.passes().issue(connection->pass.holder);
+    connection->pass = passes_.issue(connection->pass.holder);
     connection->seat->renew(connection->pass);
   }
 }
@@ -274,10 +281,11 @@ void Door::unseat(Instant now, ViewerConnection& connection, VisitEnd end) {
   context_.host.visit_ended(seat.visit(now, end));
   // A viewer that is done with its seat says so.
   if (end == VisitEnd::kSilent || end == VisitEnd::kClosed)
-    admission_.reservations().on_vanished(now, connection.pass.holder, now - seat.admitted_at());
+    tell(&Reservations::on_vanished, now, connection.pass.holder, now - seat.admitted_at());
   table_.by_viewer.erase(seat.viewer());
   std::erase(table_.seated, &connection);
   std::erase(table_.seats, &seat);
+  admission_.give_back(connection.pass.holder);
   vacate(connection);
 }
 
@@ -289,7 +297,7 @@ void Door::vacate(ViewerConnection& connection) {
 
 void Door::drop(Instant now, ViewerConnection& connection, VisitEnd end) {
   release(now, connection, end);
-  if (end != VisitEnd::kSilent) admission_.reservations().on_hung_up(connection.pass.holder, connection.id);
+  if (end != VisitEnd::kSilent) tell(&Reservations::on_hung_up, connection.pass.holder, connection.id);
   if (end == VisitEnd::kMalformed || end == VisitEnd::kFlooded) ++dropped_;
   const ConnectionId id = connection.id;
   table_.open.erase(id);

@@ -6,11 +6,11 @@
 
 #include "core/fleet/timing.h"
 #include "core/relay/admission/capacity.h"
+#include "core/repair/path.h"
 
 namespace holdfast::inline core {
 namespace {
 
-constexpr Duration kQueue = 15ms;
 // In a row, which outlasts a slide flip and the jitter of a radio.
 constexpr std::size_t kJamSamples = 4;
 // In a row. A link that all the viewers share looks the same, so a dip of that one must be over by then.
@@ -33,8 +33,8 @@ constexpr double kMostDoublings = 16;
 
 bool is_queued(const LinkGauge::Sample& sample) {
   const auto queued =
-      std::ranges::count_if(sample.viewer_queues, [](Duration each) { return each > kQueue; });
-  return sample.upward_queue > kQueue && sample.viewer_queues.size() >= kFewestViewers &&
+      std::ranges::count_if(sample.viewer_queues, [](Duration each) { return each > kTellingQueue; });
+  return sample.upward_queue > kTellingQueue && sample.viewer_queues.size() >= kFewestViewers &&
          4 * static_cast<std::size_t>(queued) >= 3 * sample.viewer_queues.size();
 }
 
@@ -69,6 +69,9 @@ void LinkGauge::judge(Instant now, const Sample& sample, double cpu_busy) {
     const double carried =
         queued_ >= kJamSamples ? arrived_mbps(kJamSamples) : arrived_mbps(kShortSamples, kShortageLag);
     if (carried < kNearlyAsTold * told_mbps_) note_full(now, carried, sample.viewer_queues.size());
+  } else if (queued_ > 0 && is_trying(now) && arrived_mbps(kJamSamples) < kDisproof * figure_.mbps) {
+    // The first queue is enough where one was expected, and it comes with a large frame, before any jam.
+    note_full(now, figure_.mbps, sample.viewer_queues.size());
   } else if (calm_ >= kCalmSamples && has_recovered(now, sample)) {
     figure_ = {};
   }
@@ -82,8 +85,13 @@ void LinkGauge::note_full(Instant now, double carried_mbps, std::size_t viewers)
   figure_ = {.mbps = carried_mbps,
              .full_at = now,
              .failed_tries = tries,
-             .may_be_viewers = queued_ < kJamSamples && (figure_.may_be_viewers || !goes_on),
+             .may_be_viewers =
+                 short_ >= kShortSamples && queued_ < kJamSamples && (figure_.may_be_viewers || !goes_on),
              .viewers = std::max(goes_on ? figure_.viewers : 0, viewers)};
+}
+
+bool LinkGauge::is_trying(Instant now) const {
+  return readings_.size() >= kJamSamples && mbps(now).value_or(0) > figure_.mbps;
 }
 
 bool LinkGauge::was_full_lately(Instant now) const {

@@ -55,6 +55,7 @@ class LinkGauge {
 
   void judge(Instant now, const Sample& sample, double cpu_busy);
   void note_full(Instant now, double carried_mbps, std::size_t viewers);
+  [[nodiscard]] bool is_trying(Instant now) const;
   [[nodiscard]] bool has_recovered(Instant now, const Sample& sample) const;
   [[nodiscard]] double arrived_mbps(std::size_t samples, std::size_t but_newest = 0) const;
 

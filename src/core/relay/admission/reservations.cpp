@@ -5,6 +5,7 @@
 
 #include "core/base/saturating.h"
 #include "core/fleet/holdings.h"
+#include "core/fleet/timing.h"
 
 namespace holdfast::inline core {
 namespace {
@@ -16,14 +17,17 @@ constexpr Duration kReservationLife = 5s;
 constexpr Duration kReloadLife = 15s;
 constexpr std::size_t kMaxReservations = 32'768;
 constexpr Duration kDeafAfter = 1s;
-// The root needs this long to hear from all the relays, and to miss one that has gone.
-constexpr Duration kFleetGathers = 500ms;
 // With a hub on the way, and a report or two lost.
 constexpr Duration kToTheRootAndBack = 1s;
 constexpr Duration kFirstMoments = 2s;
 // One that has lost all its relays may have to find another by WebSocket, which a browser can put off for 5
 // s.
 constexpr Duration kSearchLife = 8s;
+constexpr Duration kSeatsSilentAfter = 300ms;
+
+std::uint32_t viewers_of(const Load& fleet) {
+  return minus_or_zero(fleet.members + fleet.guests, fleet.lent);
+}
 
 }  // namespace
 
@@ -68,11 +72,12 @@ void Reservations::on_told_of_audience(wire::Audience audience) {
   }
 }
 
-void Reservations::on_admitted(ViewerId holder, bool was_watching) {
+void Reservations::on_admitted(Instant now, ViewerId holder, bool was_watching) {
   if (was_watching) {
     remove(holder);
   } else {
     ++newcomers_admitted_;
+    newest_newcomers_.push_back(now);
   }
 }
 
@@ -104,9 +109,22 @@ void Reservations::review(Instant now, const wire::StreamStatus* stream_status) 
   just_left_ = static_cast<std::uint32_t>(std::ranges::count_if(named_, [&](const auto& each) {
     return !each.second.connection && now - each.second.renewed_at < kToTheRootAndBack;
   }));
+  for (std::deque<Instant>* news : {&newest_newcomers_, &newest_releases_}) {
+    while (!news->empty() && now - news->front() > 2 * kSeatsSilentAfter) news->pop_front();
+  }
   if (stream_status == nullptr) return;
+  watch_seats(now, stream_status->fleet);
   if (has_lapsed({expected_since_, kSearchLife})) expected_ = 0;
-  if (expected_ == 0 && stream_status->fleet.missing == 0) newcomers_admitted_ = 0;
+  if (expected_ == 0 && stream_status->fleet.missing == 0)
+    newcomers_admitted_ = static_cast<std::uint32_t>(newest_newcomers_.size());
+}
+
+// A relay that is cut off from its students is not missed by the fleet, and those of them whose own link is
+// down cannot claim a seat. So it counts them as missing itself, until they show up elsewhere.
+void Reservations::watch_seats(Instant now, const Load& fleet) {
+  are_seats_silent_ = answered_at_ < now - kSeatsSilentAfter;
+  if (answered_at_ > now - kSeatsSilentAfter / 2)
+    audience_ = minus_or_zero(viewers_of(fleet), expected_ > 0 || fleet.missing > 0 ? fleet.newcomers : 0);
 }
 
 void Reservations::watch_fleet(Instant now, const wire::StreamStatus* stream_status) {
@@ -149,10 +167,14 @@ void Reservations::add_load(Load& load) const {
   load.newcomers = newcomers_admitted_;
 }
 
-// The fleet's count is a moment old, and so may lack those that are seated here.
+// The fleet's count is a moment old, and so may lack those that are seated here, and have some that have
+// left.
 std::uint32_t Reservations::missing(const Load& fleet, std::size_t seated) const {
-  const std::size_t present = std::max<std::size_t>(fleet.members + fleet.guests, seated);
-  return minus_or_zero(expected_, minus_or_zero(present, std::max(fleet.newcomers, newcomers_admitted_)));
+  const std::uint32_t counted = minus_or_zero(viewers_of(fleet), newest_releases_.size());
+  const std::uint32_t stayed =
+      minus_or_zero(std::max<std::size_t>(counted, seated), std::max(fleet.newcomers, newcomers_admitted_));
+  if (!are_seats_silent_) return minus_or_zero(expected_, stayed);
+  return minus_or_zero(std::max(expected_, audience_), minus_or_zero(stayed, seated));
 }
 
 }  // namespace holdfast::inline core

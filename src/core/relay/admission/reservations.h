@@ -1,6 +1,7 @@
 #pragma once
 
 #include <boost/unordered/unordered_flat_map.hpp>
+#include <deque>
 #include <optional>
 
 #include "core/base/ids.h"
@@ -27,8 +28,12 @@ class Reservations {
   void remove(ViewerId holder) { named_.erase(holder); }
   // By a viewer. If every server has restarted, nobody else knows that there was one.
   void on_told_of_audience(wire::Audience audience);
-  void on_admitted(ViewerId holder, bool was_watching);
+  void on_admitted(Instant now, ViewerId holder, bool was_watching);
+  // Its viewer has another.
+  void on_second_seat_released(Instant now) { newest_releases_.push_back(now); }
   void on_viewer_heard(Instant now) { heard_at_ = now; }
+  // Some seated viewer has answered, or none had anything to answer.
+  void on_seats_answered(Instant now) { answered_at_ = now; }
   // Only a stream status that is fresh says who is missing.
   void review(Instant now, const wire::StreamStatus* stream_status);
 
@@ -40,6 +45,7 @@ class Reservations {
   // The seats that were left here so lately that the fleet's sums may lack them.
   [[nodiscard]] std::uint32_t just_left() const { return just_left_; }
   [[nodiscard]] std::uint32_t missing(const Load& fleet, std::size_t seated) const;
+  [[nodiscard]] bool are_seats_silent() const { return are_seats_silent_; }
   // Adds those that the fleet hears of only from this relay.
   void add_load(Load& load) const;
   // It has been out of touch with the fleet, and has yet to learn whether seats are owed.
@@ -57,6 +63,7 @@ class Reservations {
 
   void add(ViewerId holder, Reservation reservation);
   void watch_fleet(Instant now, const wire::StreamStatus* stream_status);
+  void watch_seats(Instant now, const Load& fleet);
 
   boost::unordered_flat_map<ViewerId, Reservation> named_;
   std::uint32_t seatless_ = 0;   // at the last review
@@ -64,6 +71,9 @@ class Reservations {
   std::uint32_t just_left_ = 0;  // likewise
   Instant heard_at_ = kLongAgo;
   Instant deaf_at_ = kLongAgo;
+  Instant answered_at_ = kNever;
+  std::uint32_t audience_ = 0;  // the fleet's, by then
+  bool are_seats_silent_ = false;
 
   std::optional<Instant> started_at_;
   Instant informed_at_ = kLongAgo;
@@ -77,6 +87,8 @@ class Reservations {
   std::uint64_t refusals_ = 0;            // the fleet's, at the last review
   std::uint32_t expected_ = 0;            // the fleet's audience before the absence
   std::uint32_t newcomers_admitted_ = 0;  // since then
+  std::deque<Instant> newest_newcomers_;  // who may have come before the news of an absence
+  std::deque<Instant> newest_releases_;
 };
 
 }  // namespace holdfast::inline core

@@ -5,8 +5,9 @@
 namespace holdfast::inline core {
 namespace {
 
-// A key's picture is up to a spine step old when it is begun, and the next can come about 2.5 s later.
-constexpr Duration kOldestKey = 3200ms;
+using wire::kAlwaysReplayed;
+using wire::kOldestKey;
+
 constexpr Duration kAgingKey = 2200ms;
 // No replay begins further back, so its picture would stay for ever.
 constexpr Duration kOldestStandInKey = 20s;
@@ -31,8 +32,9 @@ bool is_outrun(const FeedView& view) {
 
 void CatchUp::plan(const FeedView& view, bool can_replay) {
   wants_ = {};
+  if (std::exchange(position_, view.position) != view.position) stepped_at_ = view.now;
   recover(view, can_replay);
-  earn_membership(view);
+  earn_membership(view, can_replay);
 }
 
 void CatchUp::give_up() {
@@ -49,7 +51,6 @@ void CatchUp::recover(const FeedView& view, bool can_replay) {
     picture_key_ = {};
     // One that had to make do with an old key is still owed a new one.
     least_behind_ = is_picture_key_old_ ? Duration{} : behind;
-    if (is_picture_key_old_) keys_.allow_another();
   }
   if (has_picture) least_behind_ = std::min(least_behind_, behind);
   const std::optional<FrameId> passed_over = std::exchange(passed_over_key_, std::nullopt);
@@ -99,18 +100,22 @@ RecoveryCase CatchUp::recovery_case(const FeedView& view, Duration behind, bool 
   // Whether a replay is cut short is for the feeder to choose, and not for a spare that helps with it.
   const Duration longest_lag = is_outrun(view) ? kRootLagLimit : least_behind_ + kAlwaysReplayed;
   const bool is_owed_key = is_lost || (behind > longest_lag && (view.gate.report().settled || !can_replay));
-  const bool may_use_key = is_owed_key && !view.gate.report().holds_key &&
-                           keys_.may_start(view.now, KeyDelivery::Purpose::kPicture);
+  const bool has_made_do = is_picture_key_old_ && picture_key_ == FrameId{} && view.position != FrameId{};
+  const bool may_use_key =
+      is_owed_key && !view.gate.report().holds_key &&
+      ((has_made_do && !keys_.is_sending()) || keys_.may_start(view.now, KeyDelivery::Purpose::kPicture));
   // An anchor saves round trips, and a queue would only grow by it.
   const bool is_queued = view.sender.path().round_trip() > 2 * view.sender.path().least_round_trip();
   const bool is_cached_key_of_use = key && key->header().id > view.position &&
                                     key->header().captured >= view.stream.stream_status.live_since &&
                                     (view.gate.report().confirmed.epoch == cache.epoch() ||
                                      term_of(key->header().id) >= view.gate.least_term(cache.epoch()));
-  // A queue that has just drained is still in the average, and would make a replay look hopeless.
+  // A queue that has just drained is still in the average, and would make a replay look hopeless. So it
+  // counts only as far as the step in hand has waited.
   const Path& path = view.sender.path();
+  const Duration queue = can_replay ? std::min(path.queue(), view.now - stepped_at_) : path.queue();
   RecoveryCase known{
-      .round_trip = std::min(path.round_trip(), path.least_round_trip() + path.queue()),
+      .round_trip = std::min(path.round_trip(), path.least_round_trip() + queue),
       .bytes_per_second = view.sender.bytes_per_second(),
       .spine_period = view.spine_period(),
       .spine_bytes = static_cast<double>(cache.mean_spine_bytes()),
@@ -132,20 +137,29 @@ RecoveryCase CatchUp::recovery_case(const FeedView& view, Duration behind, bool 
 }
 
 // Any key will do that the viewer is past, so its picture goes on undisturbed and the encoder makes nothing.
-void CatchUp::earn_membership(const FeedView& view) {
+void CatchUp::earn_membership(const FeedView& view, bool can_replay) {
   const FrameCache& cache = view.stream.cache;
   if (!view.attendee.needs_key() || view.gate.report().holds_key || view.stream.is_cut_off(view.now)) return;
-  if (view.position == FrameId{} || view.position < cache.newest_key_id() || !is_present(view)) return;
+  if (view.position == FrameId{} || wants_.new_key || !is_present(view)) return;
   // Until the viewer has heard that this relay is well again, it may be leaving for another.
   if (view.sender.reached_at() <= view.stream.cut_off_at) return;
-  // It would only slow the replay, which must end first in any case.
-  if (cache.spine_trail(view.position, view.source_now) > kRootLagLimit) return;
   if (view.sender.is_starting_slowly(view.now)) return;
-  if (!cache.newest_key()) {
+  SharedFrame key = cache.find_key(view.gate.report().begun_key);
+  if (!key) key = cache.newest_key();
+  if (!key) {
     wants_.new_key = true;
-  } else if (keys_.may_start(view.now, KeyDelivery::Purpose::kMembership)) {
-    keys_.start(view.now, cache.newest_key(), KeyDelivery::Purpose::kMembership, view.attendee, view.sender);
+  } else if (keys_.may_start(view.now, KeyDelivery::Purpose::kMembership) &&
+             leaves_room_for_key(view, *key, can_replay)) {
+    keys_.start(view.now, key, KeyDelivery::Purpose::kMembership, view.attendee, view.sender);
   }
+}
+
+// A replay leaves the link idle while each step waits at the gate. On a thin link a key would slow it even
+// so.
+bool CatchUp::leaves_room_for_key(const FeedView& view, const CutFrame& key, bool can_replay) {
+  if (view.stream.cache.spine_trail(view.position, view.source_now) <= kRootLagLimit)
+    return view.position >= key.header().id;
+  return can_replay && view.sender.bytes_per_second() >= 2 * KeyDelivery::kMembershipRate;
 }
 
 // A viewer that does not answer may be gone, and must cause nothing. Nor is a key of use with no stream.

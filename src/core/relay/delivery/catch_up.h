@@ -3,14 +3,13 @@
 #include "core/relay/delivery/feed_view.h"
 #include "core/relay/delivery/key_delivery.h"
 #include "core/relay/delivery/recovery.h"
+#include "core/wire/viewer_timing.h"
 
 namespace holdfast::inline core {
 
 // Gets a viewer what replay cannot give it: the remedy that choose_remedy() names, and a key for membership.
 class CatchUp {
  public:
-  // Longer than any break after which a viewer is promised no key.
-  static constexpr Duration kAlwaysReplayed = 3s;
   // Within 10 s a viewer is promised a fresh picture or a refusal.
   static constexpr Duration kLongestReplay = 7s;
 
@@ -34,13 +33,16 @@ class CatchUp {
  private:
   void recover(const FeedView& view, bool can_replay);
   [[nodiscard]] RecoveryCase recovery_case(const FeedView& view, Duration behind, bool can_replay) const;
-  void earn_membership(const FeedView& view);
+  void earn_membership(const FeedView& view, bool can_replay);
+  static bool leaves_room_for_key(const FeedView& view, const CutFrame& key, bool can_replay);
   static bool is_present(const FeedView& view);
 
   KeyDelivery keys_;
   std::optional<FrameId> passed_over_key_;  // it is waiting for a newer one
-  FrameId picture_key_{};                   // one that it is to go on from, and has not reached
-  Duration least_behind_{};                 // since it last went on from a key
+  FrameId position_{};
+  Instant stepped_at_ = kLongAgo;  // when that last changed
+  FrameId picture_key_{};          // one that it is to go on from, and has not reached
+  Duration least_behind_{};        // since it last went on from a key
   bool is_picture_key_old_ = false;
   Wants wants_;
 };

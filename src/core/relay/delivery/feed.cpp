@@ -17,6 +17,9 @@ constexpr Duration kSpineRetry = 250ms;
 constexpr Duration kLongestBacklog = 210ms;
 constexpr Duration kLongestSpineWait = 20ms;  // behind one inner frame
 
+// What a leaf that has waited must still have to spare, after its way to the viewer and one resend.
+constexpr Duration kLeafReserve = 40ms;
+
 // For a slow decoder: the tree's levels add up to 2.5, 7.5, 15 and 30 frames a second. The last level
 // that it gets is thinned evenly to fit, except the first, whose frames form a chain.
 bool can_decode(const wire::ViewerReport& viewer, const FrameHeader& inner) {
@@ -41,6 +44,7 @@ void Feed::plan(Instant now, const Stream& stream, Attendee& attendee, Sender& s
                       .gate = gate,
                       .sender = sender,
                       .position = position};
+  is_held_by_gate_ = false;
   // What it needs is decided afresh once it answers again, or once the leader has reached a term that it can
   // follow.
   if (is_out_of_touch(view) ||
@@ -53,7 +57,15 @@ void Feed::plan(Instant now, const Stream& stream, Attendee& attendee, Sender& s
   }
   catch_up_.review_key(view);
   cancel_useless(view);
+  // A long replay would take the link from the key that is to replace it, so it only keeps the picture
+  // moving. The steps that follow the key wait for nothing.
+  const bool yields_to_key =
+      sends_key() && stream.cache.spine_trail(position, view.source_now) > CatchUp::kLongestReplay;
+  if (!yields_to_key) replay_held_until_ = kLongAgo;
   const bool can_replay = position != FrameId{} && continue_spine(view);
+  if (yields_to_key && now >= replay_held_until_) replay_held_until_ = now + kSpineRetry;
+  is_held_by_gate_ = can_replay && sender.path().least_round_trip() > kFarRoundTrip && !is_too_slow() &&
+                     stream.cache.spine_trail(position, view.source_now) > 2 * sender.path().round_trip();
   add_inner_frames(view);
   catch_up_.plan(view, can_replay);
 }
@@ -85,7 +97,8 @@ bool Feed::continue_spine(const FeedView& view) const {
     if (!clearance) continue;
     if (view.gate.holds((*frame)->header().epoch, (*frame)->header().id)) return true;
     if (!leads_to_live(view, (*frame)->header())) return false;
-    if (view.now >= spine_held_until_ && view.sender.find((*frame)->tag()) == nullptr) {
+    if (view.now >= std::max(spine_held_until_, replay_held_until_) &&
+        view.sender.find((*frame)->tag()) == nullptr) {
       // A spare that only helps takes a standing queue for the path, and would push into it.
       if (view.gate.report().settled) view.sender.set_need(view.now, need_for(view, **frame));
       view.sender.start(*clearance);
@@ -113,7 +126,7 @@ bool Feed::leads_to_live(const FeedView& view, const FrameHeader& step) const {
   const bool gets_key =
       !view.attendee.is_keyed() && view.stream.can_get_key(view.now) && (sends_key() || !is_too_slow());
   if (age > CatchUp::kLongestReplay && gets_key) return false;
-  return age <= (step.id < view.stream.cache.chain_from() ? CatchUp::kAlwaysReplayed : kFarthestReplay);
+  return age <= (step.id < view.stream.cache.chain_from() ? wire::kAlwaysReplayed : kFarthestReplay);
 }
 
 void Feed::add_inner_frames(const FeedView& view) {
@@ -123,11 +136,21 @@ void Feed::add_inner_frames(const FeedView& view) {
     const FrameHeader& header = frame->header();
     if (header.id <= view.gate.report().decoded || view.position == FrameId{}) break;
     if (view.gate.holds(header.epoch, header.id) || view.sender.find(frame->tag()) != nullptr) continue;
+    if (awaits_next_frame(view, header)) continue;
     const std::optional<Clearance> clearance = view.gate.clear(frame);
     if (clearance && header.level <= view.stream.deepest_level && can_decode(view.gate.report(), header) &&
         !is_expired(view, header) && has_time_for(view, *frame))
       view.sender.start(*clearance);
   }
+}
+
+// Nothing is predicted from a leaf, and the next frame does not wait for it, so the two can share a batch.
+bool Feed::awaits_next_frame(const FeedView& view, const FrameHeader& inner) {
+  const Sender& sender = view.sender;
+  if (!sender.sends_batches() || !inner.is_leaf() || inner.id != view.stream.cache.newest()) return false;
+  const Duration wait = sender.pause_ends_at() - view.now;
+  const Duration time_left = view.stream.stream_status.playout - (view.source_now - inner.captured);
+  return wait > 0ms && wait + 2 * sender.path().round_trip() + kLeafReserve < time_left;
 }
 
 bool Feed::has_time_for(const FeedView& view, const CutFrame& inner) {

@@ -18,8 +18,11 @@ class Feed {
   [[nodiscard]] bool sends_key() const { return catch_up_.keys().is_sending(); }
   [[nodiscard]] bool wants_new_key() const { return catch_up_.wants().new_key; }
   [[nodiscard]] bool wants_anchor() const { return catch_up_.wants().anchor; }
+  [[nodiscard]] bool sends_membership_key() const { return catch_up_.keys().is_for_membership(); }
   [[nodiscard]] bool lacks_key() const { return catch_up_.wants().impossible_key; }
   [[nodiscard]] bool is_too_slow() const { return catch_up_.wants().faster_link; }
+  // The viewer is far away and catching up, so each step of its picture takes a round trip.
+  [[nodiscard]] bool is_held_by_gate() const { return is_held_by_gate_; }
 
  private:
   void cancel_useless(const FeedView& view);
@@ -27,6 +30,7 @@ class Feed {
   static double need_for(const FeedView& view, const CutFrame& spine);
   [[nodiscard]] bool leads_to_live(const FeedView& view, const FrameHeader& step) const;
   static void add_inner_frames(const FeedView& view);
+  static bool awaits_next_frame(const FeedView& view, const FrameHeader& inner);
   static bool has_time_for(const FeedView& view, const CutFrame& inner);
   static bool is_out_of_touch(const FeedView& view);
   static Duration inner_life(const FeedView& view);
@@ -34,6 +38,8 @@ class Feed {
 
   CatchUp catch_up_;
   Instant spine_held_until_ = kLongAgo;
+  Instant replay_held_until_ = kLongAgo;
+  bool is_held_by_gate_ = false;
 };
 
 }  // namespace holdfast::inline core

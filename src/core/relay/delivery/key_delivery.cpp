@@ -7,10 +7,22 @@ namespace {
 
 // However often a viewer says that it has lost its picture.
 constexpr Duration kKeySpacing = 2s;
-// Membership can wait a second, and a whole radio's viewers may need a key at once.
-constexpr double kMembershipKeyRate = 8e6 / 8;
 constexpr Duration kPictureKeyTime = 1500ms;
 constexpr double kUnlimitedKeyRate = 1e9;
+
+// As far as another relay got with it.
+std::optional<Transfer> begun_elsewhere(const SharedFrame& key, const wire::ViewerReport& report,
+                                        const Path& path) {
+  if (report.begun_key != key->header().id || report.confirmed.epoch != key->header().epoch ||
+      report.key_blocks >= key->layout().blocks())
+    return std::nullopt;
+  Transfer transfer(0, key, path);
+  for (std::uint32_t block = 0; block < report.key_blocks; ++block) {
+    for (std::size_t index = 0; index < key->layout().data_pieces(block); ++index)
+      transfer.on_arrived({static_cast<std::uint8_t>(block), static_cast<std::uint8_t>(index)}, false);
+  }
+  return transfer;
+}
 
 }  // namespace
 
@@ -19,15 +31,16 @@ void KeyDelivery::start(Instant now, const SharedFrame& key, Purpose purpose, co
   const Gate& gate = attendee.gate();
   sender.cancel_if(
       [&](const Transfer& each) { return &each.frame() == key.get() || is_sending(each.frame()); });
+  if (!put_off_ || key != key_) put_off_ = begun_elsewhere(key, gate.report(), sender.path());
   if (const std::optional<Clearance> clearance = gate.clear(key))
-    sender.start(*clearance, put_off_ && key == key_ ? &*put_off_ : nullptr);
+    sender.start(*clearance, put_off_ ? &*put_off_ : nullptr);
   put_off_.reset();
   // It is what the viewer needs to be live, as a spine frame is, and so comes before others' inner frames.
   if (purpose == Purpose::kPicture) sender.set_need(now, key->bytes() / to_seconds(kPictureKeyTime));
   key_ = key;
   purpose_ = purpose;
   started_at_ = now;
-  sender.limit_key_rate(now, purpose == Purpose::kMembership ? kMembershipKeyRate : kUnlimitedKeyRate);
+  sender.limit_key_rate(now, purpose == Purpose::kMembership ? kMembershipRate : kUnlimitedKeyRate);
 }
 
 void KeyDelivery::review(Instant now, Epoch epoch, const Attendee& attendee, Sender& sender) {
@@ -36,7 +49,9 @@ void KeyDelivery::review(Instant now, Epoch epoch, const Attendee& attendee, Sen
   const bool is_current = key_->header().epoch == epoch;
   const bool is_delivered = transfer != nullptr && transfer->is_delivered();
   const bool is_passed = attendee.gate().position(epoch) >= key_->header().id;
-  const bool is_needless = is_passed ? !attendee.needs_key() : purpose_ == Purpose::kMembership;
+  const bool is_needless = purpose_ == Purpose::kPicture
+                               ? is_passed && !attendee.needs_key()
+                               : !attendee.needs_key() || attendee.gate().position(epoch) == FrameId{};
   if (is_delivered || !is_current || is_needless) {
     give_up();
   } else if (transfer == nullptr) {

@@ -10,9 +10,12 @@ class KeyDelivery {
  public:
   enum class Purpose : std::uint8_t {
     kPicture,
-    // The viewer is past this key, and only verifies it.
+    // The viewer is past this key, or soon will be, and only verifies it.
     kMembership,
   };
+
+  // Bytes a second. Membership can wait a second, and a whole radio's viewers may need a key at once.
+  static constexpr double kMembershipRate = 8e6 / 8;
 
   void start(Instant now, const SharedFrame& key, Purpose purpose, const Attendee& attendee, Sender& sender);
   // Gives up a key that is of no more use.
@@ -22,8 +25,8 @@ class KeyDelivery {
   void give_up();
   // Another may start at once.
   void abandon();
-  void allow_another() { started_at_ = kLongAgo; }
 
+  [[nodiscard]] bool is_for_membership() const { return key_ && purpose_ == Purpose::kMembership; }
   [[nodiscard]] bool is_sending() const { return key_ != nullptr; }
   [[nodiscard]] bool is_sending(const CutFrame& frame) const { return &frame == key_.get(); }
   [[nodiscard]] bool may_start(Instant now, Purpose purpose) const;

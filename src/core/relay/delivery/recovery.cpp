@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "core/fleet/key_vote.h"
+
 namespace holdfast::inline core {
 namespace {
 
@@ -11,8 +13,6 @@ constexpr Duration kQuickWithoutAnchor = 1s;
 // A viewer is promised to be within 1 s of live 4 s after its first picture.
 constexpr Duration kQuick = 3200ms;  // leaves room for the frames that it keeps in hand
 constexpr double kMuchQuicker = 0.7;
-// A key takes about 300 ms, and more to reach the relay.
-constexpr Duration kKeyMaking = 400ms;
 // A link that cannot keep up is taken to gain very slowly, so that the remedy that starts nearest live wins.
 constexpr double kHighestLoad = 0.95;
 
@@ -66,7 +66,7 @@ std::optional<Duration> time_to_live(const RecoveryCase& known, Remedy remedy) {
       break;
     case Remedy::kNextKey:
       if (known.may_use_next_key) {
-        const Duration age_on_arrival = kKeyMaking + known.spine_period / 2;
+        const Duration age_on_arrival = kKeyLead + known.spine_period / 2;
         return known.key_wait + key_time(known, age_on_arrival);
       }
       break;

@@ -5,10 +5,12 @@
 #include "core/relay/delivery/withdrawals.h"
 #include "core/relay/membership/membership.h"
 #include "core/relay/turns.h"
+#include "core/wire/viewer_timing.h"
 
 namespace holdfast::inline core {
 
-inline constexpr Duration kSeatSilence = 10s;
+using wire::kSeatSilence;
+
 // For a viewer on its way out, whose goodbye may have been lost.
 inline constexpr Duration kPassingSeatSilence = 2s;
 
@@ -17,7 +19,7 @@ bool is_in_same_run(const Stream& stream, const wire::Hello& hello);
 // Hears what a section's viewers hold, whether they are seated here or only counted.
 class Attendance {
  public:
-  Attendance(const ConnectionTable& table, Turns& turns, SeatContext& context, const Admission& admission,
+  Attendance(const ConnectionTable& table, Turns& turns, SeatContext& context, const AdmissionDesk& admission,
              Membership& membership)
       : table_(table), turns_(turns), context_(context), admission_(admission), membership_(membership) {}
 
@@ -57,7 +59,7 @@ class Attendance {
   const ConnectionTable& table_;
   Turns& turns_;
   SeatContext& context_;
-  const Admission& admission_;
+  const AdmissionDesk& admission_;
   Membership& membership_;
   // Those that have a tenure here while another relay feeds them. They report in their hellos.
   std::map<ViewerId, Attendee> unseated_;

@@ -92,10 +92,18 @@ void Membership::on_key_sent(Attendee& viewer, FrameId key) {
                                       {.serial = report.number, .keys = report.keys_verified + 1});
 }
 
+// Its feeder is beyond a split. It would soon trail here, and count nowhere until its release.
+bool Membership::is_on_another_line(const Attendee& viewer) const {
+  const wire::ViewerReport& report = viewer.gate().report();
+  return !report.settled && term_of(report.confirmed.newest) != term_of(stream_.cache.newest()) &&
+         viewer.progressed_at_ > stream_.resumed_at + kSilent;
+}
+
 wire::Statement Membership::state(Instant now, const Attendee& viewer, bool hands_over) const {
   const wire::ViewerReport& report = viewer.gate().report();
   wire::Statement statement{report.tenure, viewer.stage(), now - viewer.met_at_, viewer.issued_};
-  if (hands_over && viewer.stage() == Stage::kMember && stream_.reached_root_at != kLongAgo) {
+  if ((hands_over || is_on_another_line(viewer)) && viewer.stage() == Stage::kMember &&
+      stream_.reached_root_at != kLongAgo) {
     const SourceTime well_at = std::max<SourceTime>(stream_.clock.at(stream_.reached_root_at), 1us);
     statement.credit = notary_.signed_for(viewer.viewer(), stream_.cache.epoch(),
                                           {.serial = report.number, .well_at = well_at});
@@ -104,22 +112,27 @@ wire::Statement Membership::state(Instant now, const Attendee& viewer, bool hand
   return statement;
 }
 
-bool Membership::are_most_members_silent(Instant now, std::span<Attendee* const> viewers) {
+bool Membership::are_most_members_silent(Instant now, std::span<Attendee* const> viewers, Hearing others) {
   std::size_t members = 0;
   std::size_t silent = 0;
   for (const Attendee* viewer : viewers) {
     members += viewer->is_member() ? 1 : 0;
     silent += viewer->is_member() && viewer->heard_at_ < now - kSilent ? 1 : 0;
   }
-  return silent > std::max<std::size_t>(members / 2, 1);
+  hearing_ = {members, silent};
+  return silent + others.silent > std::max<std::size_t>((members + others.members) / 2, 1);
 }
 
-wire::Holdings Membership::review(Instant now, std::span<Attendee* const> viewers) {
+void Membership::on_running(Instant now) {
+  if (std::exchange(ran_at_, now) < now - kSilent) woken_at_ = now;
+}
+
+wire::Holdings Membership::review(Instant now, std::span<Attendee* const> viewers, Hearing others) {
   const Epoch epoch = stream_.cache.epoch();
   const SourceTime source_now = stream_.clock.at(now);
   const Spine live = survey_spine(source_now);
   reviewed_at_ = now;
-  if (are_most_members_silent(now, viewers)) deaf_at_ = now;
+  if (are_most_members_silent(now, viewers, others)) deaf_at_ = now;
 
   wire::Holdings holdings;
   FrameId slowest_guest{};
@@ -254,8 +267,10 @@ bool Membership::keeps_up(const Attendee& viewer, const Spine& live, SourceTime 
 // for as long as a viewer may stall, from their last progress, if they were live then.
 bool Membership::may_be_unheard(Instant now, const Attendee& viewer) const {
   const Duration trail = stream_.cache.trail(viewer.gate().report().confirmed.newest, stream_.clock.at(now));
-  return viewer.is_member() && deaf_at_ >= now - 2 * kReportInterval && viewer.heard_at_ < now - kSilent &&
-         viewer.progressed_at_ > now - kRootLagLimit && trail < kRootLagLimit + kLiveTrail &&
+  const bool is_deaf = deaf_at_ >= now - 2 * kReportInterval && viewer.heard_at_ < now - kSilent &&
+                       viewer.progressed_at_ > now - kRootLagLimit && trail < kRootLagLimit + kLiveTrail;
+  // After this relay stood still, what they have said is yet to be read.
+  return viewer.is_member() && (is_deaf || woken_at_ > now - kReportInterval) &&
          common_age_ <= kOldestCommonForJoining;
 }
 
@@ -280,6 +295,7 @@ void Membership::move(Instant now, Attendee& viewer, Stage stage) {
   viewer.staged_at_ = now;
   if (wire::is_counted(stage) != wire::is_counted(before)) change(viewer, wire::is_counted(stage));
   if (wire::is_counted(stage)) viewer.spent_serial_ = viewer.paid_.serial;
+  if (stage == Stage::kClosing) viewer.credited_key_ = {};
   if (before == Stage::kClosing && stage == Stage::kReleased) {
     viewer.issued_ =
         notary_.signed_for(viewer.viewer(), stream_.cache.epoch(), {.serial = viewer.gate().report().number});

@@ -9,6 +9,12 @@
 
 namespace holdfast::inline core {
 
+// How well a relay hears some of its members.
+struct Hearing {
+  std::size_t members = 0;
+  std::size_t silent = 0;
+};
+
 // Who counts in a relay's session, and which spine frames they all hold.
 // Within a session it never takes back a frame that it has reported while that frame may still be used.
 class Membership {
@@ -19,7 +25,8 @@ class Membership {
   // Returns false for a report that is not the newest.
   bool hear(Instant now, Attendee& viewer, const wire::ViewerReport& report);
   // Demotes, promotes, and returns what the new view holds.
-  wire::Holdings review(Instant now, std::span<Attendee* const> viewers);
+  // `others` is of the relay's other sections.
+  wire::Holdings review(Instant now, std::span<Attendee* const> viewers, Hearing others = {});
   // For one that has just accepted. From now on it must assume that it counts, so it does at once if it may.
   void promote_if_accepted(Instant now, Attendee& viewer);
   // Ends a tenure that has been paid for.
@@ -38,17 +45,22 @@ class Membership {
   void drop_all(Instant now, std::span<Attendee* const> viewers);
 
   [[nodiscard]] std::uint32_t view() const { return view_; }
+  // At the last review.
+  [[nodiscard]] Hearing hearing() const { return hearing_; }
+  // At each turn of the relay, so that it knows when it has stood still.
+  void on_running(Instant now);
 
  private:
   using Spine = std::vector<const FrameHeader*>;
 
   [[nodiscard]] bool is_reported(FrameId id) const;
-  [[nodiscard]] static bool are_most_members_silent(Instant now, std::span<Attendee* const> viewers);
+  bool are_most_members_silent(Instant now, std::span<Attendee* const> viewers, Hearing others);
   [[nodiscard]] bool keeps_up(const Attendee& viewer, const Spine& live, SourceTime now) const;
   [[nodiscard]] bool may_be_unheard(Instant now, const Attendee& viewer) const;
   [[nodiscard]] bool may_count(Instant now, const Attendee& viewer, const Spine& live) const;
   void promote(Instant now, Attendee& viewer);
   void settle_claim(Instant now, Attendee& viewer);
+  [[nodiscard]] bool is_on_another_line(const Attendee& viewer) const;
   [[nodiscard]] bool ends_probation(const Attendee& viewer) const;
   [[nodiscard]] bool takes_credit(const Attendee& viewer) const;
   [[nodiscard]] bool holds_all_in_use(const Attendee& viewer, const Spine& live) const;
@@ -68,7 +80,10 @@ class Membership {
   Duration common_age_{};  // at the last review
   bool is_common_young_ = false;
   Instant reviewed_at_ = kLongAgo;
+  Instant ran_at_ = kNever;
+  Instant woken_at_ = kLongAgo;
   Instant deaf_at_ = kLongAgo;  // when most members were last found silent
+  Hearing hearing_;
   std::vector<FrameId> reported_;
 };
 

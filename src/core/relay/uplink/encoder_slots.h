@@ -24,8 +24,13 @@ class EncoderSlots {
   void on_names_changed(const std::vector<Address>& named) {
     for (std::size_t slot = 0; slot < named.size(); ++slot) slots_.at(slot).on_name_changed(named[slot]);
   }
-  void hear(Instant now, const Address& from, const wire::SlotNews& news) {
-    if (news.stream == stream_ && news.slot < slots_.size()) slots_[news.slot].hear(now, from, news);
+  // Gives the answer, if it was a question.
+  std::optional<wire::SlotNews> hear(Instant now, const Address& from, const wire::SlotNews& news) {
+    if (news.stream != stream_ || news.slot >= slots_.size()) return std::nullopt;
+    slots_[news.slot].hear(now, from, news);
+    wire::SlotNews answer = slots_[news.slot].news(now);
+    answer.asked = news.asked;
+    return news.is_question && answer.holder.host != from ? std::optional(answer) : std::nullopt;
   }
 
   [[nodiscard]] std::vector<wire::Appointment> appointed() const {
@@ -44,6 +49,9 @@ class EncoderSlots {
     for (const SlotRecord& slot : slots_)
       hosts.push_back(slot.successor(now).value_or(wire::Appointment{}).host);
     return hosts;
+  }
+  [[nodiscard]] bool is_any_moving(Instant now) const {
+    return slots_.front().is_moving(now) || slots_.back().is_moving(now);
   }
   // Its encoder has been replaced, so it gets no vote and none of its frames is taken.
   [[nodiscard]] bool is_outdated(const Run& run) const {

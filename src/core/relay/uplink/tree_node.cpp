@@ -10,8 +10,8 @@ TreeNode::TreeNode(Instant now, RelayConfig& config, Stream& stream, FleetMap& m
       port_(port),
       slots_(now, config),
       upward_(port, recorder),
-      children_(now, config.id, config.stream, Random(config.seed).fork(2), stream.cache, map, port,
-                recorder),
+      children_(now, config.id, config.stream, Random(config.seed).fork(2), stream.cache, map, port, recorder,
+                &upward_),
       uplink_(config, slots_, stream, map, *this, upward_, port, recorder),
       voter_(now, config.id) {
   config_.encoders = slots_.holders();
@@ -20,14 +20,17 @@ TreeNode::TreeNode(Instant now, RelayConfig& config, Stream& stream, FleetMap& m
 bool TreeNode::on_message(Instant now, const Address& from, ByteView message) {
   const std::optional<Envelope> envelope = Envelope::open(message);
   if (!envelope || uplink_.on_message(now, from, *envelope)) return false;
+  const auto reply = [&](const auto& answer) {
+    if (answer && now >= upward_.ready_at(from, Upward::kUrgent)) upward_.send(now, from, {}, *answer);
+  };
   wire::dispatch<wire::VoteRequest>(envelope->message, [&](const wire::VoteRequest& vote_request) {
     if (slots_.is_outdated(vote_request.run)) return;
-    const std::optional<wire::KeyConsent> consent =
-        voter_.on_vote_request(now, vote_request, uplink_.favoured_run());
-    if (consent && now >= upward_.ready_at(from, Upward::kUrgent)) upward_.send(now, from, {}, *consent);
+    if (const std::optional<wire::VoterNews> news = voter_.compare_rounds(vote_request))
+      upward_.send_at_own_pace(now, from, {}, wire::write(*news).view());
+    reply(voter_.on_vote_request(now, vote_request, uplink_.favoured_run()));
   });
   wire::dispatch<wire::SlotNews>(envelope->message,
-                                 [&](const wire::SlotNews& news) { slots_.hear(now, from, news); });
+                                 [&](const wire::SlotNews& news) { reply(slots_.hear(now, from, news)); });
   children_.set_footing(uplink_.footing());
   children_.on_message(now, from, *envelope);
   return true;
@@ -72,8 +75,7 @@ void TreeNode::spread_slot_news(Instant now) {
 }
 
 void TreeNode::send_upward(Instant now, const Address& to, ByteView message) {
-  upward_.charge(now, to);
-  upward_.send_written(to, {}, message);
+  upward_.send_written(now, to, {}, message);
 }
 
 void TreeNode::on_moved(Instant now) {
@@ -90,7 +92,7 @@ void TreeNode::on_detached(Instant now) {
 
 void TreeNode::on_frame(Instant /*now*/, const SharedFrame& frame) {
   children_.on_frame(frame);
-  listener_.on_frame();
+  listener_.on_frame(frame);
 }
 
 void TreeNode::on_sound(Instant now) {
@@ -107,9 +109,8 @@ void TreeNode::describe(Instant now, RelayStatus& status) const {
   status.uplink_loss = uplink_.loss();
   status.delivery = uplink_.delivery();
   status.failed_parents = uplink_.failed_parents();
-  status.children = static_cast<std::uint32_t>(std::ranges::count_if(children_.list(), [](const auto& child) {
-    return child->attach().role != wire::ChildRole::kFollower;
-  }));
+  status.children = static_cast<std::uint32_t>(std::ranges::count_if(
+      children_.list(), [](const auto& child) { return !child->is_follower() && !child->is_recorder(); }));
 }
 
 }  // namespace holdfast::inline core

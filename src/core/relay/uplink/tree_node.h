@@ -17,7 +17,7 @@ class TreeNode final : private Uplink::Listener {
     virtual void on_moved(Instant now) = 0;
     virtual void on_detached(Instant now) = 0;
     virtual void on_new_epoch() = 0;
-    virtual void on_frame() = 0;
+    virtual void on_frame(const SharedFrame& frame) = 0;
     virtual void on_sound(Instant now) = 0;
   };
 
@@ -34,6 +34,7 @@ class TreeNode final : private Uplink::Listener {
   [[nodiscard]] Instant deadline() const;
 
   void set_encoders(const std::vector<Address>& named);
+  void set_voters(const wire::VoterRound& planned) { voter_.follow(planned); }
   [[nodiscard]] const EncoderSlots& slots() const { return slots_; }
   void send_upward(Instant now, const Address& to, ByteView message);
   void describe(Instant now, RelayStatus& status) const;

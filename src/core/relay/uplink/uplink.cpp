@@ -5,14 +5,13 @@
 
 #include "core/base/fleet_datagram.h"
 #include "core/fleet/leadership.h"
+#include "core/fleet/placement.h"
 #include "core/fleet/timing.h"
 
 namespace holdfast::inline core {
 namespace {
 
 constexpr Duration kTwoReportsUp = 2 * kReportInterval;
-// A leader that has just started does not know the whole fleet yet.
-constexpr Duration kFleetSettles = 500ms;
 
 bool is_fresh(Instant now, const ParentLink& link) {
   return now - link.echoed_at() < kCutOffAfter;
@@ -94,7 +93,7 @@ void Uplink::on_beacon(Instant now, ParentLink& link, const wire::Beacon& beacon
     if (news.run.epoch != stream_status.run.epoch) begin_epoch(news.run.epoch);
     stream_status.run = news.run;
     stream_status.beat = {};
-    settling_until_ = now + kFleetSettles;
+    settling_until_ = now + kFleetGathers;
     listener_.on_new_run(now);
   }
   if (is_counted) on_counted_beacon(now);
@@ -107,6 +106,9 @@ void Uplink::on_beacon(Instant now, ParentLink& link, const wire::Beacon& beacon
   beat_heard_at_ = now;
   const wire::StreamStatus before = std::exchange(stream_status, news);
   stream_status.common = std::max(stream_status.common, before.common);
+  // The stream was live all along if the leader's own source came back while it was still the standby.
+  if (before.source == SourceState::kLive && news.live_since <= before.source_now)
+    stream_status.live_since = std::min(news.live_since, before.live_since);
   if (now < settling_until_ && news.fleet.relays < before.fleet.relays) stream_status.fleet = before.fleet;
   if (!is_fresh(now, link) || beacon.place.starved) return;
   stream_.hear(now);
@@ -190,6 +192,7 @@ void Uplink::on_piece(Instant now, ParentLink& link, const wire::Piece& piece) {
   const SharedFrame frame = link.on_piece(now, piece, assembler_, stream_.cache);
   if (!frame) return;
   const FrameHeader& header = frame->header();
+  if (header.kind == FrameKind::kCheckpoint) return;
   if (is_key(header.kind)) {
     recorder_.record({.kind = EventKind::kKeyAccepted,
                       .epoch = header.epoch,
@@ -205,8 +208,9 @@ void Uplink::on_piece(Instant now, ParentLink& link, const wire::Piece& piece) {
   listener_.on_frame(now, frame);
 }
 
+// Word that the leader counts it comes later than its parent's own.
 Instant Uplink::lease_end() const {
-  return std::min(counted_->lease_end(), counted_at_ + kChildLease);
+  return std::min(counted_->lease_end(), counted_at_ + counted_->lease() + kReportInterval);
 }
 
 void Uplink::check_lease(Instant now) {
@@ -215,7 +219,7 @@ void Uplink::check_lease(Instant now) {
 
 // The last report that was heard may have left well before the break began.
 bool Uplink::has_carried_too_long(Instant now) const {
-  return stream_.is_carrying_members && now - reported_at_ >= kParentLease;
+  return stream_.is_carrying_members && now - reported_at_ >= kSessionLease;
 }
 
 bool Uplink::has_lost_members(Instant now) {
@@ -241,7 +245,11 @@ void Uplink::poll(Instant now) {
   const wire::Progress told = progress(now);
   const Instant starves_at = stream_.heard_at + kStarvedAfter;
   std::optional<Run> awaited;
-  for (Slot* slot : slots()) {
+  auto turns = slots();
+  // It then has more links than its pace allows, and the last are those to the encoders that may be elected.
+  if (encoder_slots_.is_any_moving(now))
+    std::ranges::stable_sort(turns, {}, [](const Slot* slot) { return *slot ? (*slot)->due() : kNever; });
+  for (Slot* slot : turns) {
     if (!*slot) continue;
     wire::Requests requests = requests_;
     requests.merge = requests.merge && is_in_own_run(**slot);
@@ -356,7 +364,11 @@ void Uplink::keep_spare(Instant now) {
 }
 
 void Uplink::keep_encoder_links(Instant now) {
-  const bool is_at_top = parent_ == kRoot && attached_at_ != kLongAgo;
+  // In a fleet that needs no tree, a relay is below another only because of a split. If its leader then lacks
+  // the voters, the other encoder may have them.
+  const wire::StreamStatus& leader = stream_.stream_status;
+  const bool may_be_needed = leader.lacks_quorum && leader.fleet.relays <= kMaxChildren;
+  const bool is_at_top = (parent_ == kRoot || may_be_needed) && attached_at_ != kLongAgo;
   stream_.cache.keep_replay(is_at_top);
   std::vector<Address> wanted;
   if (is_at_top) {
@@ -366,6 +378,9 @@ void Uplink::keep_encoder_links(Instant now) {
       std::ranges::copy(config_.encoders, std::back_inserter(wanted));
     std::erase(wanted, Address{});
     if (counted_) std::erase(wanted, counted_->address());
+    // A link to its leader would give that one a vote, and so end its own reason.
+    if (const std::size_t slot = slot_of(leader.run.term); parent_ != kRoot && slot < config_.encoders.size())
+      std::erase(wanted, config_.encoders[slot]);
   }
   for (Slot& slot : encoders_) {
     if (slot && std::erase(wanted, slot->address()) == 0) close(now, slot);
@@ -391,8 +406,7 @@ void Uplink::on_encoders_moved() {
 }
 
 void Uplink::count_through(Instant now, Slot& slot) {
-  if (counted_ && (now - counted_->echoed_at() >= kSessionSilence || now - counted_at_ >= kParentLease))
-    detach(now);
+  if (counted_ && now - std::min(counted_->echoed_at(), counted_at_) >= kSessionLease) detach(now);
   const bool is_move = counted_.has_value();
   if (is_failing(now)) ++failed_parents_;
   const SessionId left = stream_.session;
@@ -402,7 +416,6 @@ void Uplink::count_through(Instant now, Slot& slot) {
     close(now, left_);
     record_feed(*counted_, false);
     left_ = std::exchange(counted_, std::nullopt);
-    upward_.charge(now, slot->address());  // for the report that comes early
   } else {
     counted_at_ = reported_at_ = now;
   }
@@ -411,7 +424,7 @@ void Uplink::count_through(Instant now, Slot& slot) {
   stream_.session = counted_->session();
   parent_ = counted_->parent();
   attached_at_ = now;
-  settling_until_ = now + kFleetSettles;
+  settling_until_ = now + kFleetGathers;
   const bool is_own_choice = std::ranges::count(last_relays_, counted_->address()) > 0 ||
                              (known_relays_.has(counted_->address()) && !counted_->was_referred());
   must_move_ = (borrows_ || is_own_choice) && parent_ != kRoot;
@@ -466,11 +479,11 @@ wire::Place Uplink::place(Instant now) const {
           .cut_off = stream_.is_cut_off(now),
           .starved = stream_.is_starved(now),
           .lag_limit = stream_.lag_limit,
-          .unheard = std::min<Duration>(now - counted_at_, kChildLease),
+          .unheard = std::min<Duration>(now - counted_at_, kSessionLease),
           .spare = place_.sibling,
           .top_relay = place_.top_relay,
           .from_root = place_.from_root,
-          .beat_age = std::min<Duration>(now - beat_heard_at_, kChildLease)};
+          .beat_age = std::min<Duration>(now - beat_heard_at_, kSessionLease)};
 }
 
 wire::Progress Uplink::progress(Instant now) const {
@@ -489,7 +502,8 @@ wire::Progress Uplink::progress(Instant now) const {
           .underfed = delivery_.falls_short(),
           .relays = subtree_,
           .fleet_relays = stream_.stream_status.fleet.relays,
-          .recent_audience = stream_.stream_status.recent_audience};
+          .recent_audience = stream_.stream_status.recent_audience,
+          .checkpoint = cache.checkpoint_id()};
 }
 
 void Uplink::set_requests(Instant now, const wire::Requests& requests) {
@@ -520,7 +534,7 @@ wire::Writer Uplink::seal_report(Instant now, wire::Report& report, std::uint32_
 
 void Uplink::send_map_page(Instant now, std::span<const wire::MapRow> branch) {
   if (const auto page = map_pages_.next(now, stream_.session, config_.id, branch, map_))
-    upward_.send_uncharged(counted_->address(), stream_.session, *page);
+    upward_.send_at_own_pace(now, counted_->address(), stream_.session, wire::write(*page).view());
 }
 
 }  // namespace holdfast::inline core

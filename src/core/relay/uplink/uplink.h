@@ -56,6 +56,7 @@ class Uplink {
   // Numbers the report and records it; `cite` then records what it counts, and the report is sent.
   template <typename Cite>
   void send_report(Instant now, wire::Report report, std::uint32_t view, std::size_t citations, Cite cite) {
+    if (!upward_.admit_report(now, counted_->address())) return;
     const wire::Writer message = seal_report(now, report, view, citations);
     cite();
     send_in_session(port_, counted_->address(), stream_.session, message.view());
@@ -64,6 +65,8 @@ class Uplink {
   void send_map_page(Instant now, std::span<const wire::MapRow> branch);
 
   [[nodiscard]] bool is_attached() const { return counted_.has_value(); }
+  // While it is attached.
+  [[nodiscard]] Instant lease_end() const;
   // It has had a counted session for a while, and is not being counted.
   [[nodiscard]] bool is_failing(Instant now) const {
     return counted_ && now - attached_at_ > kCutOffAfter && stream_.is_cut_off(now);
@@ -111,7 +114,6 @@ class Uplink {
 
   [[nodiscard]] bool is_spare_counted(Instant now) const;
   [[nodiscard]] bool has_carried_too_long(Instant now) const;
-  [[nodiscard]] Instant lease_end() const;
   [[nodiscard]] wire::Progress progress(Instant now) const;
   wire::Writer seal_report(Instant now, wire::Report& report, std::uint32_t view, std::size_t citations);
 

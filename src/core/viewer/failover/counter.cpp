@@ -3,24 +3,18 @@
 #include "core/viewer/failover/contact_book.h"
 
 namespace holdfast::inline core {
-namespace {
-
-constexpr Duration kLongestAnswer = 1s;
-
-}  // namespace
 
 void Counter::poll(Instant now, std::uint64_t next_report) {
   const Link* feeder = links_.feeder();
   // Only while another relay answers is it known that a silence is not the viewer's own link, or a queue on
   // it.
-  const bool has_witness =
-      feeder != nullptr && feeder->answers(now) && now - feeder->seat.arrivals.answered_at() < kLongestAnswer;
-  // After a break, a browser takes a moment more to send again on the counter's connection.
+  const bool has_witness = feeder != nullptr && feeder->answers(now) &&
+                           now - feeder->seat.arrivals.answered_at() < Link::kLongestRoundTrip;
   for (KeyLedger::Tenure& tenure : ledger_.tenures()) {
     if (!has_witness || is_able(now, tenure)) {
       tenure.able_at = now;
     } else if (tenure.is_spent() && !tenure.is_given_up &&
-               alarm_.reached(now, tenure.able_at + Link::kPatience + Link::kSilence) &&
+               alarm_.reached(now, tenure.able_at + wire::kLease) &&
                !is_same_relay(tenure.contact, feeder->contact) && !feeder->is_giving_up()) {
       ledger_.give_up(tenure);
       // One that is only cut off will say whether a key is due.
@@ -38,7 +32,8 @@ bool Counter::may_move() const {
     return ledger_.state() == KeyLedger::State::kCounted && current.statement.credit.is_handover();
   // It would take back its request for a key that is on its way.
   return is_keyed() || !links_.any([&](const Link& link) {
-    return is_at(link) && link.state == Link::State::kSeated && link.seat.key_piece_at != kLongAgo;
+    return is_at(link) && link.state == Link::State::kSeated && link.seat.key_piece_at != kLongAgo &&
+           !link.seat.is_left_for_home;
   });
 }
 

@@ -12,6 +12,8 @@ using State = Link::State;
 constexpr Duration kRace = 200ms;
 // An offer or a dial tells how things are for about this long.
 constexpr Duration kRecent = 1s;
+// At a relay that has just served the page, or been offered, a slow handshake is likely waiting its turn.
+constexpr Duration kLongestQueue = 3s;
 constexpr Duration kLongestWait = 8s;
 constexpr std::ptrdiff_t kMaxLinks = 5;
 // A search holds a link to each relay of a fleet this small, and so dials no more and hears at once.
@@ -34,7 +36,7 @@ constexpr Duration kSweep = 8s;
 
 // A connection that does not answer may be to a process that has since restarted.
 bool is_live(Instant now, const Link& link) {
-  return link.state == State::kDialing ? now - link.since < kRecent : link.answers(now);
+  return link.state == State::kDialing ? now < link.awaited_until : link.answers(now);
 }
 
 bool is_open(const Link& link) {
@@ -49,7 +51,7 @@ void Dialer::add_contact(const std::string& contact) {
     contacts_.add(kLongAgo, contact);
   } else {
     contacts_.put_first(kLongAgo, contact);
-    budget_.on_network_proven();
+    links_.effort().on_network_proven();
   }
 }
 
@@ -90,6 +92,8 @@ void Dialer::search(Instant now) {
   const Duration turn = std::clamp<Duration>(
       kSweep / std::max(std::ssize(contacts_.entries()), std::ptrdiff_t{1}), kRace / 2, 4 * kRace);
   search_.step(now, is_heard ? starved_wait : kRace, is_heard ? starved_wait : sweeps ? turn : 4 * kRace);
+  // Once, so that a class that lost its relays together does not dial in step.
+  if (search_.count == 4) search_.at = now + links_.effort().jitter(search_.at - now);
   alarm_.set(search_.at);
 }
 
@@ -214,7 +218,10 @@ void Dialer::replace_if_shut(Instant now, Link& counter) {
 
 // Only a relay that was offered just now is known to be running.
 void Dialer::find_spare(Instant now, const SpareChoice& choose) {
-  if (!alarm_.reached(now, spare_.at)) return;
+  // Relays that fail one after another spend the budget, and the next failure must still be hidden.
+  const bool has_spare =
+      links_.any([&](const Link& link) { return !links_.is_at_feeder(link) && is_live(now, link); });
+  if (!alarm_.reached(now, std::max(spare_.at, has_spare ? links_.effort().next_at(now) : kLongAgo))) return;
   const Link& feeder = *links_.feeder();
   const bool by_udp = feeder.carrier == kWebTransport && may_use_webtransport(now, false);
   if (!by_udp && !config_.has_websocket) return;
@@ -241,21 +248,23 @@ bool Dialer::has_long_sought_spare() const {
   return kRace * (1 << std::min(spare_.count, 16)) > kLongestWait;
 }
 
-void Dialer::try_webtransport(Instant now, const std::string& contact) {
-  const bool udp_works = works(now, kWebTransport);
+void Dialer::try_best_carrier(Instant now, const std::string& contact) {
+  const Carrier carrier = links_.best_carrier();
+  // After batches the spares were asked later, and have not been silent for quite as long.
+  const bool udp_works = works(now + Link::kBatchWait, kWebTransport);
   const bool is_under_way = links_.any([&](const Link& link) {
-    if (link.carrier != kWebTransport || !is_same_relay(link.contact, contact)) return false;
+    if (link.carrier != carrier || !is_same_relay(link.contact, contact)) return false;
     // Once UDP has stopped, a second handshake only fails beside the first. Otherwise a slow one is unlucky,
     // and a silent link is to a process that has gone.
     return link.answers(now) || (has_udp_worked_ && !udp_works);
   });
   // Relays that are down may have spent the budget, and this one is up.
   const bool is_first = upgrade_.count == 0 && config_.has_webtransport;
-  if (is_under_way || is_linked(now, contact, kWebTransport) || !alarm_.reached(now, upgrade_.at) ||
-      !(is_first || may_use_webtransport(now, false))) {
+  if (is_under_way || is_linked(now, contact, carrier) || !alarm_.reached(now, upgrade_.at) ||
+      !(carrier == kWebSocket ? config_.has_websocket : is_first || may_use_webtransport(now, false))) {
     return;
   }
-  dial(now, contact, kWebTransport);
+  dial(now, contact, carrier);
   upgrade_.step(now, 2s, 64s);
 }
 
@@ -266,8 +275,9 @@ bool Dialer::works(Instant now, Carrier carrier) const {
 }
 
 bool Dialer::may_use_webtransport(Instant now, bool is_blind) {
-  if (!config_.has_websocket) return !is_blind || alarm_.reached(now, budget_.next_lone_dial_at(now));
-  return config_.has_webtransport && alarm_.reached(now, budget_.next_dial_at(now, is_blind));
+  if (!config_.has_websocket)
+    return !is_blind || alarm_.reached(now, links_.effort().next_lone_handshake_at(now));
+  return config_.has_webtransport && alarm_.reached(now, links_.effort().next_handshake_at(now, is_blind));
 }
 
 bool Dialer::is_linked(Instant now, const std::string& contact, Carrier carrier) const {
@@ -327,7 +337,12 @@ Link& Dialer::dial(Instant now, const std::string& contact, Carrier carrier) {
   const ContactBook::Entry known = contacts_.renewed(contact);
   Link& link = links_.dial(now, known.contact, carrier);
   link.site = known.site;
-  if (carrier == kWebTransport) budget_.on_dialed(now, link.id);
+  const auto under_way = std::ranges::count_if(links_.all(), [&](const Link& each) {
+    return !is_open(each) && each.carrier == carrier && is_same_relay(each.contact, link.contact);
+  });
+  const bool is_running = !has_opened_any_ || (under_way == 1 && now - known.offered_at < kRecent);
+  link.awaited_until = now + (is_running ? kLongestQueue * under_way : kRecent);
+  link.has_place = is_running && under_way == 1 && carrier == kWebSocket;
   return link;
 }
 

@@ -2,7 +2,6 @@
 
 #include "core/viewer/alarm.h"
 #include "core/viewer/failover/contact_book.h"
-#include "core/viewer/failover/dial_budget.h"
 #include "core/viewer/failover/link_set.h"
 #include "core/viewer/viewer.h"
 
@@ -16,8 +15,12 @@ class Dialer {
 
   [[nodiscard]] ContactBook& contacts() { return contacts_; }
   void on_opened(const Link& link) {
-    budget_.on_opened(link.id);
-    if (link.carrier != Carrier::kWebSocket) return;
+    links_.effort().on_opened(link.id);
+    has_opened_any_ = true;
+    if (link.carrier == Carrier::kWebTransport) {
+      has_udp_ever_opened_ = true;
+      return;
+    }
     blind_sockets_.clear();
     unopened_sockets_ = 0;
   }
@@ -25,7 +28,7 @@ class Dialer {
   [[nodiscard]] bool is_spent(const Link& link) const { return link.id == sure_socket_; }
   // From the join endpoint.
   void add_contact(const std::string& contact);
-  void on_network_proven() { budget_.on_network_proven(); }
+  void on_network_proven() { links_.effort().on_network_proven(); }
   // For a connection that has just opened. If there would be too many, it closes the one of least use.
   void make_room(Instant now);
 
@@ -56,10 +59,13 @@ class Dialer {
   void find_spare(Instant now, const SpareChoice& choose);
   // Its waits between such dials have grown to their longest, so the trouble is not a passing one.
   [[nodiscard]] bool has_long_sought_spare() const;
-  void try_webtransport(Instant now, const std::string& contact);
+  void try_best_carrier(Instant now, const std::string& contact);
   // The relay did not know the viewer, so no silence of that relay's shows that UDP has stopped.
-  void on_new_seat() { has_udp_worked_ = false; }
-  void on_webtransport_seated() {
+  void on_new_seat() {
+    has_udp_worked_ = false;
+    if (has_udp_ever_opened_) upgrade_ = {};
+  }
+  void on_best_carrier() {
     upgrade_.count = 0;
     has_udp_worked_ = true;
   }
@@ -98,7 +104,6 @@ class Dialer {
   LinkSet& links_;
   Alarm& alarm_;
   ContactBook contacts_;
-  DialBudget budget_;
   Instant redial_feeder_at_ = kLongAgo;
   Instant searches_from_ = kLongAgo;
   Instant heard_at_ = kNever;  // from any relay, or else when it first searched
@@ -113,6 +118,8 @@ class Dialer {
   Backoff spare_;
   Backoff upgrade_;
   bool has_udp_worked_ = false;
+  bool has_udp_ever_opened_ = false;
+  bool has_opened_any_ = false;
 };
 
 }  // namespace holdfast::inline core

@@ -1,5 +1,7 @@
 #include "core/viewer/failover/feeder_choice.h"
 
+#include <utility>
+
 namespace holdfast::inline core {
 namespace {
 
@@ -24,11 +26,14 @@ void FeederChoice::put_off(Instant now, Link& link) {
 void FeederChoice::on_wait_ack(Instant now, Link& link, const wire::WaitAck& ack, Duration ping) {
   const Link* feeder = set_.feeder();
   // At the counter, one stream of reports does for both jobs.
-  const bool is_nearer = feeder != nullptr && !set_.is_at_feeder(link) && link.carrier <= feeder->carrier &&
-                         (ping + kMuchNearer < feeder->round_trip ||
-                          (counter_.is_at(link) && link.round_trip < feeder->round_trip + kMuchNearer / 2));
+  const bool is_nearer =
+      feeder != nullptr && !set_.is_at_feeder(link) && set_.has_as_good_a_carrier(link, *feeder) &&
+      (ping + kMuchNearer < feeder->round_trip || (counter_.is_at(link) && !link.seat.is_left_for_home &&
+                                                   link.round_trip < feeder->round_trip + kMuchNearer / 2));
+  // Behind a queue, `ping` is only a guess.
+  const bool is_as_late = is_nearer && link.was_slow() && link.answer_took > feeder->round_trip / 2;
   const bool is_guess = ping < set_.long_round_trip();
-  if (!is_nearer || is_guess || !ack.ready || ack.starved || ack.cut_off || !link.answers(now))
+  if (!is_nearer || is_guess || is_as_late || !ack.ready || ack.starved || ack.cut_off || !link.answers(now))
     link.no_better_at = std::max(link.no_better_at, now);
 }
 
@@ -51,7 +56,7 @@ void FeederChoice::poll(Instant now) {
     // So far the other relay has been first with each frame.
     if (!is_stalled(now, *feeder)) link.seat.fed_at = now;
     set_.feed_from(link);
-    changed_at_ = now;
+    is_restless_ = std::exchange(changed_at_, now) > now - 8 * kSteady;
   }
   for (Link& link : set_.all()) {
     if (link.state == State::kSeated && &link != set_.feeder() && !is_worth_its_seat(now, link))
@@ -87,7 +92,7 @@ bool FeederChoice::is_worth_its_seat(Instant now, const Link& link) {
   // one.
   if (feeder.seat.arrivals.answered_at() <= changed_at_ && !is_silent(now, link)) return true;
   // The next counter would have to send another key.
-  if (counter_.is_at(link) && !counter_.is_keyed() &&
+  if (counter_.is_at(link) && !counter_.is_keyed() && !link.seat.is_left_for_home &&
       !alarm_.reached(now, link.seat.key_piece_at + Link::kPatience))
     return true;
   // A feeder that trickles ends each stall, and yet the frames stay late.
@@ -103,7 +108,9 @@ bool FeederChoice::is_worth_its_seat(Instant now, const Link& link) {
 
 void FeederChoice::give_up_seat(Instant now, Link& link) {
   set_.wait(now, link);
-  put_off(now, link);
+  // While another relay feeds it, a fault of its counter leaves it out of the membership unnoticed. So it
+  // goes back soon, unless it has tried that lately.
+  if (is_restless_ || !counter_.is_at(link)) put_off(now, link);
   if (link.is_giving_up()) link.refused_at = now;
 }
 
@@ -115,7 +122,7 @@ void FeederChoice::ask_preferred(Instant now) {
     // answered a later message.
     const auto has_outlived_it = [&](const Link& other) {
       return other.state == State::kSeated && is_same_relay(other.contact, link.contact) &&
-             other.carrier <= link.carrier &&
+             set_.has_as_good_a_carrier(other, link) &&
              other.seat.arrivals.answered_at() > link.hello_at + wire::kEchoTick;
     };
     if (set_.is_at_seat(link) ? set_.any(has_outlived_it)
@@ -127,28 +134,29 @@ void FeederChoice::ask_preferred(Instant now) {
   const auto preferred = std::ranges::find_if(set_.all(), [&](const Link& link) {
     return link.state == State::kWaiting && is_preferred(link) && link.answers(now);
   });
-  if (is_settled && preferred != set_.all().end()) set_.ask(now, *preferred);
+  if (is_settled && preferred != set_.all().end() && alarm_.reached(now, set_.effort().next_at(now)))
+    set_.ask(now, *preferred);
 }
 
 // The new connection takes the seat over once it has carried a message of full size. It is in most need of
 // that when it stalls, since TCP is slow to mend a loss.
 // Not only the feeder's seat is moved, since a key from the counter is as slow on TCP as frames are, and so
 // are those of a relay that stands in for a silent feeder.
-void FeederChoice::keep_webtransport(Instant now) {
+void FeederChoice::keep_best_carrier(Instant now) {
   if (set_.feeder() == nullptr) return;
-  const auto on_tcp = std::ranges::find_if(set_.all(), [&](const Link& each) {
-    return each.state == State::kSeated && each.carrier != Carrier::kWebTransport &&
+  const auto on_other = std::ranges::find_if(set_.all(), [&](const Link& each) {
+    return each.state == State::kSeated && each.carrier != set_.best_carrier() &&
            (&each == set_.feeder() || counter_.is_at(each) || is_silent(now, *set_.feeder()));
   });
-  if (on_tcp == set_.all().end()) {
-    if (set_.feeder()->answers(now)) dialer_.on_webtransport_seated();
+  if (on_other == set_.all().end()) {
+    if (set_.feeder()->answers(now)) dialer_.on_best_carrier();
     return;
   }
-  if (is_silent(now, *on_tcp)) return;
-  const std::string contact = on_tcp->contact;
-  dialer_.try_webtransport(now, contact);
+  if (is_silent(now, *on_other)) return;
+  const std::string contact = on_other->contact;
+  dialer_.try_best_carrier(now, contact);
   const auto link = std::ranges::find_if(set_.all(), [&](const Link& each) {
-    return each.state == State::kWaiting && each.is_probed && each.carrier == Carrier::kWebTransport &&
+    return each.state == State::kWaiting && each.is_probed && each.carrier == set_.best_carrier() &&
            is_same_relay(each.contact, contact);
   });
   if (link != set_.all().end()) set_.ask(now, *link);

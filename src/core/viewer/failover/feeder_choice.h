@@ -17,7 +17,7 @@ class FeederChoice {
 
   void poll(Instant now);
   void ask_preferred(Instant now);
-  void keep_webtransport(Instant now);
+  void keep_best_carrier(Instant now);
   void give_up_seat(Instant now, Link& link);
 
   // It has been well and better than the feeder in each of its answers for a while.
@@ -37,6 +37,7 @@ class FeederChoice {
   Dialer& dialer_;
   const Counter& counter_;
   Alarm& alarm_;
+  bool is_restless_ = false;       // the last two changes of feeder were close together
   Instant changed_at_ = kLongAgo;  // the feeder
 };
 

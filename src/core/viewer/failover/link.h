@@ -29,13 +29,16 @@ struct Seating {
   Instant resumed_at = kLongAgo;   // when packets came again after a pause
   Instant woken_at = kLongAgo;     // before this, the viewer itself was not running
   Instant passed_at = kLongAgo;    // when a piece of full size or a spine frame last got through
+  std::uint64_t lost = 0;          // packets
   std::uint64_t lost_since = 0;    // packets, since then
   std::uint32_t holes_since = 0;   // runs of them
   Instant led_at = kLongAgo;       // when it last completed a frame that the feeder had not begun
   Instant told_at = kLongAgo;      // when feedback was last sent
   std::array<Instant, 32> told{};  // and the times before
   std::size_t told_count = 0;
-  std::uint32_t asked_fps = 0;  // zero for every frame
+  Duration least_round_trip = Duration::max();
+  bool is_left_for_home = false;  // `notice.leave` is the viewer's own wish
+  std::uint32_t asked_fps = 0;    // zero for every frame
   ArrivalLog arrivals;
   FeedbackTimer feedback;
   int repeats = 0;  // of the newest confirmation, still to send
@@ -55,11 +58,16 @@ struct Link {
 
   // Frames that are this overdue are asked of the spare. Nothing is declared dead by it.
   static constexpr Duration kStall = 100ms;
+  static constexpr Duration kBatchWait = 30ms;
   static constexpr Duration kSilence = 300ms;
+  // Any slower answer has waited in a queue.
+  static constexpr Duration kLongestRoundTrip = 1s;
   // A relay that is back within this time has kept its session, and a viewer that waited needs no key.
   static constexpr Duration kPatience = 1500ms;
   // A relay that has turned the viewer away would say the same for this long.
   static constexpr Duration kRefusalMemory = 750ms;
+  // Beyond the quickest, and more than most jitter.
+  static constexpr Duration kSlowAnswer = 75ms;
   // The wait for the encoder's limiter, and the time to make a key and pass it on.
   static constexpr Duration kLongestKeyWait = 2300ms;
 
@@ -91,6 +99,19 @@ struct Link {
 
   [[nodiscard]] bool answers(Instant now) const { return state != State::kDialing && now < silent_from(); }
 
+  // Its answers take long, or one is overdue, so frames would be no quicker this way.
+  [[nodiscard]] bool is_sluggish(Instant now) const {
+    return was_slow() || timed.sent_at < now - quickest_answer - kSlowAnswer;
+  }
+  [[nodiscard]] bool was_slow() const { return answer_took > quickest_answer + kSlowAnswer; }
+
+  void time_answer(Instant now, std::uint64_t to_hello) {
+    if (to_hello != hello && (timed.sent_at == kNever || to_hello < timed.number)) return;
+    answer_took = now - (to_hello == hello ? hello_at : timed.sent_at);
+    quickest_answer = std::min(quickest_answer, answer_took);
+    timed = {};
+  }
+
   void on_answer(Instant now) {
     heard_at = replied_at = now;
     unanswered_since = kNever;
@@ -107,7 +128,9 @@ struct Link {
     const Duration pause = has_picture ? round_trip + 50ms + thinned : kLongestKeyWait;
     // One lost report must not look like a relay that does not hear.
     const Instant excused_until = std::clamp(answer_due_at() + 60ms, seat.fed_at, seat.fed_at + pause);
-    return std::max(std::min(heard_at, excused_until), seat.woken_at) + (has_picture ? kStall : 2 * kStall);
+    // The next batch is due a frame later than a single frame would be.
+    const Instant idle_from = std::min(heard_at, excused_until) + (seat.notice.batches ? kBatchWait : 0ms);
+    return std::max(idle_from, seat.woken_at) + (has_picture ? kStall : 2 * kStall);
   }
 
   // It may still send frames, but the viewer should find another feeder.
@@ -132,7 +155,9 @@ struct Link {
   std::uint16_t site = 0;  // zero if it is not known
   Instant no_better_at;    // when it was last found to be no better than the feeder
 
-  Instant dialed_until = kNever;  // it is given up if it has not opened by then
+  Instant awaited_until = kLongAgo;  // until then it may be in a queue, so that relay is not dialed again
+  bool has_place = false;            // in that queue, ahead of any later dial
+  Instant dialed_until = kNever;     // it is given up if it has not opened by then
 
   // While it waits or asks.
   std::uint64_t sequence_base = 0;
@@ -140,14 +165,22 @@ struct Link {
   Instant hello_at = kLongAgo;
   Instant unanswered_since = kNever;
   Instant next_hello_at = kLongAgo;
+  struct TimedHello {
+    std::uint64_t number = 0;
+    Instant sent_at = kNever;
+  } timed;                 // behind a long queue, the newest is never the one that is answered
+  Duration answer_took{};  // the newest
+  Duration quickest_answer = kSilence;
   Instant replied_at = kLongAgo;
   Instant refused_at = kLongAgo;
-  bool is_ready = true;        // by the relay's word, until it says otherwise
-  bool counts_viewer = false;  // by the same
-  bool holds_seat = false;     // it gave one, and lacked only a key
-  bool is_probed = false;      // a message of full size has come
-  bool is_timed = false;       // its round trip is no longer a guess
-  bool is_replaced = false;    // another connection has been dialed in this silence
+  Instant met_queue_at = kNever;  // by a seat in another site, and it may not be the viewer's own
+  int prompt_pings = 0;           // in a row, while it is being sounded
+  bool is_ready = true;           // by the relay's word, until it says otherwise
+  bool counts_viewer = false;     // by the same
+  bool holds_seat = false;        // it gave one, and lacked only a key
+  bool is_probed = false;         // a message of full size has come
+  bool is_timed = false;          // its round trip is no longer a guess
+  bool is_replaced = false;       // another connection has been dialed in this silence
 
   Seating seat;
 };

@@ -24,6 +24,15 @@ bool LinkSet::is_at_seat(const Link& link) const {
   });
 }
 
+bool LinkSet::is_stale_welcome(Instant now, const Link& link, const wire::Notice& notice) const {
+  return link.state == State::kAsking && any([&](const Link& other) {
+           const wire::Notice& newest = other.seat.notice;
+           return other.state == State::kSeated && newest.relay == notice.relay &&
+                  newest.epoch == notice.epoch && newest.source_now > notice.source_now &&
+                  other.seat.noticed_at > std::max(link.since, now - Link::kPatience);
+         });
+}
+
 Link* LinkSet::find(ConnectionId id) {
   const auto found = std::ranges::find(links_, id, &Link::id);
   return found == links_.end() ? nullptr : &*found;
@@ -35,6 +44,7 @@ Duration LinkSet::long_round_trip() const {
 
 Link& LinkSet::dial(Instant now, const std::string& contact, Carrier carrier) {
   Link& link = links_.emplace_back(now, ConnectionId{++dialed_}, contact, carrier);
+  effort_.on_tried(now, carrier == Carrier::kWebTransport ? std::optional(link.id) : std::nullopt);
   host_.connect(link.id, link.contact, carrier);
   return link;
 }
@@ -50,6 +60,7 @@ void LinkSet::wait(Instant now, Link& link) {
 // The new base tells this seat's packets from the late ones of the last.
 void LinkSet::ask(Instant now, Link& link) {
   enter(now, link, State::kAsking);
+  effort_.on_tried(now);
   if (link.hello != 0) link.sequence_base += link.seat.arrivals.newest() + kSequenceGap;
   link.seat = Seating(now);
 }
@@ -71,6 +82,8 @@ void LinkSet::seat(Instant now, Link& link) {
     link.seat.key_piece_at = former->seat.key_piece_at;  // the key goes on over this link
     may_resume ? wait(now, *former) : close(*former);
   }
+  link.timed = {};
+  if (&link != feeder_) effort_.on_tried(now);
   enter(now, link, State::kSeated);
   link.seat.fed_at = link.seat.passed_at = now;
   link.seat.feedback.request(now);

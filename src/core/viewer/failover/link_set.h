@@ -2,6 +2,7 @@
 
 #include <list>
 
+#include "core/viewer/failover/effort.h"
 #include "core/viewer/failover/link.h"
 #include "core/viewer/viewer_host.h"
 
@@ -11,9 +12,10 @@ namespace holdfast::inline core {
 // sends frames beside it for a moment, on trial.
 class LinkSet {
  public:
-  LinkSet(ViewerId viewer, ViewerHost& host, Recorder& recorder)
-      : viewer_(viewer), host_(host), recorder_(recorder) {}
+  LinkSet(ViewerId viewer, Random random, ViewerHost& host, Recorder& recorder)
+      : viewer_(viewer), host_(host), recorder_(recorder), effort_(random) {}
 
+  [[nodiscard]] Effort& effort() { return effort_; }
   [[nodiscard]] std::list<Link>& all() { return links_; }
   [[nodiscard]] const std::list<Link>& all() const { return links_; }
   [[nodiscard]] Link* feeder() const { return feeder_; }
@@ -23,12 +25,21 @@ class LinkSet {
   [[nodiscard]] bool may_have_taken_seat(const Link& link) const {
     return link.state == Link::State::kAsking && is_at_seat(link);
   }
+  // It was held up on its way, and another connection has had that seat since.
+  [[nodiscard]] bool is_stale_welcome(Instant now, const Link& link, const wire::Notice& notice) const;
   Link* find(ConnectionId id);
 
   // No round trip of this viewer's can be shorter than the least of these.
   void note_round_trip(Duration at_most) { quickest_ = std::min(quickest_, at_most); }
+  [[nodiscard]] Duration quickest() const { return quickest_; }
   // Zero, unless all that were noted are so long that no lost packet or queue is likely to explain them.
   [[nodiscard]] Duration long_round_trip() const;
+
+  [[nodiscard]] Carrier best_carrier() const { return best_carrier_; }
+  void prefer(Carrier carrier) { best_carrier_ = carrier; }
+  [[nodiscard]] bool has_as_good_a_carrier(const Link& link, const Link& other) const {
+    return link.carrier == best_carrier_ || link.carrier == other.carrier;
+  }
 
   Link& dial(Instant now, const std::string& contact, Carrier carrier);
   void wait(Instant now, Link& link);
@@ -57,18 +68,18 @@ class LinkSet {
   }
 
  private:
-  static constexpr Duration kLongestRoundTrip = 1s;
-
   void enter(Instant now, Link& link, Link::State state);
   void unseat(const Link& link);
 
   ViewerId viewer_;
   ViewerHost& host_;
   Recorder& recorder_;
+  Effort effort_;
   std::list<Link> links_;
   Link* feeder_ = nullptr;
+  Carrier best_carrier_ = Carrier::kWebTransport;
   std::uint64_t dialed_ = 0;
-  Duration quickest_ = kLongestRoundTrip;
+  Duration quickest_ = Link::kLongestRoundTrip;
 };
 
 }  // namespace holdfast::inline core

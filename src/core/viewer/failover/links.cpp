@@ -3,15 +3,17 @@
 #include <ranges>
 #include <utility>
 
+#include "core/repair/room.h"
+#include "core/wire/viewer_timing.h"
 namespace holdfast::inline core {
 namespace {
 
 using State = Link::State;
 
 constexpr Duration kPing = 1s;
-constexpr Duration kCounterPing = 75ms;
-// By then a relay has freed the seat, and a browser has given up the handshake.
-constexpr Duration kGiveUp = 10s;
+constexpr Duration kLongestPlace = 60s;
+constexpr Duration kQueueAbroad = 40ms;
+constexpr Duration kRestAfterFullHome = 10s;
 
 }  // namespace
 
@@ -19,7 +21,7 @@ Links::Links(const ViewerConfig& config, const Playout& playout, ViewerHost& hos
     : config_(config),
       playout_(playout),
       host_(host),
-      set_(config.id, host, recorder),
+      set_(config.id, Random(config.seed).fork(1), host, recorder),
       dialer_(config, set_, alarm_),
       refusals_(config, playout, set_, dialer_.contacts(), alarm_, recorder),
       pass_(config.pass) {}
@@ -36,6 +38,14 @@ void Links::on_opened(Instant now, Link& link) {
     set_.close(link);
     return;
   }
+  // Later dials only stood in for one that might have been lost. A relay shakes no hand that has been
+  // withdrawn.
+  if (std::exchange(link.has_place, false)) {
+    set_.close_if([&](const Link& other) {
+      return other.state == State::kDialing && other.id > link.id && other.carrier == link.carrier &&
+             is_same_relay(other.contact, link.contact);
+    });
+  }
   dialer_.make_room(now);
   const Link* feeder = set_.feeder();
   const Duration guess = (now - link.since) / (link.carrier == Carrier::kWebTransport ? 2 : 3);
@@ -45,13 +55,18 @@ void Links::on_opened(Instant now, Link& link) {
   set_.note_round_trip(guess);
   link.round_trip = std::min({guess, Link::kSilence, is_jammed ? feeder->round_trip : guess});
   link.heard_at = now;
+  // After a relay's restart, each round trip on a young TCP connection is felt.
+  link.is_probed =
+      link.carrier == Carrier::kWebTransport && do_large_datagrams_pass_ && set_.is_at_seat(link);
   set_.wait(now, link);
 }
 
 void Links::on_closed(Instant now, Link& link) {
   // A proxy may have reset it. The relay then still counts the viewer, and another would have to send a key.
-  if (link.carrier == Carrier::kWebSocket && link.counts_viewer && counter_.is_at(link))
-    dialer_.on_counter_reset(link.contact);
+  const bool may_be_reset = link.carrier == Carrier::kWebSocket && link.counts_viewer && counter_.is_at(link);
+  // A drain has run out of time, since no other relay had a seat. The restarted relay will have one.
+  const bool had_nowhere_to_go = &link == set_.feeder() && link.seat.notice.leave;
+  if (may_be_reset || had_nowhere_to_go) dialer_.on_counter_reset(link.contact);
   set_.forget(link);
   alarm_.set(now);
 }
@@ -61,6 +76,7 @@ void Links::on_wait_ack(Instant now, Link& link, const wire::WaitAck& ack) {
   const Link* feeder = set_.feeder();
   // From afar, the answer to the newest hello follows that to an earlier one.
   const Duration ping = ack.hello == link.hello ? now - link.hello_at : link.round_trip;
+  link.time_answer(now, ack.hello);
   if (ack.hello == link.hello) {
     if (ping < Link::kPatience) refusals_.on_witness(now);
     const bool is_own_link_clear = feeder != nullptr && feeder->is_prompt(now);
@@ -79,14 +95,19 @@ void Links::on_wait_ack(Instant now, Link& link, const wire::WaitAck& ack) {
     queue_ = link.id;
   }
   link.counts_viewer = ack.member;
-  link.is_probed = link.is_probed || !ack.padding.empty() || link.carrier == Carrier::kWebSocket;
+  if (carriers_.is_sounding(link)) link.prompt_pings = ack.hello == link.hello ? link.prompt_pings + 1 : 0;
+  link.is_probed = link.carrier == Carrier::kWebSocket ? !carriers_.is_sounding(link)
+                                                       : link.is_probed || !ack.padding.empty();
+  if (link.carrier == Carrier::kWebTransport && !ack.padding.empty()) do_large_datagrams_pass_ = true;
   counter_.on_wait_ack(now, link, ack);
-  link.next_hello_at = counter_.needs(link) ? link.hello_at + kCounterPing : now + kPing;
+  link.next_hello_at =
+      counter_.needs(link) || carriers_.is_sounding(link) ? link.hello_at + wire::kIdleReport : now + kPing;
   alarm_.set(now);
 }
 
 void Links::on_notice(Instant now, Link& link, const wire::Notice& notice) {
   if (notice.sequence < link.seat.notice.sequence) return;
+  if (set_.is_stale_welcome(now, link, notice)) return set_.ask(now, link);
   if (notice.no_key) {
     on_no_key(now, link);
     return;
@@ -115,9 +136,14 @@ void Links::on_notice(Instant now, Link& link, const wire::Notice& notice) {
     }
   }
   if (notice.audience.viewers > 0) audience_ = notice.audience;
-  counter_.on_notice(now, link, notice);
+  weigh_going_home(now, link);
+  counter_.on_notice(now, link, link.seat.notice);
+  if (&link == set_.feeder()) carriers_.on_notice(now, link, playout_.counts().verified);
   if (link.state == State::kAsking) {
-    if (!notice.keyed) dialer_.on_new_seat();
+    if (!notice.keyed || set_.feeder() == nullptr) dialer_.on_new_seat();
+    if (link.carrier == Carrier::kWebSocket &&
+        (notice.keyed || set_.any(std::mem_fn(&Link::drops_large_packets))))
+      do_large_datagrams_pass_ = false;
     // One relay at a time is on trial.
     for (Link& other : set_.all()) {
       if (set_.is_at_feeder(link) || other.state != State::kSeated || &other == set_.feeder() ||
@@ -132,6 +158,27 @@ void Links::on_notice(Instant now, Link& link, const wire::Notice& notice) {
     refusals_.on_seated(now);
   }
   alarm_.set(now);
+}
+
+// The way between two sites may be thin, and those whom a fault has sent across it would go on filling it.
+void Links::weigh_going_home(Instant now, Link& link) {
+  Seating& seat = link.seat;
+  if (link.site == home_site_ || link.state != State::kSeated) return;
+  seat.least_round_trip = std::min(seat.least_round_trip, seat.notice.round_trip);
+  if (seat.notice.round_trip > seat.least_round_trip + kQueueAbroad)
+    link.met_queue_at = std::min(link.met_queue_at, now);
+  if (set_.any([&](const Link& each) {
+        return each.site == home_site_ && each.state == State::kWaiting && each.was_slow() &&
+               each.answer_took < 2 * seat.notice.round_trip;
+      }))
+    link.met_queue_at = kNever;
+  const auto is_way_home = [&](const Link& each) {
+    return each.site == home_site_ && each.replied_at - each.answer_took > link.met_queue_at &&
+           each.is_ready && each.answers(now) && !each.was_slow() && !each.is_giving_up() &&
+           each.refused_at < now - kRestAfterFullHome;
+  };
+  seat.is_left_for_home = !seat.notice.leave && link.met_queue_at != kNever && set_.any(is_way_home);
+  seat.notice.leave = seat.notice.leave || seat.is_left_for_home;
 }
 
 void Links::on_sent_elsewhere(Instant now, Link& link, const wire::Refusal& refusal) {
@@ -155,6 +202,11 @@ void Links::on_refusal(Instant now, Link& link, const wire::Refusal& refusal) {
     ContactBook& contacts = dialer_.contacts();
     for (const wire::Offer& offer : refusal.offers)
       contacts.add(now, contacts.with_pins(offer.contact), offer.location.site);
+    // One that is too busy to help is not asked again and again.
+    if (set_.feeder() != nullptr && refusal.retry_after > Duration{} && !set_.is_at_seat(link)) {
+      set_.wait(now, link);
+      link.refused_at = now;
+    }
     if (set_.feeder() != nullptr) return;
     // Relays with nothing take turns, since any of them may be the first to have the stream again.
     for (Link& other : set_.all()) {
@@ -177,7 +229,7 @@ void Links::on_refusal(Instant now, Link& link, const wire::Refusal& refusal) {
   link.refused_at = now;
   link.holds_seat = false;
   // The relay reserves a seat for it, until it hears that none is needed.
-  if (need_ != Need::kNothing) link.next_hello_at = now + (counter_.needs(link) ? kCounterPing : kPing);
+  if (need_ != Need::kNothing) link.next_hello_at = now + (counter_.needs(link) ? wire::kIdleReport : kPing);
   alarm_.set(now);
   refusals_.on_refusal(now, refusal, need_ == Need::kFrames);
   // The map may lack the other side of a split.
@@ -207,13 +259,12 @@ bool Links::is_queued_at(Instant now, const Link& link) const {
 void Links::on_no_key(Instant now, Link& link) {
   link.on_answer(now);
   set_.wait(now, link);
-  link.refused_at = now;
   alarm_.set(now);
   // The relay keeps a watcher's seat for as long as this connection waits.
   link.holds_seat = refusals_.has_watched();
   // A seat that led to no picture must not put it on a level with those who watch.
   if (!refusals_.has_watched()) pass_ = {};
-  refusals_.on_no_key(now);
+  refusals_.on_no_key(now, link);
   dialer_.begin_search(now);
 }
 
@@ -267,7 +318,8 @@ void Links::poll(Instant now) {
   if (refusals_.answer() && now < refusals_.retry_at()) keep_one_place();
   set_.close_if([&](const Link& link) {
     return !set_.may_have_taken_seat(link) &&
-           alarm_.reached(now, std::max(link.heard_at, link.seat.woken_at) + kGiveUp);
+           alarm_.reached(now, std::max(link.heard_at, link.seat.woken_at) +
+                                   (link.has_place ? kLongestPlace : wire::kSeatSilence));
   });
 
   const Need before = std::exchange(need_, find_need(now));
@@ -286,7 +338,7 @@ void Links::poll(Instant now) {
       begin_search(now);
     if (!refusals_.makes_do(now)) {
       ask_next(now);
-      dialer_.search(now);
+      if (restraint_.may_search(now)) dialer_.search(now);
     }
     if (need_ == Need::kFrames) dialer_.probe_silence(now);
   } else {
@@ -302,7 +354,7 @@ void Links::poll(Instant now) {
         std::ranges::find_if(set_.all(), [&](const Link& link) { return counter_.is_at(link); });
     if (counter != set_.all().end()) dialer_.replace_if_shut(now, *counter);
   }
-  choice_.keep_webtransport(now);
+  choice_.keep_best_carrier(now);
   for (Link& link : set_.all()) {
     if (speaks(now, link) && alarm_.reached(now, link.next_hello_at)) say_hello(now, link);
   }
@@ -339,6 +391,7 @@ void Links::ask_next(Instant now) {
   std::vector<Link*> waiting;
   for (Link& link : set_.all()) {
     if (link.state != State::kWaiting) continue;
+    if (need_ == Need::kMove && set_.feeder()->seat.is_left_for_home && link.site != home_site_) continue;
     const bool is_offered_since = dialer_.contacts().renewed(link.contact).redirected_at > link.refused_at;
     if (now < refusals_.retry_at() && !(is_offered_since && link.refused_at == kLongAgo)) continue;
     // The last relay to refuse it would have named this one if anything had changed there.
@@ -355,8 +408,9 @@ void Links::ask_next(Instant now) {
     // The counter was heard a moment ago, and any other may have stopped since its last ping.
     std::ranges::stable_sort(waiting, {}, [&](const Link* link) {
       const bool is_overdue = link->unanswered_since < now - link->round_trip * 5 / 4;
-      return std::tuple(!link->answers(now), is_overdue, !link->is_ready, link->carrier,
-                        link->site != home_site_, !counter_.is_at(*link), link->round_trip);
+      return std::tuple(!link->answers(now), is_overdue, !link->is_ready,
+                        link->carrier != set_.best_carrier(), link->site != home_site_,
+                        !counter_.is_at(*link), link->round_trip);
     });
   } else {
     std::ranges::stable_sort(waiting, {}, &Link::refused_at);
@@ -375,7 +429,7 @@ void Links::ask_next(Instant now) {
       if (set_.is_at_feeder(link) && now - playout_.last_displayed_at() < Link::kPatience) return false;
       return !alarm_.reached(now, other.since + other.round_trip + Link::kStall);
     };
-    if (set_.any(is_in_the_way)) continue;
+    if (set_.any(is_in_the_way) || !restraint_.may_ask(now, link)) continue;
     set_.ask(now, link);
     // From very far a spare is of no help in a stall, but a viewer that must move has to wait for its
     // answers.
@@ -390,7 +444,8 @@ bool Links::speaks(Instant now, const Link& link) {
   // It would take the seat from a connection that is as good.
   return !set_.any([&](const Link& other) {
     return other.state == State::kSeated && is_same_relay(other.contact, link.contact) &&
-           other.carrier <= link.carrier && !choice_.is_silent(now, other) && !other.drops_large_packets();
+           set_.has_as_good_a_carrier(other, link) && !choice_.is_silent(now, other) &&
+           !other.drops_large_packets();
   });
 }
 
@@ -416,7 +471,8 @@ void Links::say_hello(Instant now, Link& link) {
       .home_site = home_site_,
       .pass = pass_,
       .waits = waits,
-      .padded = waits && !link.is_probed && link.carrier == Carrier::kWebTransport,
+      .padded =
+          waits && (link.carrier == Carrier::kWebTransport ? !link.is_probed : carriers_.is_sounding(link)),
       .has_seat = has_seat,
       .stalled = need_ == Need::kFrames || !(waits || by_choice || need_ == Need::kMove),
       .by_choice = by_choice,
@@ -425,6 +481,7 @@ void Links::say_hello(Instant now, Link& link) {
       .is_queued_elsewhere =
           link.id != queue_ && set_.any([&](const Link& each) { return is_queued_at(now, each); }),
       .was_refused = refusals_.answer().has_value(),
+      .longest_batch = static_cast<std::uint8_t>(config_.takes_long_batches ? kLongBurst : kShortBurst),
       .audience = hears_feeder && !feeder->seat.notice.starved ? wire::Audience{} : audience_,
       .report = next_report(now, link)};
   host_.send(link.id, wire::write(hello).view());
@@ -432,13 +489,14 @@ void Links::say_hello(Instant now, Link& link) {
   // waiting at a full relay, and must not ask faster when it slows down.
   link.unanswered_since = std::min(link.unanswered_since, now);
   const Duration unanswered = now - (waits ? link.unanswered_since : link.since);
-  const Duration ping = counter_.needs(link) ? kCounterPing : link.round_trip + Link::kStall;
+  const Duration ping = counter_.needs(link) ? wire::kIdleReport : link.round_trip + Link::kStall;
   const Duration least = refusals_.answer() ? Link::kSilence : waits ? ping : 30ms;
   const Duration longest = unanswered > Link::kPatience ? Link::kSilence : Link::kSilence / 2;
   const bool is_first = !waits && !refusals_.answer() && unanswered == Duration{};
   link.next_hello_at = now + (is_first ? 8ms : std::max(least, std::min(unanswered / 4, longest)));
   link.hello = hello.report.number;
   link.hello_at = now;
+  if (waits && link.timed.sent_at == kNever) link.timed = {link.hello, now};
   alarm_.set(link.next_hello_at);
 }
 
@@ -451,6 +509,10 @@ wire::ViewerReport Links::next_report(Instant now, const Link& link) {
   report.time_left = playout_.absence().time_left(now);
   report.least_term = playout_.least_term(now, link.seat.notice.epoch, link.seat.source_now(now));
   report.least_term_epoch = wire::epoch_tag(link.seat.notice.epoch);
+  if (report.asks_for_key && begun_key_.tag.epoch == wire::epoch_tag(report.confirmed.epoch)) {
+    report.begun_key = begun_key_.tag.id;
+    report.key_blocks = begun_key_.whole_blocks;
+  }
   return report;
 }
 

@@ -2,8 +2,11 @@
 
 #include <optional>
 
+#include "core/repair/assembler.h"
+#include "core/viewer/failover/carrier_choice.h"
 #include "core/viewer/failover/feeder_choice.h"
 #include "core/viewer/failover/refusals.h"
+#include "core/viewer/failover/restraint.h"
 #include "core/viewer/failover/spares.h"
 #include "core/viewer/playout/playout.h"
 
@@ -23,6 +26,7 @@ class Links {
   void on_refusal(Instant now, Link& link, const wire::Refusal& refusal);
   void on_frame(Instant now, Link& link, const FrameHeader& frame);
   void on_key_piece(Instant now, const Link& link, const wire::FrameTag& key);
+  void set_begun_key(const Assembler::BegunKey& key) { begun_key_ = key; }
   // The viewer's own code did not run for a while, so the silence so far says nothing about the relay.
   void on_woken(Instant now, Instant slept_from);
   void add_contact(const std::string& contact) { dialer_.add_contact(contact); }
@@ -53,6 +57,7 @@ class Links {
   };
 
   void on_sent_elsewhere(Instant now, Link& link, const wire::Refusal& refusal);
+  void weigh_going_home(Instant now, Link& link);
   void on_no_key(Instant now, Link& link);
   Need find_need(Instant now);
   void begin_search(Instant now);
@@ -71,16 +76,20 @@ class Links {
   Counter counter_{set_, alarm_};
   Spares spares_{set_, dialer_, counter_};
   FeederChoice choice_{playout_, set_, dialer_, counter_, alarm_};
+  CarrierChoice carriers_{set_};
   Refusals refusals_;
+  Restraint restraint_{playout_, set_, refusals_, alarm_};
 
   Need need_ = Need::kNothing;
   std::uint64_t reports_ = 0;
   std::uint64_t verified_at_search_ = 0;
   SeatPass pass_;
+  Assembler::BegunKey begun_key_;
   ConnectionId queue_{};  // to the one relay that tells the fleet if it is owed a seat
   wire::Audience audience_;
   std::uint16_t home_site_ = 0;
   std::uint32_t kbps_ = 0;
+  bool do_large_datagrams_pass_ = false;
   bool left_ = false;
 };
 

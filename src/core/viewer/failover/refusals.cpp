@@ -3,14 +3,13 @@
 #include <ranges>
 #include <utility>
 
+#include "core/wire/viewer_timing.h"
+
 namespace holdfast::inline core {
 namespace {
 
 using State = Link::State;
 
-// Longer than any break that must cost nothing and the way back from it. An answer is promised 4 s after a
-// break begins.
-constexpr Duration kFreezeBeforeRefusal = 3s;
 // For a seat or a key to bring a picture.
 constexpr Duration kChanceOfASeat = 2s;
 // Within 10 s a viewer is promised a live picture or a refusal.
@@ -90,14 +89,16 @@ void Refusals::note_no_room(Instant now, const wire::Refusal& refusal) {
   no_room_since_ = stranded_at_ = now;
 }
 
-void Refusals::on_no_key(Instant now) {
+void Refusals::on_no_key(Instant now, Link& link) {
   if (no_key_since_ <= std::max(playout_.last_displayed_at(), retry_at_)) no_key_since_ = now;
   Instant final_at = no_key_since_ + Link::kPatience;
-  // No key that is made after this would give it a picture in time.
-  const Instant due_at = asked_at_ + kAnswerDue - Link::kStall;
-  if (playout_.last_displayed_at() < asked_at_ && no_key_since_ < due_at)
-    final_at = std::min(final_at, due_at);
+  // A request that is under way by then is still waited for.
+  const Instant due_at = asked_at_ + kAnswerDue - Link::kSilence - Link::kStall;
+  if (playout_.last_displayed_at() < asked_at_ && no_key_since_ < due_at + Link::kSilence) final_at = due_at;
   refused_ = {RefusalReason::kNoKey, no_key_since_, final_at, 3s};
+  // It asks once more at the last moment, so that the reason is still true when it is given.
+  const Instant last_call_at = final_at - Link::kStall / 2;
+  link.refused_at = now < last_call_at ? std::min(now, last_call_at - Link::kRefusalMemory) : now;
 }
 
 // Only once in each freeze, since a background tab oversleeps every timer.
@@ -118,12 +119,14 @@ void Refusals::on_seated(Instant now) {
 // asking the relay that had it, which gives the seat back if it wakes.
 void Refusals::hold(Instant now) {
   const Instant frozen_since = std::max(playout_.last_displayed_at(), fed_unseen_at_);
-  Instant final_at = std::max(refused_->final_at, frozen_since + kFreezeBeforeRefusal);
+  Instant final_at = std::max(refused_->final_at, frozen_since + wire::kAlwaysReplayed);
   // Its own relay may still have its seat, and it could not dial that one while it slept.
   final_at = std::max(final_at, woken_at_ + kChanceOfASeat);
   if (const Link* feeder = set_.feeder()) {
     // It has a seat at a relay that is well, so the others' lack of room is not what it is waiting for.
-    if (is_about_seats(refused_->reason) && has_sound_feeder()) {
+    // One that has long had the stream only for moments is not well.
+    const bool flickers = is_stranded() && now - unsound_at_ < Link::kRefusalMemory;
+    if (is_about_seats(refused_->reason) && has_sound_feeder() && !flickers) {
       if (feeder->answers(now)) {
         refused_.reset();
         return;
@@ -137,7 +140,8 @@ void Refusals::hold(Instant now) {
   }
   // Later requests are not waited for, since a chain of redirects always has one under way.
   const auto may_yet_welcome = [&](const Link& link) {
-    return link.state == State::kAsking && link.since <= final_at &&
+    const bool has_long_been_silent = link.unanswered_since < link.since - Link::kPatience;
+    return link.state == State::kAsking && link.since <= final_at && !has_long_been_silent &&
            !alarm_.reached(now, link.since + link.round_trip + Link::kSilence);
   };
   if (!alarm_.reached(now, final_at) || set_.any(may_yet_welcome)) return;
@@ -152,6 +156,10 @@ void Refusals::hold(Instant now) {
   must_record_asking_ = true;
   no_room_since_ = kLongAgo;
   answer_ = std::exchange(refused_, std::nullopt)->reason;
+  // The others' lack of room does not matter to one whose seat is being kept.
+  if (is_about_seats(*answer_) &&
+      set_.any([&](const Link& link) { return link.holds_seat && link.answers(now); }))
+    answer_ = RefusalReason::kNoKey;
   recorder_.record({.kind = EventKind::kRefused, .viewer = config_.id, .count = raw(*answer_)});
 }
 
@@ -173,6 +181,7 @@ void Refusals::watch_feeder(Instant now) {
   const std::uint64_t verified = playout_.counts().verified;
   if (std::exchange(verified_, verified) != verified && !playout_.is_visible()) fed_unseen_at_ = now;
   if (set_.feeder() == nullptr) return;
+  if (!has_sound_feeder()) unsound_at_ = now;
   const Instant answered_at = set_.feeder()->seat.arrivals.answered_at();
   if (std::exchange(answered_at_, answered_at) != answered_at)
     served_at_ = std::min(now, set_.feeder()->heard_at);

@@ -25,7 +25,7 @@ class Refusals {
   void on_search(Instant now);
   // `is_stalled` if the viewer has seats, and none of them brings frames.
   void on_refusal(Instant now, const wire::Refusal& refusal, bool is_stalled);
-  void on_no_key(Instant now);
+  void on_no_key(Instant now, Link& link);
   void on_woken(Instant now, Instant slept_from);
   void on_seated(Instant now);
   // Some relay has answered at once, so the viewer's own link is clear.
@@ -34,6 +34,8 @@ class Refusals {
   void watch_feeder(Instant now);
   // The fleet is full, and its own relay still serves it, so it asks no other for a while.
   bool makes_do(Instant now);
+  // When its feeder last showed that it hears the viewer.
+  [[nodiscard]] Instant served_at() const { return served_at_; }
   [[nodiscard]] Instant refused_at() const { return refused_at_; }
 
   // In this life of its page, or the last.
@@ -86,6 +88,7 @@ class Refusals {
   Instant full_until_ = kLongAgo;
   Instant answered_at_ = kLongAgo;  // the newest of its messages that its feeder is known to have heard
   Instant served_at_ = kLongAgo;    // when that last grew
+  Instant unsound_at_ = kLongAgo;   // when its feeder last lacked the stream
   Instant asked_at_ = kLongAgo;
   Instant woken_at_ = kLongAgo;
   Instant retry_at_ = kLongAgo;

@@ -136,15 +136,15 @@ void Spares::close_others(Instant now, std::uint16_t home_site) {
   const Link* second = proven == 1 && dialer_.has_long_sought_spare() ? stand_in(now) : nullptr;
   if (second == nullptr) declined_.clear();
   const auto is_unwanted = [&](const Link& link) {
-    const bool is_websocket = link.carrier == Carrier::kWebSocket;
+    const bool is_fallback = link.carrier == Carrier::kWebSocket && link.carrier != links_.best_carrier();
     if (link.state == State::kDialing) {
-      return is_websocket && !dialer_.is_spent(link) &&
+      return is_fallback && !dialer_.is_spent(link) &&
              (links_.is_at_seat(link) || (is_full() && !counter_.is_at(link)));
     }
     if (link.state != State::kWaiting || std::ranges::count(kept, &link, &Candidate::link) > 0) return false;
-    // It may be the way back from WebSocket.
+    // It may be the way to the best carrier.
     if (links_.is_at_seat(link)) {
-      return is_websocket || links_.any([&](const Link& seat) {
+      return is_fallback || links_.any([&](const Link& seat) {
         return seat.state == State::kSeated && seat.carrier == link.carrier &&
                is_same_relay(seat.contact, link.contact);
       });

@@ -14,7 +14,8 @@ constexpr Duration kUnserved = 250ms;
 
 }  // namespace
 
-void Absence::on_asked(Instant at) {
+void Absence::on_asked(Instant at, bool holds_refusal) {
+  holds_refusal_ = holds_refusal;
   if (std::exchange(asked_at_, at) == at) return;
   dark_from_ = served_at_ = at;
   due_at_ = at + kAnswerDue;
@@ -43,6 +44,7 @@ void Absence::on_answered(Instant now) {
 }
 
 void Absence::on_key_piece(Instant now) {
+  if (std::exchange(key_piece_at_, now) < now - kUnserved - round_trip_) key_began_at_ = now;
   if (state(now) == State::kDark) due_at_ = std::max(due_at_, now + kUnserved);
 }
 
@@ -58,13 +60,13 @@ void Absence::on_starved(Instant now) {
 
 Absence::State Absence::state(Instant now) const {
   if (now < dark_from_) return State::kShowing;
-  return now < deadline(now) ? State::kDark : State::kOverdue;
+  return holds_refusal_ || now < deadline(now) ? State::kDark : State::kOverdue;
 }
 
 // An encoder that has restarted starves its relays for a moment longer.
 Instant Absence::deadline(Instant now) const {
   if (dark_from_ != asked_at_) return likely_deadline(now);
-  return asked_at_ + kAnswerDue + std::max(starved_for_ - 2 * kUnserved, Duration{}) + 2 * round_trip_;
+  return asked_at_ + kAnswerDue + std::max(starved_for_ - kUnserved / 2, Duration{}) + 2 * round_trip_;
 }
 
 Duration Absence::time_left(Instant now) const {

@@ -19,11 +19,13 @@ class Absence {
     kOverdue,  // it shows whatever it has
   };
 
-  void on_asked(Instant at);
+  // One who holds a refusal has had its answer, and has no deadline until it asks again.
+  void on_asked(Instant at, bool holds_refusal = false);
   void on_displayed(Instant at);
   // A relay was heard that has the stream, or that lacks it.
   void on_served(Instant now);
   void on_starved(Instant now);
+  void on_slept(Duration span) { starved_for_ += span; }
   // A relay shows that it hears the viewer promptly.
   void on_answered(Instant now);
   // The promise adds the time that a key takes.
@@ -35,6 +37,8 @@ class Absence {
   [[nodiscard]] Instant deadline(Instant now) const;
   // What a relay has for a remedy, from when it hears this.
   [[nodiscard]] Duration time_left(Instant now) const;
+  // How long the last key took to arrive.
+  [[nodiscard]] Duration key_time() const { return key_piece_at_ - key_began_at_; }
 
  private:
   [[nodiscard]] Instant likely_deadline(Instant now) const;
@@ -47,10 +51,13 @@ class Absence {
   Instant due_at_ = kLongAgo;
   Instant served_at_ = kLongAgo;
   Instant answered_at_ = kNever;
+  Instant key_began_at_ = kLongAgo;
+  Instant key_piece_at_ = kLongAgo;
   Instant starved_at_ = kLongAgo;
   Duration starved_for_{};
   Duration search_left_{};
   Duration round_trip_{};
+  bool holds_refusal_ = false;
 };
 
 }  // namespace holdfast::inline core

@@ -3,7 +3,6 @@
 namespace holdfast::inline core {
 namespace {
 
-constexpr Duration kFreeze = 250ms;
 constexpr Duration kLiveAge = 900ms;  // its clock may be behind by the way from the relay
 // A run is dated by its term, and by clock readings that were on their way for a while.
 constexpr Duration kAgeError = 500ms;

@@ -37,8 +37,9 @@ class Playout {
   bool on_sound(Instant now, const wire::Sound& sound) { return sound_.add(now, sound_point(now), sound); }
   void on_spine_piece(double still_to_come) { presenter_.on_spine_piece(still_to_come); }
   void withdraw() { store_.withdraw(); }
-  void set_asked_at(Instant at) { presenter_.absence().on_asked(at); }
+  void set_asked_at(Instant at, bool holds_refusal) { presenter_.absence().on_asked(at, holds_refusal); }
   void on_served(Instant now) { presenter_.absence().on_served(now); }
+  void on_slept(Duration span) { presenter_.absence().on_slept(span); }
   void on_key_piece(Instant now) { presenter_.absence().on_key_piece(now); }
   void on_answered(Instant now) { presenter_.absence().on_answered(now); }
   void on_starved(Instant now) { presenter_.absence().on_starved(now); }

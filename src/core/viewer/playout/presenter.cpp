@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "core/wire/viewer_timing.h"
+
 namespace holdfast::inline core {
 namespace {
 
@@ -10,11 +12,7 @@ constexpr Duration kRefreshInterval = 16ms;  // a screen shows no more than this
 constexpr Duration kFrameInterval = 33ms;
 constexpr Duration kReplayInterval = 50ms;
 constexpr Duration kReserve = 200ms;
-constexpr Duration kHoleWait = 40ms;  // for a missing frame, which is lost once a later one is decoded
-constexpr Duration kBreak = 250ms;
-// No relay sends a key to a viewer that is less far behind.
-constexpr Duration kStale = 3s;
-
+constexpr Duration kHoleWait = 40ms;
 }  // namespace
 
 void Presenter::on_notice(Instant now, const wire::Notice& notice, Carrier carrier) {
@@ -50,7 +48,7 @@ std::optional<Duration> Presenter::on_displayed(Instant at, const FrameHeader& h
   const Duration gap = at - std::exchange(displayed_at_, at);
   displayed_ = header.id;
   absence_.on_displayed(at);
-  if (gap_counts_ && !is_replayed(at, header)) usual_gap_ += (std::min(gap, kBreak) - usual_gap_) / 64;
+  if (gap_counts_ && !is_replayed(at, header)) usual_gap_ += (std::min(gap, kFreeze) - usual_gap_) / 64;
   return std::exchange(gap_counts_, true) ? std::optional(gap) : std::nullopt;
 }
 
@@ -62,7 +60,7 @@ void Presenter::set_visible(bool visible) {
 Instant Presenter::due_at(Instant now) const {
   if (const std::optional<Instant> at = restart_at(now)) return *at;
   // A link that carries few frames has longer holes to cover.
-  const Duration longest = std::clamp(2 * usual_gap_, kLongestGap, kBreak);
+  const Duration longest = std::clamp(2 * usual_gap_, kLongestGap, kFreeze);
   // A large frame that is trickling in shows how long the hole will last.
   const Duration rest = from_seconds(still_to_come_ * to_seconds(overdue(now)));
   const Duration hole = std::max(std::min(3 * overdue(now), longest), is_replayed(now, first()) ? 0ms : rest);
@@ -81,10 +79,11 @@ std::optional<Instant> Presenter::restart_at(Instant now) const {
   const Duration round_trip = delay_.round_trip();
   // Once that time has passed, either a fault has put it off or haste cannot keep the promise.
   const Instant due_at = absence_.deadline(now);
-  Instant promised_at = resumed_at_ < due_at + kBreak ? due_at - kRefreshInterval : kNever;
+  Instant promised_at = resumed_at_ < due_at + kFreeze ? due_at - kRefreshInterval : kNever;
   // The deadline only guesses at blocks, so a joiner that has been seated that long waits for nothing.
-  promised_at = std::min(promised_at, std::min(welcomed_at_, resumed_at_) + kAnswerDue - kBreak);
-  if (displayed_ == FrameId{}) return std::min(resumed_at_ + round_trip + kBreak, promised_at);
+  if (displayed_at_ < welcomed_at_)
+    promised_at = std::min(promised_at, std::min(welcomed_at_, resumed_at_) + kAnswerDue - kFreeze);
+  if (displayed_ == FrameId{}) return std::min(resumed_at_ + round_trip + kFreeze, promised_at);
   if (first().on_spine() && resumed_at_ - displayed_at_ > kLongestGap) return resumed_at_ + round_trip / 4;
   return std::nullopt;
 }
@@ -114,9 +113,11 @@ std::optional<Instant> Presenter::kept_until(Instant now) const {
 }
 
 bool Presenter::is_unseen(Instant now) const {
-  // A joiner is glad of any picture. One who returns may have old frames in hand, which nothing can follow
-  // yet.
-  const Duration oldest = displayed_ == FrameId{} ? kStale : kStale * 2 / 3;
+  // A joiner is glad of any picture, and its key has aged on the way. One who returns may have old frames in
+  // hand, which nothing can follow yet.
+  const Duration oldest = displayed_ == FrameId{}
+                              ? wire::kOldestKey + absence_.key_time() + delay_.round_trip() + kFreeze
+                              : wire::kAlwaysReplayed * 2 / 3;
   return absence_.state(now) == Absence::State::kDark && lateness(now, first()) > oldest;
 }
 

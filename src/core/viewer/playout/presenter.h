@@ -10,6 +10,9 @@
 
 namespace holdfast::inline core {
 
+// A longer gap between two pictures is a freeze.
+inline constexpr Duration kFreeze = 250ms;
+
 // When each frame is shown, and which are not. It only reads the store, so no mistake here can give a wrong
 // picture.
 //

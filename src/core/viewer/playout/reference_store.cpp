@@ -3,6 +3,7 @@
 namespace holdfast::inline core {
 
 bool ReferenceStore::wants(const wire::FrameTag& tag) const {
+  if (tag.kind == FrameKind::kCheckpoint) return false;
   return is_key(tag.kind) ||
          (tag.epoch == wire::epoch_tag(confirmed_.epoch) && newest_spine_ != FrameId{} && is_awaited(tag.id));
 }

@@ -13,8 +13,9 @@ constexpr Duration kNotice = 15ms;
 constexpr Duration kLeastRoom = 60ms;
 // For a missing packet. The track holds no more, so those behind it would be pushed out.
 constexpr Duration kLongestWait = (wire::SoundHeld::kSpan - 2) * kAudioPacketTime;
-// A smaller change of the picture's delay is followed by stretching, and a larger one by a wait or a skip.
-constexpr Duration kLargestDrift = 50ms;
+// A smaller change of the picture's delay is followed by stretching, since a wait or a skip is heard as a
+// hole.
+constexpr Duration kLargestDrift = 200ms;
 // Concealment has faded to silence by then.
 constexpr int kMostConcealed = 6;
 
@@ -44,7 +45,9 @@ void SoundBuffer::poll(Instant now, const Point& point) {
   const Duration delay = std::max(point.delay + kBehindPicture, std::min(least, kLongestWait));
   const Instant wanted_origin = now - point.source_now + delay;
   const Duration notice = kNotice + std::max(delay - kLongestWait, Duration{});
-  if (concealments_left_ == 0 || std::chrono::abs(wanted_origin - origin_) > kLargestDrift)
+  const Duration drift = origin_ - wanted_origin;
+  const bool lacks_room = delay + drift < std::min(least, kLongestWait) - kLeastRoom;
+  if (concealments_left_ == 0 || lacks_room || std::chrono::abs(drift) > kLargestDrift)
     origin_ = wanted_origin;
 
   while (true) {
