@@ -3,106 +3,157 @@
 #include <algorithm>
 #include <utility>
 
-#include "core/base/invariant.h"
-#include "transport/endpoint/shard_thread.h"
 #include "transport/endpoint/steering.h"
 #include "transport/net/clock.h"
 
 namespace holdfast::inline transport {
 namespace {
 
-// A connection's id holds its shard's number from this bit up, and stays below 2^62.
-constexpr int kShardShift = 56;
+// As much as a socket keeps for a thread that is behind.
+constexpr std::size_t kMaxUnreadBytes = 4 << 20;
+
+WebTransportLimits on_real_time(WebTransportLimits limits) {
+  limits.cpu_time = [] { return thread_cpu_time(); };
+  return limits;
+}
 
 }  // namespace
 
-QuicEndpoint::QuicEndpoint(EventLoop& loop, const Address& local, const Certificate& certificate,
-                           SessionListener& listener, const WebTransportLimits& limits,
-                           std::uint32_t threads) {
-  invariant(threads >= 1 && threads <= kMaxThreads, "an endpoint has 1 to 64 threads");
-  std::vector<UdpSocket> sockets = open_steered_sockets(local, threads);
-  last_counters_.resize(sockets.size());
-  local_ = sockets[0].local_address();
-  shard_ = std::make_unique<EndpointShard>(loop, std::move(sockets[0]), certificate, listener, limits);
-  for (std::uint64_t shard = 1; shard < sockets.size(); ++shard) {
-    threads_.push_back(std::make_unique<ShardThread>(loop, std::move(sockets[shard]), certificate, listener,
-                                                     limits, shard << kShardShift));
-  }
+// What one turn has for a sibling.
+struct QuicEndpoint::Parcel {
+  struct Packet {
+    Address from;
+    std::optional<Address> reached_at;
+    std::size_t size = 0;
+  };
+  struct Session {
+    std::optional<Address> reached_at;
+    MovedSession moved;
+    Arrival on_arrival;
+  };
+
+  std::vector<Session> sessions;
+  std::vector<Packet> packets;
+  Bytes bytes;
+  std::vector<std::uint64_t> ended_routes;
+};
+
+QuicEndpoint::QuicEndpoint(EventLoop& loop, UdpSocket socket, const Certificate& certificate,
+                           SessionListener& listener, const WebTransportLimits& limits)
+    : loop_(loop), socket_(std::move(socket)), server_(on_real_time(limits), certificate, *this, listener) {
+  loop_.set_round_spacing(kRound);
+  loop_.watch(socket_.descriptor(), [this] {
+    now_ = monotonic_now();
+    socket_.receive([this](const Address& from, ByteView packet) { server_.on_packet(now_, from, packet); },
+                    [this](ByteView packet) { server_.prefetch_for(packet); });
+    post_parcels();
+  });
 }
 
-QuicEndpoint::~QuicEndpoint() = default;
+QuicEndpoint::~QuicEndpoint() {
+  loop_.unwatch(socket_.descriptor());
+  server_.close_all(monotonic_now());
+  socket_.flush();
+}
 
 void QuicEndpoint::send(ConnectionId connection, ByteView head, ByteView body) {
-  if (ShardThread* thread = thread_of(connection)) {
-    thread->send(connection, head, body);
-  } else {
-    shard_->send(connection, head, body);
-  }
+  if (now_ == kLongAgo) now_ = monotonic_now();
+  server_.send(now_, connection, head, body);
 }
 
 void QuicEndpoint::close(ConnectionId connection) {
-  if (ShardThread* thread = thread_of(connection)) {
-    thread->close(connection);
-  } else {
-    shard_->server().close(monotonic_now(), connection);
-  }
+  server_.close(monotonic_now(), connection);
 }
 
 Instant QuicEndpoint::flush(Instant now) {
-  for (const auto& thread : threads_) thread->flush();
-  return shard_->flush(now);
+  // The viewers' packets do not wait for handshakes.
+  socket_.flush();
+  const std::uint32_t sessions = server_.counters().sessions;
+  const Instant due = server_.poll(now);
+  socket_.flush();
+  post_parcels();
+  now_ = kLongAgo;
+  // Handshakes that wait take the time between rounds.
+  loop_.set_round_spacing(server_.has_waiting_hellos() ? Duration{} : kRound);
+  return server_.counters().sessions == sessions ? due : now;
 }
 
-void QuicEndpoint::set_certificate(const Certificate& certificate) {
-  shard_->server().set_certificate(certificate);
-  for (const auto& thread : threads_) thread->set_certificate(certificate);
-}
-
-UdpCounters QuicEndpoint::udp_counters() const {
-  UdpCounters sum;
-  for (const ShardCounters& shard : shard_counters()) {
-    sum.sent_packets += shard.udp.sent_packets;
-    sum.sent_batches += shard.udp.sent_batches;
-    sum.sent_bytes += shard.udp.sent_bytes;
-    sum.unsent_packets += shard.udp.unsent_packets;
-    sum.received_packets += shard.udp.received_packets;
-    sum.received_bytes += shard.udp.received_bytes;
+void QuicEndpoint::join(const std::vector<QuicEndpoint*>& siblings) {
+  if (siblings.size() == 1) return;
+  for (std::uint32_t number = 0; number < siblings.size(); ++number) {
+    QuicEndpoint& each = *siblings[number];
+    each.siblings_ = siblings;
+    each.parcels_.resize(siblings.size());
+    each.server_.set_siblings(number, each);
   }
-  return sum;
 }
 
-WebTransportCounters QuicEndpoint::counters() const {
-  WebTransportCounters sum;
-  for (const ShardCounters& shard : shard_counters()) {
-    sum.pending += shard.sessions.pending;
-    sum.sessions += shard.sessions.sessions;
-    sum.handshakes += shard.sessions.handshakes;
-    sum.retries += shard.sessions.retries;
-    sum.shed_handshakes += shard.sessions.shed_handshakes;
-    sum.failed_connections += shard.sessions.failed_connections;
-    sum.unsent_messages += shard.sessions.unsent_messages;
+void QuicEndpoint::deal_among(std::uint32_t siblings) {
+  if (std::exchange(dealt_among_, siblings) != siblings) steer(socket_, siblings, siblings_.size());
+}
+
+void QuicEndpoint::hand_over(ConnectionId connection, std::uint32_t sibling, Arrival on_arrival) {
+  departures_.push_back({connection, sibling, std::move(on_arrival)});
+}
+
+void QuicEndpoint::pass_on(std::uint32_t sibling, const Address& from, ByteView packet) {
+  Parcel& parcel = parcel_for(sibling);
+  if (siblings_[sibling]->unread_bytes_ + parcel.bytes.size() > kMaxUnreadBytes) return;
+  parcel.packets.push_back({from, socket_.reached_at(from), packet.size()});
+  parcel.bytes.insert(parcel.bytes.end(), packet.begin(), packet.end());
+}
+
+void QuicEndpoint::stop_passing_on(std::uint32_t sibling, std::uint64_t route) {
+  parcel_for(sibling).ended_routes.push_back(route);
+}
+
+QuicEndpoint::Parcel& QuicEndpoint::parcel_for(std::uint32_t sibling) {
+  std::shared_ptr<Parcel>& parcel = parcels_.at(sibling);
+  if (!parcel) parcel = std::make_shared<Parcel>();
+  return *parcel;
+}
+
+void QuicEndpoint::post_parcels() {
+  for (auto& [connection, sibling, on_arrival] : std::exchange(departures_, {})) {
+    if (std::optional<MovedSession> moved = server_.move_out(connection, sibling)) {
+      parcel_for(sibling).sessions.push_back(
+          {socket_.reached_at(moved->peer), *std::move(moved), std::move(on_arrival)});
+    }
   }
-  return sum;
-}
-
-Duration QuicEndpoint::idle_time() {
-  const std::vector<ShardCounters> before = std::exchange(last_counters_, shard_counters());
-  Duration least = Duration::max();
-  for (std::size_t i = 0; i < before.size(); ++i) {
-    least = std::min(least, last_counters_[i].idle_time - before[i].idle_time);
+  for (std::size_t number = 0; number < parcels_.size(); ++number) {
+    std::shared_ptr<Parcel>& parcel = parcels_[number];
+    if (!parcel) continue;
+    QuicEndpoint& sibling = *siblings_[number];
+    const std::size_t bytes = parcel->bytes.size();
+    sibling.unread_bytes_ += bytes;
+    if (sibling.loop_.post([&sibling, parcel] { sibling.unpack(*parcel); })) {
+      parcel = nullptr;
+    } else {
+      sibling.unread_bytes_ -= bytes;
+    }
   }
-  return idle_time_ += least;
 }
 
-ShardThread* QuicEndpoint::thread_of(ConnectionId connection) const {
-  const std::uint64_t shard = raw(connection) >> kShardShift;
-  return shard == 0 || shard > threads_.size() ? nullptr : threads_[shard - 1].get();
+void QuicEndpoint::unpack(Parcel& parcel) {
+  now_ = monotonic_now();
+  for (auto& [reached_at, moved, on_arrival] : std::exchange(parcel.sessions, {})) {
+    if (reached_at) socket_.set_reached_at(moved.peer, *reached_at);
+    const ConnectionId connection = server_.move_in(moved);
+    on_arrival(connection);
+    server_.answer(now_, connection, kStatusOk);
+  }
+  ByteView rest = parcel.bytes;
+  for (const auto& [from, reached_at, size] : parcel.packets) {
+    if (reached_at) socket_.set_reached_at(from, *reached_at);
+    server_.on_passed_packet(now_, from, rest.first(size));
+    rest = rest.subspan(size);
+  }
+  unread_bytes_ -= parcel.bytes.size();
+  for (const std::uint64_t route : parcel.ended_routes) server_.forget_moved(route);
 }
 
-std::vector<ShardCounters> QuicEndpoint::shard_counters() const {
-  std::vector<ShardCounters> shards = {shard_->counters()};
-  for (const auto& thread : threads_) shards.push_back(thread->counters());
-  return shards;
+void QuicEndpoint::send_packet(const Address& to, ByteView packet) {
+  socket_.send(to, packet);
 }
 
 }  // namespace holdfast::inline transport

@@ -1,33 +1,47 @@
 #pragma once
 
-#include <memory>
+#include <atomic>
 #include <vector>
 
-#include "transport/endpoint/endpoint_shard.h"
+#include "transport/net/event_loop.h"
+#include "transport/net/udp_socket.h"
+#include "transport/quic/webtransport_server.h"
 
 namespace holdfast::inline transport {
 
-class ShardThread;
-
-// A relay's WebTransport listener on one UDP port. It and its listener belong to the loop's thread, whose
-// rounds it spaces 1 to 2 ms apart. The loop's turn must end with flush(), after whatever sends:
+// A WebTransport listener on one UDP socket. It and its listener belong to the loop's thread, whose rounds it
+// spaces a little apart. The loop's turn must end with flush(), after whatever sends:
 //
 //   loop.run([&](Instant now) {
 //     const Instant due = relay.poll(now);
 //     return std::min(due, endpoint.flush(now));
 //   });
-class QuicEndpoint {
+//
+// Several threads may each have one on steered sockets of one port. None ever waits for another.
+class QuicEndpoint final : PacketSink, SiblingServers {
  public:
-  static constexpr std::uint32_t kMaxThreads = 64;
+  // Waking costs a small relay as much as several batches, and a longer wait shows on weak links.
+  static constexpr Duration kRound = 4ms;
 
-  // Handshakes, encryption and system calls are spread over `threads`, of which the loop's is one. Each has
-  // `limits` to itself. Throws std::system_error if it cannot listen there.
-  QuicEndpoint(EventLoop& loop, const Address& local, const Certificate& certificate,
-               SessionListener& listener, const WebTransportLimits& limits = {}, std::uint32_t threads = 1);
+  // On the sibling's thread, with the connection's new id, just before its listener's on_opened().
+  using Arrival = std::function<void(ConnectionId)>;
+
+  QuicEndpoint(EventLoop& loop, UdpSocket socket, const Certificate& certificate, SessionListener& listener,
+               const WebTransportLimits& limits = {});
   // Closes every connection.
-  ~QuicEndpoint();
+  ~QuicEndpoint() override;
+  QuicEndpoint(const QuicEndpoint&) = delete;
+  QuicEndpoint& operator=(const QuicEndpoint&) = delete;
 
-  // Neither calls the listener. An unknown connection is ignored. Sending waits for a thread that is behind.
+  // In the order of their sockets, before any loop runs. All their loops must stop before any is destroyed.
+  static void join(const std::vector<QuicEndpoint*>& siblings);
+  // Handshakes go to this many of them. At first that is one.
+  void deal_among(std::uint32_t siblings);
+  // From authorise(), which then returns kStatusLater. The sibling accepts the request, and sends through its
+  // own socket. This one goes on receiving the connection's packets, and passes them on unopened.
+  void hand_over(ConnectionId connection, std::uint32_t sibling, Arrival on_arrival);
+
+  // Neither calls the listener. An unknown connection is ignored.
   void send(ConnectionId connection, ByteView head, ByteView body = {});
   void close(ConnectionId connection);
   // Does all that is due and sends what is queued. Returns when to call it again, which is `now` if it called
@@ -35,24 +49,36 @@ class QuicEndpoint {
   Instant flush(Instant now);
 
   // For later handshakes. Nobody is dropped.
-  void set_certificate(const Certificate& certificate);
+  void set_certificate(const Certificate& certificate) { server_.set_certificate(certificate); }
 
-  [[nodiscard]] Address local_address() const { return local_; }
-  [[nodiscard]] UdpCounters udp_counters() const;
-  [[nodiscard]] WebTransportCounters counters() const;
-  // As EventLoop::idle_time(), of whichever thread was the busiest between each two calls.
-  Duration idle_time();
+  [[nodiscard]] Address local_address() const { return socket_.local_address(); }
+  [[nodiscard]] const UdpCounters& udp_counters() const { return socket_.counters(); }
+  [[nodiscard]] WebTransportCounters counters() const { return server_.counters(); }
 
  private:
-  // Null for the loop's own shard, and for an id that is not the endpoint's.
-  [[nodiscard]] ShardThread* thread_of(ConnectionId connection) const;
-  [[nodiscard]] std::vector<ShardCounters> shard_counters() const;
+  struct Parcel;
+  struct Departure {
+    ConnectionId connection{};
+    std::uint32_t sibling = 0;
+    Arrival on_arrival;
+  };
 
-  Address local_;
-  std::unique_ptr<EndpointShard> shard_;
-  std::vector<std::unique_ptr<ShardThread>> threads_;
-  std::vector<ShardCounters> last_counters_;  // at the last idle_time()
-  Duration idle_time_{};
+  void send_packet(const Address& to, ByteView packet) override;
+  void pass_on(std::uint32_t sibling, const Address& from, ByteView packet) override;
+  void stop_passing_on(std::uint32_t sibling, std::uint64_t route) override;
+  Parcel& parcel_for(std::uint32_t sibling);
+  void post_parcels();
+  void unpack(Parcel& parcel);
+
+  EventLoop& loop_;
+  UdpSocket socket_;
+  WebTransportServer server_;
+  Instant now_ = kLongAgo;  // read once a turn; kLongAgo between turns
+  std::vector<QuicEndpoint*> siblings_;
+  std::vector<std::shared_ptr<Parcel>> parcels_;  // for each, if there is anything
+  std::vector<Departure> departures_;
+  std::uint32_t dealt_among_ = 1;
+  std::atomic<std::size_t> unread_bytes_ = 0;  // of packets that siblings have passed on
 };
 
 }  // namespace holdfast::inline transport

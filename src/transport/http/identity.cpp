@@ -24,6 +24,15 @@ HttpsIdentity make_https_identity(const Certificate& certificate) {
   invariant(
       SSL_CTX_set1_groups_list(handle, kKeyExchanges) == 1 && SSL_CTX_set_cipher_list(handle, kCiphers) == 1,
       "OpenSSL has the curves and the ciphers");
+  // A browser spends a ticket on each connection, and gets the next there. Tickets need no cache.
+  SSL_CTX_set_num_tickets(handle, 1);
+  SSL_CTX_set_session_cache_mode(handle, SSL_SESS_CACHE_OFF);
+  // For a lone certificate it would look for a chain in every handshake.
+  SSL_CTX_set_mode(handle, SSL_MODE_NO_AUTO_CHAIN);
+  // The cheapest, unless the browser's own first choice shows that its device has no AES.
+  SSL_CTX_set_options(handle, SSL_OP_CIPHER_SERVER_PREFERENCE | SSL_OP_PRIORITIZE_CHACHA);
+  SSL_CTX_set_ciphersuites(handle,
+                           "TLS_AES_128_GCM_SHA256:TLS_CHACHA20_POLY1305_SHA256:TLS_AES_256_GCM_SHA384");
   context->set_password_callback([](auto /*size*/, auto /*purpose*/) { return std::string(); });
   boost::system::error_code error;
   if (context->use_certificate_chain(boost::asio::buffer(certificate.chain_pem), error)) {

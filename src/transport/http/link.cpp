@@ -11,7 +11,7 @@ namespace asio = boost::asio;
 // About one burst of pieces.
 constexpr std::size_t kBatchBytes = 10 << 10;
 // TLS keeps a copy of this much for a client that does not read.
-constexpr std::size_t kFileStepBytes = 8 << 10;
+constexpr std::size_t kFileStepBytes = 16 << 10;
 
 // A WebSocket's work is counted in bytes read. These are added for a try at reading, and a ping or a pong.
 constexpr std::size_t kReadWork = 32;
@@ -200,7 +200,12 @@ void HttpLink::write_outbox() {
     outbox_bytes_ -= outbox_.front().size();
     outbox_.pop_front();
   }
-  send(writing_);
+  if (backlog() > 0 || file_.empty() || writing_.size() >= kFileStepBytes) return send(writing_);
+  // A write costs more than its bytes, so a file's start goes with its head.
+  const std::string_view part = file_.substr(0, std::min(kFileStepBytes - writing_.size(), kBatchBytes));
+  file_.remove_prefix(part.size());
+  writing_.append(part);
+  downloads_->in_turn(part.size(), [self = shared_from_this()] { self->send(self->writing_); });
 }
 
 void HttpLink::send(std::string_view bytes) {

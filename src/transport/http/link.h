@@ -36,6 +36,7 @@ class HttpLink : public std::enable_shared_from_this<HttpLink> {
   HttpLink(TlsSocket socket, ThreadShare& share);
 
   void handshake(bool may_be_plain, std::function<void(Error)> done);
+  [[nodiscard]] Address peer() const { return socket_.peer(); }
   [[nodiscard]] bool is_exposed() const { return socket_.is_exposed(); }
   // Gives up the connection, once it has drained and nothing is being read.
   TlsSocket take_socket() { return std::move(socket_); }

@@ -2,8 +2,11 @@
 
 #include <functional>
 #include <map>
+#include <memory>
 #include <string>
 #include <string_view>
+
+#include "core/base/address.h"
 
 namespace holdfast::inline transport {
 
@@ -13,6 +16,7 @@ struct HttpRequest {
   std::map<std::string, std::string, std::less<>> headers;  // names in lower case
   std::string body;
   bool is_exposed = false;  // it came from another host, with no TLS
+  Address peer;             // only of a request for a WebSocket
 
   [[nodiscard]] std::string_view path() const;
   // Percent-decoded. Empty if absent.
@@ -31,6 +35,7 @@ struct HttpResponse {
   std::string_view file;  // follows the body; it is not copied, so it must outlive the server
   // If set, nothing is sent yet, and this is called a moment later for the response. It must not throw.
   std::function<HttpResponse()> later;
+  std::shared_ptr<const void> file_owner;  // if set, `file` need only last as long as this
 };
 
 // Runs on the server's threads, for one request at a time. An exception becomes status 500.

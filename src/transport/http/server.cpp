@@ -13,7 +13,7 @@
 
 #include "transport/http/door.h"
 #include "transport/http/link.h"
-#include "transport/http/websocket_session.h"
+#include "transport/http/websocket_thread.h"
 #include "transport/net/clock.h"
 
 namespace holdfast::inline transport {
@@ -23,20 +23,7 @@ namespace asio = boost::asio;
 using asio::ip::tcp;
 
 constexpr int kUnsentLowWaterBytes = 16 << 10;
-constexpr std::size_t kMaxHandedOverBytes = 16 << 20;
 constexpr auto kAcceptErrorGap = 100ms;
-
-struct Batch {
-  struct Item {
-    ConnectionId connection{};
-    std::size_t size = 0;
-    bool is_urgent = false;
-    bool is_answer = false;
-    bool closes = false;
-  };
-  std::vector<Item> items;
-  Bytes bytes;
-};
 
 tcp::endpoint to_endpoint(const Address& address) {
   const asio::ip::address_v6 ip(address.ip);
@@ -51,12 +38,14 @@ tcp::endpoint to_endpoint(const Address& address) {
 class HttpServer::Core {
  public:
   explicit Core(HttpServerConfig config)
-      : commons_{.config = std::move(config),
-                 .hand_over = [this](Upgrade upgrade) { take_over(std::move(upgrade)); }} {
+      : commons_{.config = std::move(config), .hand_over = [this](Upgrade upgrade) {
+                   WebSocketThread& thread = thread_of(upgrade.id);
+                   thread.take_over(std::move(upgrade));
+                 }} {
     // No thread starts until it listens, since that may fail.
-    tcp::acceptor listening = listen();
-    streams_.start([this] { share_.run(); });
-    pthread_getcpuclockid(streams_.handle(), &cpu_clock_);
+    asio::io_context unrun;
+    tcp::acceptor listening = listen(unrun);
+    while (streams_.size() < commons_.config.senders) streams_.emplace_back(commons_);
     while (doors_.size() < commons_.config.doors) doors_.emplace_back(commons_);
     asio::io_context& first = doors_.front().io();
     const tcp protocol = listening.local_endpoint().protocol();
@@ -72,16 +61,23 @@ class HttpServer::Core {
       accept_timer_->cancel();
     });
     for (Door& door : doors_ | std::views::drop(1)) door.stop([] {});
-    streams_.stop([this] { share_.open(); });
+    for (WebSocketThread& each : streams_) each.stop();
   }
 
   [[nodiscard]] std::uint16_t port() const { return commons_.config.listen.port; }
 
   [[nodiscard]] bool has_bbr() const { return has_bbr_; }
 
-  [[nodiscard]] Duration cpu_time() const { return thread_cpu_time(cpu_clock_); }
+  [[nodiscard]] Duration mean_of(Duration (WebSocketThread::*time)() const) const {
+    Duration sum{};
+    for (const WebSocketThread& each : streams_) sum += (each.*time)();
+    return sum / std::ssize(streams_);
+  }
 
-  [[nodiscard]] ThreadShare& share() { return share_; }
+  // By a hash, since pages and WebSockets may take turns at the ids.
+  WebSocketThread& thread_of(ConnectionId id) {
+    return streams_[(raw(id) * 0x9e37'79b9'7f4a'7c15 >> 32) * streams_.size() >> 32];
+  }
 
   void limit_downloads(double mbps) { commons_.downloads.mbps = mbps; }
 
@@ -90,27 +86,13 @@ class HttpServer::Core {
                [this, identity = std::move(identity)] { commons_.config.identity = identity; });
   }
 
-  void send(Batch::Item item, ByteView head, ByteView body) {
-    if (handed_over_bytes_.load(std::memory_order_relaxed) + batch_.bytes.size() < kMaxHandedOverBytes) {
-      item.size = head.size() + body.size();
-      batch_.items.push_back(item);
-      batch_.bytes.insert(batch_.bytes.end(), head.begin(), head.end());
-      batch_.bytes.insert(batch_.bytes.end(), body.begin(), body.end());
-    }
-  }
-
-  void close(ConnectionId connection) { batch_.items.push_back({.connection = connection, .closes = true}); }
-
-  void flush() {
-    if (!batch_.items.empty()) {
-      handed_over_bytes_ += batch_.bytes.size();
-      asio::post(streams_.io(), [this, batch = std::exchange(batch_, {})] { deliver(batch); });
-    }
+  void flush(std::size_t sender) {
+    for (WebSocketThread& each : streams_) each.flush(sender);
   }
 
  private:
-  tcp::acceptor listen() {
-    tcp::acceptor acceptor(streams_.io());
+  tcp::acceptor listen(asio::io_context& io) {
+    tcp::acceptor acceptor(io);
     const tcp::endpoint endpoint = to_endpoint(commons_.config.listen);
     acceptor.open(endpoint.protocol());
     acceptor.set_option(tcp::acceptor::reuse_address(true));
@@ -146,42 +128,9 @@ class HttpServer::Core {
                             });
   }
 
-  // On a door's thread.
-  void take_over(Upgrade upgrade) {
-    ++commons_.websockets;
-    upgrade.socket.move_to(streams_.io());
-    asio::post(streams_.io(), [this, upgrade = std::move(upgrade)]() mutable {
-      share_.note_work(ThreadShare::Lane::kWaiters);
-      const ConnectionId id = upgrade.id;
-      streams_.sessions()[id] = WebSocketSession::start(std::move(upgrade), share_, commons_, [this, id] {
-        commons_.websockets -= streams_.sessions().erase(id);
-      });
-    });
-  }
-
-  void deliver(const Batch& batch) {
-    share_.note_work(ThreadShare::Lane::kWaiters);
-    ByteView rest = batch.bytes;
-    for (const Batch::Item& item : batch.items) {
-      if (const auto found = streams_.sessions().find(item.connection); found != streams_.sessions().end()) {
-        if (!item.closes && !item.is_answer) {
-          share_.note_websocket_work();
-          found->second->note_streaming();
-        }
-        item.closes ? found->second->close() : found->second->send(rest.first(item.size), item.is_urgent);
-      }
-      rest = rest.subspan(item.size);
-    }
-    handed_over_bytes_ -= batch.bytes.size();
-  }
-
   HttpCommons commons_;
   bool has_bbr_ = false;
-  Batch batch_;  // the sending thread's
-  std::atomic<std::size_t> handed_over_bytes_ = 0;
-
-  SessionThread<WebSocketSession> streams_;
-  ThreadShare share_{streams_.io()};
+  std::deque<WebSocketThread> streams_;
   std::deque<Door> doors_;
   // These three, and the identity, belong to the first door's thread.
   std::optional<tcp::acceptor> acceptor_;
@@ -203,11 +152,11 @@ bool HttpServer::has_bbr() const {
 }
 
 Duration HttpServer::cpu_time() const {
-  return core_->cpu_time();
+  return core_->mean_of(&WebSocketThread::cpu_time);
 }
 
 Duration HttpServer::websocket_cpu_time() const {
-  return core_->share().websocket_time();
+  return core_->mean_of(&WebSocketThread::streaming_time);
 }
 
 void HttpServer::set_identity(HttpsIdentity identity) {
@@ -218,20 +167,21 @@ void HttpServer::limit_downloads(double mbps) {
   core_->limit_downloads(mbps);
 }
 
-void HttpServer::send(ConnectionId connection, ByteView head, ByteView body, bool is_urgent) {
-  core_->send({.connection = connection, .is_urgent = is_urgent}, head, body);
+void HttpServer::send(ConnectionId connection, ByteView head, ByteView body, bool is_urgent,
+                      std::size_t sender) {
+  core_->thread_of(connection).queue(sender, {.connection = connection, .is_urgent = is_urgent}, head, body);
 }
 
-void HttpServer::answer(ConnectionId connection, ByteView head, ByteView body) {
-  core_->send({.connection = connection, .is_answer = true}, head, body);
+void HttpServer::answer(ConnectionId connection, ByteView head, ByteView body, std::size_t sender) {
+  core_->thread_of(connection).queue(sender, {.connection = connection, .is_answer = true}, head, body);
 }
 
-void HttpServer::close(ConnectionId connection) {
-  core_->close(connection);
+void HttpServer::close(ConnectionId connection, std::size_t sender) {
+  core_->thread_of(connection).queue(sender, {.connection = connection, .closes = true});
 }
 
-void HttpServer::flush() {
-  core_->flush();
+void HttpServer::flush(std::size_t sender) {
+  core_->flush(sender);
 }
 
 }  // namespace holdfast::inline transport

@@ -34,11 +34,15 @@ struct HttpServerConfig {
   HttpsIdentity identity;             // plain HTTP without it
   bool also_plain = false;            // a client that does not begin with TLS is answered without it
   std::size_t max_connections = 256;  // at the cap, the oldest that is not a WebSocket makes room
+  std::size_t senders = 1;            // threads that send on WebSockets
   std::size_t doors = 1;              // threads for handshakes, requests and files
+  // Whether a request with these headers may have a body of up to 8 MiB, and not only of 16 KiB. Optional.
+  std::function<bool(const HttpRequest&)> may_send_much;
+  int messages_per_second = 1000;  // that are read from one WebSocket
 };
 
-// HTTP/1.1 on threads of its own, and WebSockets on one more. No method waits for those, except the
-// destructor.
+// HTTP/1.1 on threads of its own, and WebSockets on one more for each sender. No method waits for those,
+// except the destructor.
 class HttpServer {
  public:
   // Listens at once. Throws std::system_error if it cannot.
@@ -48,7 +52,7 @@ class HttpServer {
   [[nodiscard]] std::uint16_t port() const;
   // Whether the kernel granted it. Without it, TCP takes all loss for congestion.
   [[nodiscard]] bool has_bbr() const;
-  // What the WebSockets' thread has used so far, in all and for those that it streams to.
+  // What each of the WebSockets' threads has used so far on average, in all and for those that it streams to.
   [[nodiscard]] Duration cpu_time() const;
   [[nodiscard]] Duration websocket_cpu_time() const;
   // For new connections.
@@ -59,12 +63,13 @@ class HttpServer {
   // Queues one binary message, `head` then `body`, until flush(). A connection that is behind drops it.
   // An urgent one overtakes those that wait here.
   // For a second or two after, the connection counts as streamed to, and waits for no turn.
-  // These four belong to one thread.
-  void send(ConnectionId connection, ByteView head, ByteView body, bool is_urgent = false);
+  // Each thread that calls these four has its own `sender`, from 0.
+  void send(ConnectionId connection, ByteView head, ByteView body, bool is_urgent = false,
+            std::size_t sender = 0);
   // As send(), for a message that is no part of a stream.
-  void answer(ConnectionId connection, ByteView head, ByteView body);
-  void close(ConnectionId connection);
-  void flush();
+  void answer(ConnectionId connection, ByteView head, ByteView body, std::size_t sender = 0);
+  void close(ConnectionId connection, std::size_t sender = 0);
+  void flush(std::size_t sender = 0);
 
  private:
   class Core;

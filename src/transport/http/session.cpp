@@ -23,6 +23,7 @@ using Request = http::request<http::string_body>;
 
 constexpr std::uint32_t kMaxHeaderBytes = 16 << 10;
 constexpr std::size_t kMaxBodyBytes = 16 << 10;
+constexpr std::size_t kMaxTrustedBodyBytes = 8 << 20;
 constexpr int kResponseSeconds = 60;
 constexpr std::chrono::milliseconds kAskAgainAfter{10};
 
@@ -94,7 +95,8 @@ class Session final : public HttpSession, public std::enable_shared_from_this<Se
     seconds_left_ = kRequestSeconds;
     parser_.emplace();
     parser_->header_limit(kMaxHeaderBytes);
-    parser_->body_limit(kMaxBodyBytes);
+    may_be_long_ = commons_.config.may_send_much != nullptr;
+    parser_->body_limit(may_be_long_ ? kMaxTrustedBodyBytes : kMaxBodyBytes);
     // Beast 1.81 counts only what it has not parsed yet, so headers that come in pieces could pass its limit.
     link_->allow_reading(kMaxHeaderBytes);
     http::async_read_header(*link_, buffer_, *parser_,
@@ -106,6 +108,11 @@ class Session final : public HttpSession, public std::enable_shared_from_this<Se
   void read_body() {
     link_->allow_reading(SIZE_MAX);
     const Request& head = parser_->get();
+    if (may_be_long_ && !commons_.config.may_send_much(to_request(head))) {
+      may_be_long_ = false;
+      parser_->body_limit(kMaxBodyBytes);
+      if (parser_->content_length().value_or(0) > kMaxBodyBytes) return refuse(http::error::body_limit);
+    }
     if (!parser_->is_done() && head.version() >= 11 &&
         beast::iequals(head[http::field::expect], "100-continue")) {
       link_->write("HTTP/1.1 100 Continue\r\n\r\n");
@@ -121,7 +128,9 @@ class Session final : public HttpSession, public std::enable_shared_from_this<Se
       respond({.status = 431, .body = "the headers are over 16 KiB; if you followed a link, copy it again\n"},
               false, true);
     } else if (error == http::error::body_limit) {
-      respond({.status = 413, .body = "the body is over 16 KiB\n"}, false, true);
+      respond(
+          {.status = 413, .body = may_be_long_ ? "the body is over 8 MiB\n" : "the body is over 16 KiB\n"},
+          false, true);
     } else if (error != http::error::end_of_stream &&
                error.category() == make_error_code(http::error::bad_method).category()) {
       respond({.status = 400, .body = "not an HTTP request\n"}, false, true);
@@ -136,6 +145,7 @@ class Session final : public HttpSession, public std::enable_shared_from_this<Se
     try {
       HttpRequest request = to_request(parsed);
       request.is_exposed = link_->is_exposed();
+      if (upgrades) request.peer = link_->peer();
       const std::lock_guard lock(commons_.owners_turn);
       response =
           upgrades ? commons_.config.websockets->on_upgrade(id_, request) : commons_.config.handler(request);
@@ -165,8 +175,9 @@ class Session final : public HttpSession, public std::enable_shared_from_this<Se
       link_->write(response.body);
       link_->write_file(response.file);
     }
-    link_->when_drained(
-        [self = shared_from_this(), keep_alive] { keep_alive ? self->read_request() : self->end(); });
+    link_->when_drained([self = shared_from_this(), keep_alive, owner = response.file_owner] {
+      keep_alive ? self->read_request() : self->end();
+    });
   }
 
   HttpResponse ask_again(const std::function<HttpResponse()>& later) {
@@ -198,6 +209,7 @@ class Session final : public HttpSession, public std::enable_shared_from_this<Se
   ConnectionId id_;
   std::shared_ptr<HttpLink> link_;
   HttpCommons& commons_;
+  bool may_be_long_ = false;  // the body of the request that is being read
   std::function<void()> on_end_;
   beast::flat_buffer buffer_{kMaxHeaderBytes + kMaxBodyBytes};
   std::optional<http::request_parser<http::string_body>> parser_;

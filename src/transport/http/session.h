@@ -19,7 +19,7 @@ class HttpLink;
 inline constexpr int kRequestSeconds = 10;
 inline constexpr int kClosingSeconds = 2;
 
-// A connection whose request for a WebSocket has been granted, on its way to the WebSockets' thread.
+// A connection whose request for a WebSocket has been granted, on its way to its thread.
 struct Upgrade {
   ConnectionId id;
   TlsSocket socket;

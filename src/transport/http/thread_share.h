@@ -9,7 +9,7 @@
 
 namespace holdfast::inline transport {
 
-// Divides the WebSockets' thread between those that it streams to, which never wait, and those that take no
+// Divides a thread of WebSockets between those that it streams to, which never wait, and those that take no
 // seat. Each lane of these takes turns within a quarter of the thread.
 class ThreadShare {
  public:

@@ -80,6 +80,14 @@ void TlsSocket::follow_peer() {
   if (first != SSL3_RT_HANDSHAKE) identity_.reset();
 }
 
+Address TlsSocket::peer() const {
+  boost::system::error_code ignored;
+  const auto peer = socket_.remote_endpoint(ignored);
+  const asio::ip::address ip = peer.address();
+  return {(ip.is_v6() ? ip.to_v6() : asio::ip::make_address_v6(asio::ip::v4_mapped, ip.to_v4())).to_bytes(),
+          peer.port()};
+}
+
 bool TlsSocket::is_exposed() const {
   if (identity_) return false;
   boost::system::error_code error;

@@ -7,6 +7,7 @@
 #include <span>
 #include <string_view>
 
+#include "core/base/address.h"
 #include "transport/http/identity.h"
 
 struct ssl_st;
@@ -43,6 +44,7 @@ class TlsSocket {
 
   // Its bytes cross a network in the clear.
   [[nodiscard]] bool is_exposed() const;
+  [[nodiscard]] Address peer() const;
   // As they came, before TLS. Zero without it.
   [[nodiscard]] std::size_t received_bytes() const;
   [[nodiscard]] bool awaits_hello() const;

@@ -33,7 +33,7 @@ constexpr std::size_t kMaxQueuedBytes = 64 << 10;
 constexpr std::size_t kMaxUrgentBytes = 4 << 10;
 // Only answers to a flood of pings can pass this.
 constexpr std::size_t kMaxBacklogBytes = 2 * kMaxQueuedBytes;
-constexpr int kMessagesPerSecond = 1000;
+constexpr int kMostPingsInARow = 1000;
 
 class Session final : public WebSocketSession, public std::enable_shared_from_this<Session> {
  public:
@@ -44,7 +44,7 @@ class Session final : public WebSocketSession, public std::enable_shared_from_th
     websocket_.read_message_max(kMaxMessageBytes);
     websocket_.control_callback([this](auto /*kind*/, auto /*payload*/) {
       link_->note_control_frame();
-      if (link_->backlog() > kMaxBacklogBytes || ++pings_ > kMessagesPerSecond) {
+      if (link_->backlog() > kMaxBacklogBytes || ++pings_ > kMostPingsInARow) {
         abort();
       }
     });
@@ -89,7 +89,7 @@ class Session final : public WebSocketSession, public std::enable_shared_from_th
       abort();
     }
     if (streaming_seconds_left_ > 0) link_->set_streaming(--streaming_seconds_left_ > 0);
-    if (std::exchange(allowance_, kMessagesPerSecond) == 0) {
+    if (std::exchange(allowance_, commons_.config.messages_per_second) == 0) {
       read_message();
     }
   }
@@ -142,8 +142,8 @@ class Session final : public WebSocketSession, public std::enable_shared_from_th
   bool open_ = false;
   int seconds_left_ = kRequestSeconds;
   int streaming_seconds_left_ = 0;
-  int allowance_ = kMessagesPerSecond;  // at zero, reading waits for the next tick
-  int pings_ = 0;                       // since the last message
+  int allowance_ = commons_.config.messages_per_second;  // at zero, reading waits for the next tick
+  int pings_ = 0;                                        // since the last message
 };
 
 }  // namespace

@@ -23,6 +23,8 @@ using Callback = std::function<void()>;
 constexpr std::size_t kMaxPosted = 65536;
 constexpr std::size_t kEventsPerRound = 256;
 constexpr Duration kLongestWait = 1h;
+constexpr Duration kHurriedSpacing = 1ms;
+constexpr int kCrowded = 2;
 
 timespec to_timespec(Duration span) {
   return {.tv_sec = span / 1s, .tv_nsec = std::chrono::nanoseconds(span % 1s).count()};
@@ -70,6 +72,7 @@ class EventLoop::State {
   }
 
   void set_round_spacing(Duration spacing) { spacing_ = spacing; }
+  void hurry(Duration span) { hurried_until_ = std::max(hurried_until_, round_start_ + span); }
 
   void wake() const { eventfd_write(bell_.get(), 1); }
 
@@ -81,16 +84,25 @@ class EventLoop::State {
   [[nodiscard]] Duration idle_time() const { return idle_time_; }
 
  private:
+  // A sleep in which nothing came would be one more wake-up, so a quiet loop waits for its input at once.
   std::span<const epoll_event> wait(Instant due) {
     const Instant start = monotonic_now();
-    const Instant earliest = std::max(start, round_start_ + spacing_);
-    if (earliest > start) std::this_thread::sleep_for(earliest - start);
-    const timespec timeout = to_timespec(std::clamp(due, earliest, earliest + kLongestWait) - earliest);
+    const Duration spacing = round_start_ <= hurried_until_ ? std::min(spacing_, kHurriedSpacing) : spacing_;
+    const Instant earliest = round_start_ + spacing;
+    due = std::clamp(due, earliest, start + kLongestWait);
+    const Instant deaf_until = std::max(start, crowding_ >= kCrowded ? earliest : kLongAgo);
+    if (deaf_until > start) std::this_thread::sleep_for(deaf_until - start);
+    const timespec timeout = to_timespec(std::max(due, deaf_until) - deaf_until);
     const int count = epoll_pwait2(epoll_.get(), events_.data(), kEventsPerRound, &timeout, nullptr);
     if (count < 0 && errno == EINTR) return {};
     if (count < 0) check_system(count, "epoll_pwait2");
     round_start_ = monotonic_now();
     idle_time_ += round_start_ - start;
+    if (round_start_ > std::max(start, earliest) + spacing_ / 2) {
+      crowding_ = std::max(crowding_ - 1, 0);
+    } else if (count > 0) {
+      crowding_ = std::min(crowding_ + 1, 2 * kCrowded);
+    }
     return std::span(events_).first(count);
   }
 
@@ -111,6 +123,8 @@ class EventLoop::State {
   std::vector<std::unique_ptr<Callback>> retired_;   // kept to the end of the round, as one may be running
   std::array<epoll_event, kEventsPerRound> events_{};
   Duration spacing_{};
+  Instant hurried_until_ = kLongAgo;
+  int crowding_ = 0;  // how often input has lately come before its round, less how often it has not
   Instant round_start_ = kLongAgo;
   Duration idle_time_{};
   std::atomic<bool> stopped_ = false;
@@ -139,6 +153,10 @@ bool EventLoop::post(std::function<void()> work) {
 
 void EventLoop::set_round_spacing(Duration spacing) {
   state_->set_round_spacing(spacing);
+}
+
+void EventLoop::hurry(Duration span) {
+  state_->hurry(span);
 }
 
 void EventLoop::wake() {

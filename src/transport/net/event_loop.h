@@ -26,8 +26,10 @@ class EventLoop {
   void run(const Turn& turn);
 
   // Keeps the starts of rounds this far apart, so that under load each has a batch to work on. Waking for
-  // every packet costs more than the packet does. The first event after a lull is still handled at once.
+  // every packet costs more than the packet does. The first events after a lull are still handled at once.
   void set_round_spacing(Duration spacing);
+  // Brings the next round, and those that begin within `span` of this one, as close as a millisecond.
+  void hurry(Duration span);
 
   // Runs `work` on the loop's thread, in order, before the next turn. Returns false, and drops it, if 65,536
   // are waiting.

@@ -5,7 +5,6 @@
 #include <sstream>
 
 namespace holdfast::inline transport {
-namespace {
 
 // The table lists the preferred route first.
 std::string interface_of_default_route(const std::filesystem::path& routes) {
@@ -18,8 +17,6 @@ std::string interface_of_default_route(const std::filesystem::path& routes) {
   }
   return {};
 }
-
-}  // namespace
 
 double default_egress_mbps(const std::filesystem::path& interfaces, const std::filesystem::path& routes) {
   const std::string routed = interface_of_default_route(routes);

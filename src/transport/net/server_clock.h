@@ -6,7 +6,8 @@
 
 namespace holdfast::inline transport {
 
-// A server's clocks. These are the machine's own, and a test may give a server others.
+// A server's clocks. These are the machine's own, and a test may give a server others. Any thread may
+// read them.
 class ServerClock {
  public:
   virtual ~ServerClock() = default;
@@ -14,7 +15,6 @@ class ServerClock {
   [[nodiscard]] Instant now() const { return from_machine(monotonic_now()); }
   [[nodiscard]] virtual Instant from_machine(Instant machine) const { return machine; }
   [[nodiscard]] virtual Instant to_machine(Instant own) const { return own; }
-  // The only method that any thread may call.
   [[nodiscard]] virtual WallTime wall() const { return std::chrono::system_clock::now(); }
 
   // The server passes on SIGRTMIN and the signal after it, with the value that sigqueue() sent.

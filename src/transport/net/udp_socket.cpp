@@ -21,8 +21,7 @@ namespace holdfast::inline transport {
 namespace {
 
 constexpr int kKernelBufferBytes = 4 << 20;
-// Firefox acknowledges the packets of a larger batch, and then drops some.
-constexpr std::size_t kMaxSegments = 8;
+constexpr std::size_t kMaxSegments = 48;  // within the 64 kB of one UDP packet
 // Larger packets go alone, since the kernel will not fragment a segment.
 constexpr std::size_t kMaxSegmentBytes = 1232;
 constexpr std::size_t kMaxQueuedRuns = 64;
@@ -122,12 +121,14 @@ class UdpSocket::State {
 
   void share_port() { set_option(SOL_SOCKET, SO_REUSEPORT, 1); }
 
-  std::size_t receive(const Receiver& receiver) {
+  std::size_t receive(const Receiver& receiver, const Preview& preview) {
     thread_local const auto space = std::make_unique<ReceiveSpace>();
     const std::uint64_t before = counters_.received_packets;
     for (std::size_t batch = 0; batch < kReceiveBatchesPerCall; ++batch) {
       const int count = recvmmsg(socket_.get(), space->messages.data(), kReceiveBatch, 0, nullptr);
       for (int i = 0; i < count; ++i) {
+        if (preview && i + 1 < count)
+          preview(ByteView(space->buffers[i + 1]).first(space->messages[i + 1].msg_len));
         mmsghdr& message = space->messages[i];
         const Address from = from_socket_address(space->envelopes[i].peer.any);
         const std::size_t segment_bytes = read_controls(message, from);
@@ -173,6 +174,16 @@ class UdpSocket::State {
                                [](auto& entry) { return !std::exchange(entry.second.is_recent, false); });
   }
 
+  [[nodiscard]] std::optional<Address> reached_at(const Address& peer) const {
+    const auto found = reached_at_.find(peer);
+    return found == reached_at_.end() ? std::nullopt : std::optional(Address{.ip = found->second.ip});
+  }
+
+  void set_reached_at(const Address& peer, const Address& own) {
+    if (reached_at_.size() >= kMaxRememberedPeers) reached_at_.clear();
+    reached_at_[peer] = {own.ip};
+  }
+
   [[nodiscard]] int descriptor() const { return socket_.get(); }
   [[nodiscard]] Address local_address() const { return local_; }
   [[nodiscard]] const UdpCounters& counters() const { return counters_; }
@@ -215,8 +226,7 @@ class UdpSocket::State {
       } else {
         local.v6 = {.sin6_family = AF_INET6, .sin6_addr = control_value<in6_pktinfo>(control).ipi6_addr};
       }
-      if (reached_at_.size() >= kMaxRememberedPeers) reached_at_.clear();
-      reached_at_[from] = {from_socket_address(local.any).ip};
+      set_reached_at(from, from_socket_address(local.any));
     }
     return segment_bytes;
   }
@@ -310,8 +320,8 @@ UdpSocket UdpSocket::open_sibling() {
   return UdpSocket(std::make_unique<State>(local_address(), true));
 }
 
-std::size_t UdpSocket::receive(const Receiver& receiver) {
-  return state_->receive(receiver);
+std::size_t UdpSocket::receive(const Receiver& receiver, const Preview& preview) {
+  return state_->receive(receiver, preview);
 }
 
 void UdpSocket::send(const Address& to, ByteView head, ByteView body) {
@@ -324,6 +334,14 @@ void UdpSocket::flush() {
 
 void UdpSocket::forget_silent_peers() {
   state_->forget_silent_peers();
+}
+
+std::optional<Address> UdpSocket::reached_at(const Address& peer) const {
+  return state_->reached_at(peer);
+}
+
+void UdpSocket::set_reached_at(const Address& peer, const Address& own) {
+  state_->set_reached_at(peer, own);
 }
 
 int UdpSocket::descriptor() const {

@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <functional>
 #include <memory>
+#include <optional>
 
 #include "core/base/address.h"
 #include "core/base/bytes.h"
@@ -24,6 +25,7 @@ struct UdpCounters {
 class UdpSocket {
  public:
   using Receiver = std::function<void(const Address& from, ByteView packet)>;
+  using Preview = std::function<void(ByteView packet)>;
 
   // Port 0 picks a free one, and [::] serves IPv4 too. Throws std::system_error, naming the address.
   explicit UdpSocket(const Address& local);
@@ -35,17 +37,20 @@ class UdpSocket {
   [[nodiscard]] UdpSocket open_sibling();
 
   // Hands over what is waiting, up to about 2,000 packets, and returns how many. `receiver` may send, but
-  // may not call receive() of any socket or destroy this one.
-  std::size_t receive(const Receiver& receiver);
+  // may not call receive() of any socket or destroy this one. `preview` sees most packets one turn sooner.
+  std::size_t receive(const Receiver& receiver, const Preview& preview = {});
 
   // Queues a copy of one packet, `head` followed by `body`. A full queue is flushed.
-  // Up to 8 packets in a row of one size to one peer cross the kernel as one; the last may be shorter.
+  // Up to 48 packets in a row of one size to one peer cross the kernel as one; the last may be shorter.
   void send(const Address& to, ByteView head, ByteView body = {});
   // What the kernel will not take is dropped and counted.
   void flush();
   // A wildcard writes to each peer from the address that the peer last wrote to. This ends that for peers
   // that have been silent since the last call.
   void forget_silent_peers();
+  // That address, with no port, for a sibling that is to answer the peer.
+  [[nodiscard]] std::optional<Address> reached_at(const Address& peer) const;
+  void set_reached_at(const Address& peer, const Address& own);
 
   [[nodiscard]] int descriptor() const;
   [[nodiscard]] Address local_address() const;

@@ -1,6 +1,8 @@
 find_package(Boost 1.81 REQUIRED)
 pkg_check_modules(ngtcp2 REQUIRED IMPORTED_TARGET GLOBAL libngtcp2_crypto_gnutls libngtcp2 libnghttp3)
 holdfast_library(holdfast_base holdfast_net Boost::headers PkgConfig::ngtcp2)
+find_package(OpenSSL REQUIRED)
+target_link_libraries(holdfast_quic PRIVATE OpenSSL::Crypto)
 if(CMAKE_SYSTEM_PROCESSOR STREQUAL x86_64)
   find_library(ipsec_mb IPSec_MB REQUIRED)
   target_link_libraries(holdfast_quic PRIVATE ${ipsec_mb})

@@ -4,18 +4,15 @@
 #include <utility>
 
 #include "transport/net/socket_address.h"
+#include "transport/quic/handshake_share.h"
 #include "transport/quic/ngtcp2_versions.h"
 
 namespace holdfast::inline transport::quic {
 namespace {
 
-// Work on a hello is followed by twice as long with none.
-constexpr int kTimePerWork = 3;
-// Unused time that may be spent at once. Viewers' packets then wait for 2 ms of work, or for one signature.
-constexpr Duration kBurst = kTimePerWork * 2ms;
+// Of the set rate, what may be used at once.
+constexpr Duration kBurst = 6ms;
 constexpr std::size_t kPacketsPerHello = 2;
-// By then its client has sent it again, and again.
-constexpr Duration kLongestWait = 2s;
 constexpr ngtcp2_duration kTokenLife = 10 * NGTCP2_SECONDS;
 
 }  // namespace
@@ -43,7 +40,7 @@ void HandshakeGate::on_packet(Instant now, const Address& from, ByteView packet)
   if (ngtcp2_accept(&arrival.header, packet.data(), packet.size()) != 0) return;
   arrival.id_before_retry = verify_token(now, arrival);
   const bool crowded = waiting_.size() >= max_waiting_ / 2 ||
-                       (!waiting_.empty() && now - waiting_.front().since > kLongestWait / 2) ||
+                       (!waiting_.empty() && now - waiting_.front().since > kLongestWaitOfAHello / 2) ||
                        counters_.pending > crowd_;
   if (crowded && !arrival.id_before_retry) return send_retry(now, arrival);
   if (waiting_.size() >= max_waiting_) {
@@ -77,26 +74,26 @@ void HandshakeGate::send_retry(Instant now, const Arrival& arrival) {
 }
 
 Instant HandshakeGate::poll(Instant now) {
-  while (!rests_.empty() || !waiting_.empty()) {
-    if (next_start_ > now) return next_start_;
+  if (!has_work()) return kNever;
+  Duration used = cpu_time_();
+  const Duration turn_ends = used + turn_of_handshakes(used - used_by_last_turn_.value_or(used));
+  for (; has_work() && next_start_ <= now && used < turn_ends; used = cpu_time_()) {
     std::deque<Waiting>& queue = rests_.empty() ? waiting_ : rests_;
     admit(now, queue.front());
     queue.pop_front();
   }
-  return kNever;
+  used_by_last_turn_ = has_work() ? std::optional(used) : std::nullopt;
+  return has_work() ? std::max(next_start_, now + 1us) : kNever;
 }
 
 void HandshakeGate::admit(Instant now, const Waiting& first) {
-  if (now - first.since > kLongestWait) {
+  if (now - first.since > kLongestWaitOfAHello) {
     ++counters_.shed_handshakes;
     return;
   }
   Arrival arrival{.from = first.from, .id_before_retry = first.id_before_retry};
   if (ngtcp2_accept(&arrival.header, first.packet.data(), first.packet.size()) != 0) return;
-  const Duration used_before = cpu_time_();
-  const bool started = start_(now, arrival, first.packet);
-  const Duration owed = std::max(kTimePerWork * (cpu_time_() - used_before), started ? spacing_ : Duration{});
-  next_start_ = std::max(next_start_, now - kBurst) + owed;
+  if (start_(now, arrival, first.packet)) next_start_ = std::max(next_start_, now - kBurst) + spacing_;
 }
 
 void HandshakeGate::offer_versions(const Address& from, const ngtcp2_version_cid& ids) {

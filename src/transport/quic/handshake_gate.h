@@ -10,8 +10,8 @@
 namespace holdfast::inline transport::quic {
 
 // Stands before a server's handshakes, each of which costs as much as hundreds of packets. It lets them start
-// at a set rate, and take a third of the thread at most. When many are waiting or half open, a client must
-// first show with a Retry that its address is its own; otherwise it is spared that round trip.
+// at a set rate, in short turns between the thread's other work. When many are waiting or half open, a client
+// must first show with a Retry that its address is its own; otherwise it is spared that round trip.
 class HandshakeGate {
  public:
   // Takes a first packet. False if that started no handshake, because one had started meanwhile.
@@ -27,6 +27,7 @@ class HandshakeGate {
   void send_retry(Instant now, const Arrival& arrival);
   // Returns when to call it again.
   Instant poll(Instant now);
+  [[nodiscard]] bool has_work() const { return !rests_.empty() || !waiting_.empty(); }
 
  private:
   struct Waiting {
@@ -49,6 +50,7 @@ class HandshakeGate {
   std::size_t max_waiting_;
   std::uint32_t crowd_;
   Instant next_start_ = kLongAgo;
+  std::optional<Duration> used_by_last_turn_;  // if hellos have waited since
   std::deque<Waiting> waiting_;
   std::deque<Waiting> rests_;
   std::array<std::uint8_t, 32> secret_{};

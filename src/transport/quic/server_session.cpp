@@ -10,7 +10,7 @@ namespace holdfast::inline transport::quic {
 namespace {
 
 constexpr std::uint64_t kControlStream = 3;
-// An ACK waits this long for a datagram to ride on, and at 30 frames a second one comes.
+// An ACK waits this long for a datagram to ride on, and a seated viewer is sent one by then.
 constexpr Duration kAckWait = kServerMaxAckDelay - 5ms;
 // The wait grows by this much with each repeat.
 constexpr Duration kGreetingStep = 50ms;
@@ -40,7 +40,7 @@ void append_stream(Bytes& frames, std::uint64_t stream, ByteView bytes, bool end
 ServerSession::ServerSession(Instant now, PacketSink& sink, const Address& peer, ByteView peer_id,
                              const TrafficSecrets& secrets, std::uint64_t packets_per_key,
                              const PeerLimits& limits)
-    : sink_(sink),
+    : sink_(&sink),
       heard_at_(now),
       limits_(limits),
       path_(peer),
@@ -250,8 +250,8 @@ Bytes ServerSession::close() {
   PacketBuffer buffer;
   const ByteView packet = codec_.seal(frames, buffer);
   // A peer that has nothing to say would not draw a repeat, so it goes twice.
-  sink_.send_packet(peer(), packet);
-  sink_.send_packet(path_.destination(), packet);
+  sink_->send_packet(peer(), packet);
+  sink_->send_packet(path_.destination(), packet);
   return {packet.begin(), packet.end()};
 }
 
@@ -269,7 +269,7 @@ void ServerSession::append_ack(Instant now, std::size_t room, Bytes& frames) {
 void ServerSession::send(const Address& to, ByteView frames) {
   if (codec_.exhausted()) return end(End::kSilent);
   PacketBuffer buffer;
-  sink_.send_packet(to, codec_.seal(frames, buffer));
+  sink_->send_packet(to, codec_.seal(frames, buffer));
 }
 
 void ServerSession::end(End cause) {

@@ -26,12 +26,14 @@ class ServerSession {
   void confirm_handshake(Instant now);
   // The session's datagrams are added to `inbox`, since whoever gets one may send or close.
   void read(Instant now, const Address& from, ByteView packet, ByteList& inbox);
+  void prefetch_for_reading() const { codec_.prefetch_for_opening(); }
   // The request, once.
   std::optional<Headers> take_request() { return streams_.take_request(); }
   // False if the client has said that it takes no datagrams, or none of kMaxMessageBytes.
   [[nodiscard]] bool can_carry_messages() const;
   void respond(Instant now, int status);
 
+  void set_sink(PacketSink& sink) { sink_ = &sink; }
   void send_greeting(Instant now);
   // At most kMaxMessageBytes in all. It is dropped until the client's SETTINGS have allowed it.
   void send_datagram(Instant now, ByteView head, ByteView body);
@@ -77,7 +79,7 @@ class ServerSession {
   void send(const Address& to, ByteView frames);
   void end(End cause);
 
-  PacketSink& sink_;
+  PacketSink* sink_;
   End end_ = End::kNone;
   bool sends_datagrams_ = false;
   bool has_news_ = false;  // of packets received

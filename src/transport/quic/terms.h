@@ -20,7 +20,7 @@ inline constexpr std::size_t kMaxIdBytes = 20;
 inline constexpr std::uint8_t kLongHeaderBit = 0x80;
 inline constexpr std::uint8_t kFixedBit = 0x40;
 
-inline constexpr Duration kServerMaxAckDelay = 50ms;
+inline constexpr Duration kServerMaxAckDelay = 80ms;
 inline constexpr Duration kIdleTimeout = 30s;
 
 // The only request stream that a client is offered.

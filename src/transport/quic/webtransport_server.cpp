@@ -12,6 +12,7 @@
 #include "transport/quic/ended_connections.h"
 #include "transport/quic/handshake_gate.h"
 #include "transport/quic/server_connection.h"
+#include "transport/quic/server_credentials.h"
 
 namespace holdfast::inline transport {
 namespace {
@@ -42,11 +43,19 @@ class WebTransportServer::State {
     if (packet.size() <= kServerIdBytes) return;
     const bool is_long = (packet[0] & kLongHeaderBit) != 0;
     Peer* peer = route(packet);
+    if (peer == nullptr && pass_on(from, packet)) return;
     if (peer == nullptr)
       return is_long ? gate_.on_packet(now, from, packet) : ended_.on_packet(now, from, packet);
     prefetch_bytes(peer, kBusyPeerBytes);
     if (is_long && peer->connection.awaits_hello()) return gate_.on_rest_of_hello(now, from, packet);
     read(now, *peer, from, packet);
+  }
+
+  void prefetch_for(ByteView packet) {
+    const Peer* peer = packet.size() > kServerIdBytes ? find_route(&packet[1]) : nullptr;
+    if (peer == nullptr) return;
+    prefetch_bytes(peer, kBusyPeerBytes);
+    peer->connection.prefetch_for_reading();
   }
 
   void send(Instant now, ConnectionId id, ByteView head, ByteView body) {
@@ -88,6 +97,8 @@ class WebTransportServer::State {
     while (!peers_.empty()) remove(now, *peers_.begin()->second);
   }
 
+  [[nodiscard]] bool has_waiting_hellos() const { return gate_.has_work(); }
+
   Instant poll(Instant now) {
     const Instant next_handshake = gate_.poll(now);
     for (const ConnectionId id : deadlines_.take_due(now)) {
@@ -97,15 +108,14 @@ class WebTransportServer::State {
   }
 
   void set_certificate(const Certificate& certificate) {
-    credentials_ = make_credentials(certificate.chain_pem, certificate.key_pem);
+    credentials_ = quic::make_server_credentials(certificate);
   }
 
   [[nodiscard]] const WebTransportCounters& counters() const { return counters_; }
 
- private:
   struct Peer {
     Peer(Instant now, State& server, const quic::Arrival& arrival, const ngtcp2_cid& own_id)
-        : id(ConnectionId{++server.counters_.handshakes}),
+        : id(ConnectionId{++server.last_id_}),
           timer(server.deadlines_.add(id)),
           open_by(now + kTimeToOpen),
           connection(now, server.sink_, server.credentials_, arrival,
@@ -122,6 +132,48 @@ class WebTransportServer::State {
     ngtcp2_cid server_id;
     std::string first_id;  // of the client's choosing
   };
+
+  void set_siblings(std::uint32_t own_number, SiblingServers& siblings) {
+    number_ = static_cast<std::uint8_t>(own_number);
+    siblings_ = &siblings;
+    last_id_ = std::uint64_t{own_number} << kSiblingShift;
+  }
+
+  std::unique_ptr<Peer> move_out(ConnectionId id, std::uint32_t sibling) {
+    const Peer* peer = find(id);
+    if (peer == nullptr) return nullptr;
+    --counters_.pending;
+    moved_.emplace(route_key(peer->server_id.data), sibling);
+    return unlist(*peer);
+  }
+
+  ConnectionId move_in(std::unique_ptr<Peer> peer) {
+    const ConnectionId id = peer->id = ConnectionId{++last_id_};
+    peer->timer = deadlines_.add(id);
+    peer->first_id.clear();
+    peer->connection.session()->set_sink(sink_);
+    list(std::move(peer));
+    return id;
+  }
+
+  // Only the server that drew an id can answer for one that has ended.
+  void on_passed_packet(Instant now, const Address& from, ByteView packet) {
+    if (Peer* peer = route(packet)) read(now, *peer, from, packet);
+  }
+
+  void forget_moved(std::uint64_t route) { moved_.erase(route); }
+
+ private:
+  bool pass_on(const Address& from, ByteView packet) {
+    ngtcp2_version_cid ids{};
+    if (moved_.empty() ||
+        ngtcp2_pkt_decode_version_cid(&ids, packet.data(), packet.size(), kServerIdBytes) != 0 ||
+        ids.dcidlen != kServerIdBytes)
+      return false;
+    const auto found = moved_.find(route_key(ids.dcid));
+    if (found != moved_.end()) siblings_->pass_on(found->second, from, packet);
+    return found != moved_.end();
+  }
 
   Peer* find(ConnectionId id) {
     const auto found = peers_.find(id);
@@ -164,16 +216,38 @@ class WebTransportServer::State {
   }
 
   Peer& add_peer(Instant now, const quic::Arrival& arrival) {
-    ngtcp2_cid own_id = quic::draw_server_id(arrival);
-    while (find_route(own_id.data) != nullptr) own_id = quic::draw_server_id(arrival);
-    auto made = std::make_unique<Peer>(now, *this, arrival, own_id);
+    ngtcp2_cid own_id = draw_id(arrival);
+    while (find_route(own_id.data) != nullptr || moved_.contains(route_key(own_id.data)))
+      own_id = draw_id(arrival);
+    ++counters_.handshakes;
+    Peer& peer = list(std::make_unique<Peer>(now, *this, arrival, own_id));
+    first_routes_.emplace(peer.first_id, &peer);
+    return peer;
+  }
+
+  [[nodiscard]] ngtcp2_cid draw_id(const quic::Arrival& arrival) const {
+    ngtcp2_cid id = quic::draw_server_id(arrival);
+    if (siblings_ != nullptr) id.data[0] = number_;
+    return id;
+  }
+
+  Peer& list(std::unique_ptr<Peer> made) {
     Peer& peer = *made;
     peers_.emplace(peer.id, std::move(made));
-    routes_.emplace(route_key(own_id.data), &peer);
-    first_routes_.emplace(peer.first_id, &peer);
+    routes_.emplace(route_key(peer.server_id.data), &peer);
     pending_.insert(peer.id);
     ++counters_.pending;
     return peer;
+  }
+
+  std::unique_ptr<Peer> unlist(const Peer& peer) {
+    std::unique_ptr<Peer> owned = std::move(peers_.at(peer.id));
+    deadlines_.remove(peer.timer);
+    routes_.erase(route_key(peer.server_id.data));
+    first_routes_.erase(peer.first_id);
+    pending_.erase(peer.id);
+    peers_.erase(peer.id);
+    return owned;
   }
 
   void read(Instant now, Peer& peer, const Address& from, ByteView packet) {
@@ -224,17 +298,14 @@ class WebTransportServer::State {
   }
 
   void remove(Instant now, Peer& peer) {
-    const ConnectionId id = peer.id;
     --(peer.open() ? counters_.sessions : counters_.pending);
     Bytes closing_packet = peer.connection.close(now);
     if (const quic::ServerSession* session = peer.connection.session()) {
       ended_.add(now, peer.server_id.data, session->peer(), std::move(closing_packet));
     }
-    deadlines_.remove(peer.timer);
-    routes_.erase(route_key(peer.server_id.data));
-    first_routes_.erase(peer.first_id);
-    pending_.erase(id);
-    peers_.erase(id);
+    if (siblings_ != nullptr && peer.server_id.data[0] != number_)
+      siblings_->stop_passing_on(peer.server_id.data[0], route_key(peer.server_id.data));
+    unlist(peer);
   }
 
   WebTransportLimits limits_;
@@ -251,6 +322,14 @@ class WebTransportServer::State {
   std::set<ConnectionId> pending_;  // oldest first
   quic::Deadlines deadlines_;
   quic::ByteList inbox_;
+  std::uint64_t last_id_ = 0;
+  std::uint8_t number_ = 0;
+  SiblingServers* siblings_ = nullptr;
+  boost::unordered_flat_map<std::uint64_t, std::uint32_t> moved_;  // to which sibling
+};
+
+struct MovedSession::Inside {
+  std::unique_ptr<WebTransportServer::State::Peer> peer;
 };
 
 WebTransportServer::WebTransportServer(const WebTransportLimits& limits, const Certificate& certificate,
@@ -263,6 +342,10 @@ WebTransportServer::~WebTransportServer() = default;
 
 void WebTransportServer::on_packet(Instant now, const Address& from, ByteView packet) {
   state_->on_packet(now, from, packet);
+}
+
+void WebTransportServer::prefetch_for(ByteView packet) const {
+  state_->prefetch_for(packet);
 }
 
 void WebTransportServer::send(Instant now, ConnectionId connection, ByteView head, ByteView body) {
@@ -281,8 +364,35 @@ void WebTransportServer::close_all(Instant now) {
   state_->close_all(now);
 }
 
+bool WebTransportServer::has_waiting_hellos() const {
+  return state_->has_waiting_hellos();
+}
+
 Instant WebTransportServer::poll(Instant now) {
   return state_->poll(now);
+}
+
+void WebTransportServer::set_siblings(std::uint32_t own_number, SiblingServers& siblings) {
+  state_->set_siblings(own_number, siblings);
+}
+
+std::optional<MovedSession> WebTransportServer::move_out(ConnectionId connection, std::uint32_t sibling) {
+  auto inside = std::make_shared<MovedSession::Inside>();
+  inside->peer = state_->move_out(connection, sibling);
+  if (!inside->peer) return std::nullopt;
+  return MovedSession{inside->peer->connection.session()->peer(), std::move(inside)};
+}
+
+ConnectionId WebTransportServer::move_in(const MovedSession& moved) {
+  return state_->move_in(std::move(moved.inside->peer));
+}
+
+void WebTransportServer::on_passed_packet(Instant now, const Address& from, ByteView packet) {
+  state_->on_passed_packet(now, from, packet);
+}
+
+void WebTransportServer::forget_moved(std::uint64_t route) {
+  state_->forget_moved(route);
 }
 
 void WebTransportServer::set_certificate(const Certificate& certificate) {

@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <functional>
 #include <memory>
+#include <optional>
 #include <string_view>
 
 #include "core/base/address.h"
@@ -40,13 +41,34 @@ class PacketSink {
   virtual void send_packet(const Address& to, ByteView packet) = 0;
 };
 
+// The servers of other threads on the same port, by their numbers. Neither method may call back.
+class SiblingServers {
+ public:
+  virtual ~SiblingServers() = default;
+  // For its on_passed_packet().
+  virtual void pass_on(std::uint32_t sibling, const Address& from, ByteView packet) = 0;
+  // For its forget_moved().
+  virtual void stop_passing_on(std::uint32_t sibling, std::uint64_t route) = 0;
+};
+
+// A connection on its way to a sibling, with its request unanswered.
+struct MovedSession {
+  struct Inside;
+
+  Address peer;
+  std::shared_ptr<Inside> inside;
+};
+
+// A ConnectionId has its server's number in six bits, from this one up.
+inline constexpr int kSiblingShift = 56;
+
 struct WebTransportLimits {
   // Connections with no session yet. Past this the oldest is dropped.
   std::uint32_t max_pending = 1000;
   std::uint32_t max_sessions = 20000;
   // Handshakes past this rate wait in a short queue.
-  std::uint32_t handshakes_per_second = 1000;
-  // The CPU time that the thread has used. By it, handshakes are also held to a third of the thread, whatever
+  std::uint32_t handshakes_per_second = 4000;
+  // The CPU time that the thread has used. By it, handshakes take turns with its other work, whatever
   // the certificate's key costs. On virtual time they take none.
   std::function<Duration()> cpu_time = [] { return Duration{}; };
   // A session's key is replaced after this many, well before AES-GCM's limit.
@@ -64,8 +86,8 @@ struct WebTransportCounters {
 };
 
 // WebTransport datagram sessions, one a connection, with no I/O. Give it any number of packets and messages,
-// then call poll(). It belongs to one thread. Connection ids count up from 1. A QUIC connection id keeps the
-// first byte that its client chose, so packets can be steered by that.
+// then call poll(). It belongs to one thread. Connection ids count up from 1. Among siblings, a QUIC
+// connection id begins with the number of the server that drew it, so packets can be steered by that.
 class WebTransportServer {
  public:
   WebTransportServer(const WebTransportLimits& limits, const Certificate& certificate, PacketSink& sink,
@@ -73,6 +95,8 @@ class WebTransportServer {
   ~WebTransportServer();
 
   void on_packet(Instant now, const Address& from, ByteView packet);
+  // Starts to load what on_packet() will need.
+  void prefetch_for(ByteView packet) const;
   // One message of at most kMaxMessageBytes, `head` followed by `body`. It goes to the sink at once and
   // unpaced: the caller controls the rate. An unknown connection is ignored.
   void send(Instant now, ConnectionId connection, ByteView head, ByteView body = {});
@@ -84,6 +108,15 @@ class WebTransportServer {
   void close_all(Instant now);
   // Does all that is due, and returns when to call it again if no input comes first.
   Instant poll(Instant now);
+  [[nodiscard]] bool has_waiting_hellos() const;
+
+  void set_siblings(std::uint32_t own_number, SiblingServers& siblings);
+  // In place of answer(). Nothing if the connection has ended meanwhile.
+  std::optional<MovedSession> move_out(ConnectionId connection, std::uint32_t sibling);
+  // Returns its new id, for answer().
+  ConnectionId move_in(const MovedSession& moved);
+  void on_passed_packet(Instant now, const Address& from, ByteView packet);
+  void forget_moved(std::uint64_t route);
 
   // For later handshakes. Nobody is dropped.
   void set_certificate(const Certificate& certificate);
@@ -91,6 +124,7 @@ class WebTransportServer {
   [[nodiscard]] WebTransportCounters counters() const;
 
  private:
+  friend struct MovedSession::Inside;
   class State;
   std::unique_ptr<State> state_;
 };

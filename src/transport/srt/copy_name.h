@@ -7,16 +7,41 @@
 #include <string>
 #include <string_view>
 
+#include "core/wire/lecture_id.h"
 #include "transport/net/addresses.h"
+#include "transport/srt/call_kind.h"
 
-// A relay's call to an encoder has a name, in SRT's stream id. It gives the presenter's address, and it lets
-// the encoder refuse a call that it has turned away when that is dialled again.
+// A relay's call to an encoder has a name, in SRT's stream id. It gives the call's kind and the presenter's
+// address, and it lets the encoder refuse a call that it has turned away when that is dialled again.
 namespace holdfast::inline transport {
 
 inline constexpr std::string_view kCopyPrefix = "holdfast-copy/";
 
-inline std::string draw_copy_name(const Address& presenter) {
-  return fmt::format("{}{:08x}/{}", kCopyPrefix, std::random_device()(), format_address(presenter));
+// No two processes that run at once have one `copier`, unless it is empty.
+inline std::string draw_copy_name(const Address& presenter, std::string_view copier = "",
+                                  const CallKind& kind = {}) {
+  static const unsigned life = std::random_device()();
+  const std::string mark = kind.is_page()   ? fmt::format("{:016x}{:016x}/", kind.page_run, kind.claim)
+                           : kind.is_backup ? std::string(kBackupMark) + '/'
+                                            : "";
+  return fmt::format("{}{}@{:08x}.{:08x}/{}{}", kCopyPrefix, copier, life, std::random_device()(), mark,
+                     format_address(presenter));
+}
+
+inline CallKind kind_of_call(std::string_view stream_id) {
+  if (!stream_id.starts_with(kCopyPrefix)) return {.is_backup = stream_id.ends_with(kBackupMark)};
+  std::string_view mark = stream_id.substr(0, stream_id.rfind('/'));
+  mark.remove_prefix(mark.rfind('/') + 1);
+  return {parse_hex_id(mark.substr(0, mark.size() / 2)).value_or(0),
+          parse_hex_id(mark.substr(mark.size() / 2)).value_or(0), mark == kBackupMark};
+}
+
+// Whether the two calls come from different lives of one copier, so that the earlier one is dead.
+inline bool has_copier_restarted(std::string_view earlier, std::string_view later) {
+  const auto agree_up_to = [&](char end) {
+    return earlier.substr(0, earlier.find(end)) == later.substr(0, later.find(end));
+  };
+  return earlier.find('@') != kCopyPrefix.size() && agree_up_to('@') && !agree_up_to('.');
 }
 
 // Nothing if a presenter has called directly.

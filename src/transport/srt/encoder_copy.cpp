@@ -3,6 +3,7 @@
 #include <srt/access_control.h>
 #include <srt/srt.h>
 
+#include <array>
 #include <utility>
 
 #include "transport/net/clock.h"
@@ -19,14 +20,66 @@ constexpr Duration kPauseWhenTurnedAway = 2s;
 // Enough that an encoder which answers at once gets the presenter's first key frame.
 constexpr Duration kLongestWait = 500ms;
 
+class AckWatch {
+ public:
+  // To be asked as each message is sent.
+  bool are_overdue(const SrtSocket& call) {
+    const Instant now = monotonic_now();
+    if (now < next_look_at_) return false;
+    next_look_at_ = now + kLongestWait;
+    SRT_TRACEBSTATS link{};
+    srt_bstats(call.id(), &link, /*clear=*/0);
+    return std::exchange(acks_, link.pktRecvACKTotal) == link.pktRecvACKTotal;
+  }
+
+ private:
+  int acks_ = -1;
+  Instant next_look_at_ = kLongAgo;
+};
+
 }  // namespace
+
+void EncoderCopy::aim_at(const std::optional<EncoderInlet>& inlet) {
+  const std::scoped_lock lock(mutex_);
+  if (!inlet && !inlet_) return;
+  if (!inlet_) state_ = State::kAway;
+  inlet_ = inlet;
+  waiting_.clear();
+  changed_.notify_one();
+}
+
+std::optional<EncoderInlet> EncoderCopy::inlet() const {
+  const std::scoped_lock lock(mutex_);
+  return inlet_;
+}
+
+bool EncoderCopy::is_aimed_at(const Address& address) const {
+  const std::scoped_lock lock(mutex_);
+  return inlet_ && inlet_->address == address;
+}
 
 void EncoderCopy::put(ByteView bytes) {
   const Instant now = monotonic_now();
   const std::scoped_lock lock(mutex_);
+  if (!inlet_) return;
   while (!waiting_.empty() && now - waiting_.front().first > kLongestWait) waiting_.pop_front();
+  // A page makes a key when it is asked, and old sound would only add to the delay.
+  if (call_.kind.is_page() && state_ != State::kTaken) waiting_.clear();
   waiting_.emplace_back(now, Bytes(bytes.begin(), bytes.end()));
   changed_.notify_one();
+}
+
+Bytes EncoderCopy::take_reply() {
+  const std::scoped_lock lock(mutex_);
+  return std::exchange(reply_, {});
+}
+
+void EncoderCopy::keep_replies(const SrtSocket& call) {
+  std::array<char, kLargestSrtMessage> message{};
+  for (int bytes = 0; (bytes = srt_recv(call.id(), message.data(), message.size())) > 0;) {
+    const std::scoped_lock lock(mutex_);
+    reply_.assign(message.begin(), message.begin() + bytes);
+  }
 }
 
 // Nothing if none come in a socket's wait.
@@ -39,64 +92,79 @@ std::optional<Bytes> EncoderCopy::take(const std::stop_token& stop) {
   return bytes;
 }
 
-bool EncoderCopy::await_bytes(const std::stop_token& stop) {
+// Gives where they are to go, or nothing if it is told to stop.
+std::optional<EncoderInlet> EncoderCopy::await_bytes(const std::stop_token& stop) {
   std::unique_lock lock(mutex_);
-  return changed_.wait(lock, stop, [this] { return !waiting_.empty(); });
+  const bool has_bytes = changed_.wait(lock, stop, [this] {
+    if (!inlet_) state_ = State::kIdle;
+    return !waiting_.empty();
+  });
+  return has_bytes ? inlet_ : std::nullopt;
+}
+
+// Null if libsrt refuses an option.
+std::unique_ptr<SrtSocket> EncoderCopy::make_socket(const std::string& name,
+                                                    const EncoderInlet& inlet) const {
+  auto call = std::make_unique<SrtSocket>(SRT_EPOLL_OUT);
+  if (call_.kind.is_page()) deliver_all_at_once(call->id());
+  const bool is_set = call->set(SRTO_PAYLOADSIZE, SRT_LIVE_MAX_PLSIZE) && call->set(SRTO_STREAMID, name) &&
+                      call->set(SRTO_PASSPHRASE, inlet.passphrase);
+  return is_set ? std::move(call) : nullptr;
 }
 
 tl::expected<std::unique_ptr<SrtSocket>, EncoderCopy::Failure> EncoderCopy::dial(const std::stop_token& stop,
                                                                                  const std::string& name,
-                                                                                 Address address) const {
-  if (address == Address{}) return tl::unexpected(Failure::kNoAddress);
-  address.port = url_.place.port;
-  auto call = std::make_unique<SrtSocket>(SRT_EPOLL_OUT);
-  if (!call->set(SRTO_PAYLOADSIZE, SRT_LIVE_MAX_PLSIZE) || !call->set(SRTO_STREAMID, name) ||
-      !call->set(SRTO_PASSPHRASE, url_.option("passphrase").value_or(""))) {
-    return tl::unexpected(Failure::kNoAnswer);
-  }
-  if (call->connect(address, stop)) return call;
+                                                                                 const EncoderInlet& inlet) {
+  if (inlet.address == Address{}) return tl::unexpected(Failure::kNoAddress);
+  std::unique_ptr<SrtSocket> call = make_socket(name, inlet);
+  if (!call) return tl::unexpected(Failure::kNoAnswer);
+  if (call->connect(inlet.address, stop)) return call;
   return tl::unexpected(srt_getrejectreason(call->id()) == SRT_REJX_CONFLICT ? Failure::kOtherPresenter
                                                                              : Failure::kNoAnswer);
 }
 
-// The host that an encoder has been moved from may go on answering.
-void EncoderCopy::send_until_it_ends(const std::stop_token& stop, const SrtSocket& call,
-                                     const Address& host) {
-  while (!stop.stop_requested() && call.is_connected() && find_host_() == host) {
+// The host that an encoder has been moved from may go on answering. One that falls silent is dialled again
+// beside the call, which libsrt would keep for 5 s. It refuses that if it still has the call.
+void EncoderCopy::send_until_it_ends(const std::stop_token& stop, std::unique_ptr<SrtSocket> call,
+                                     const std::string& name, const EncoderInlet& inlet) {
+  std::unique_ptr<SrtSocket> second;
+  AckWatch acks;
+  while (!stop.stop_requested() && call->is_connected() && is_aimed_at(inlet.address)) {
     const std::optional<Bytes> bytes = take(stop);
-    if (bytes && srt_send(call.id(), reinterpret_cast<const char*>(bytes->data()),
-                          static_cast<int>(bytes->size())) == SRT_ERROR) {
-      return;
+    if (!bytes) continue;
+    if (second && second->is_ready_within(0)) {
+      if (second->is_connected()) call.swap(second);
+      second.reset();
+      acks = {};
+    } else if (!second && acks.are_overdue(*call)) {
+      second = make_socket(name, inlet);
+      if (!second || !second->begin_connecting(inlet.address)) return;
     }
+    if (!call->send(*bytes)) return;
+    if (call_.kind.is_page()) keep_replies(*call);
   }
 }
 
 // It dials only with bytes to send. So a silent presenter keeps no encoder waiting, and the last call of one
 // who has started again has had SRT's latency to drain from another relay.
 void EncoderCopy::run(const std::stop_token& stop) {
-  std::string name = draw_copy_name(presenter_);
+  std::string name = draw_copy_name(call_.presenter, call_.copier, call_.kind);
   std::string last_news;
   const auto tell = [&](const std::string& news) {
-    if (!stop.stop_requested() && std::exchange(last_news, news) != news) tell_(news);
+    if (!stop.stop_requested() && std::exchange(last_news, news) != news) call_.tell(news);
   };
-  const std::string trouble = "cannot be copied to " + url_.label + ": ";
-  while (await_bytes(stop)) {
-    const std::optional<Address> host = find_host_();
-    if (!host) {
-      state_ = State::kAway;
-      if (!sleep_until(stop, monotonic_now() + kRedialPause)) return;
-      continue;
-    }
-    const auto call = dial(stop, name, *host);
+  while (const std::optional<EncoderInlet> inlet = await_bytes(stop)) {
+    const std::string trouble = "cannot be copied to " + inlet->label + ": ";
+    auto call = dial(stop, name, *inlet);
     if (call) {
-      tell("is copied to " + url_.label);
+      tell("is copied to " + inlet->label);
       state_ = State::kTaken;
-      send_until_it_ends(stop, **call, *host);
+      send_until_it_ends(stop, *std::move(call), name, *inlet);
       state_ = State::kAway;
     } else if (call.error() == Failure::kOtherPresenter) {
       tell(trouble + "it has another presenter");
       state_ = State::kTurnedAway;
-      name = draw_copy_name(presenter_);
+      name = draw_copy_name(call_.presenter, call_.copier, call_.kind);
     } else {
       tell(trouble + (call.error() == Failure::kNoAddress ? "its name has not been found"
                                                           : "no answer, or a wrong passphrase"));

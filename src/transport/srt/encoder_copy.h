@@ -8,42 +8,63 @@
 
 #include "core/base/bytes.h"
 #include "core/base/time.h"
-#include "transport/srt/srt_listener.h"
+#include "transport/srt/srt_call.h"
 
 namespace holdfast::inline transport {
+
+// Where an encoder listens for its source.
+struct EncoderInlet {
+  Address address;  // Address{} if its name was never found
+  std::string passphrase;
+  std::string label;  // for the log
+};
+
+struct CopiedCall {
+  Address presenter;
+  SrtCall::Tell tell;
+  std::string copier;  // as for draw_copy_name()
+  CallKind kind;
+};
 
 // One call's way to one encoder. An encoder that is slow or away holds up no other.
 class EncoderCopy {
  public:
-  enum class State : std::uint8_t { kAway, kTaken, kTurnedAway };
-  // Where the encoder's host is now, or Address{} if it was never found. With nothing, no copy is wanted.
-  using FindHost = std::function<std::optional<Address>()>;
+  enum class State : std::uint8_t { kIdle, kAway, kTaken, kTurnedAway };
 
-  EncoderCopy(const SrtUrl& url, FindHost find_host, const Address& presenter, const SrtListener::Tell& tell)
-      : url_(url), find_host_(std::move(find_host)), presenter_(presenter), tell_(tell) {}
+  explicit EncoderCopy(const CopiedCall& call) : call_(call) {}
 
+  // With none it hangs up.
+  void aim_at(const std::optional<EncoderInlet>& inlet);
+  [[nodiscard]] std::optional<EncoderInlet> inlet() const;
+  [[nodiscard]] bool is_aimed_at(const Address& address) const;
+  // It has no inlet, and is done with the last.
+  [[nodiscard]] bool is_idle() const { return state_ == State::kIdle; }
   void put(ByteView bytes);
+  // The encoder's newest since the last call. Empty if it has sent none.
+  Bytes take_reply();
   [[nodiscard]] State state() const { return state_; }
 
  private:
   enum class Failure : std::uint8_t { kNoAddress, kNoAnswer, kOtherPresenter };
 
   std::optional<Bytes> take(const std::stop_token& stop);
-  [[nodiscard]] bool await_bytes(const std::stop_token& stop);
-  [[nodiscard]] tl::expected<std::unique_ptr<SrtSocket>, Failure> dial(const std::stop_token& stop,
-                                                                       const std::string& name,
-                                                                       Address address) const;
-  void send_until_it_ends(const std::stop_token& stop, const SrtSocket& call, const Address& host);
+  std::optional<EncoderInlet> await_bytes(const std::stop_token& stop);
+  [[nodiscard]] std::unique_ptr<SrtSocket> make_socket(const std::string& name,
+                                                       const EncoderInlet& inlet) const;
+  tl::expected<std::unique_ptr<SrtSocket>, Failure> dial(const std::stop_token& stop, const std::string& name,
+                                                         const EncoderInlet& inlet);
+  void keep_replies(const SrtSocket& call);
+  void send_until_it_ends(const std::stop_token& stop, std::unique_ptr<SrtSocket> call,
+                          const std::string& name, const EncoderInlet& inlet);
   void run(const std::stop_token& stop);
 
-  const SrtUrl& url_;
-  FindHost find_host_;
-  Address presenter_;
-  const SrtListener::Tell& tell_;
-  std::atomic<State> state_ = State::kAway;
-  std::mutex mutex_;
+  const CopiedCall& call_;
+  std::atomic<State> state_ = State::kIdle;
+  mutable std::mutex mutex_;
+  std::optional<EncoderInlet> inlet_;
   std::condition_variable_any changed_;
   std::deque<std::pair<Instant, Bytes>> waiting_;
+  Bytes reply_;
   std::jthread thread_{[this](const std::stop_token& stop) { run(stop); }};
 };
 

@@ -79,10 +79,11 @@ tl::expected<std::unique_ptr<SrtCall>, std::string> SrtCall::dial(const SrtUrl& 
   return std::make_unique<SrtCall>(std::move(socket), *address, std::move(tell));
 }
 
-SrtCall::SrtCall(std::shared_ptr<SrtSocket> socket, const Address& peer, Tell tell)
+SrtCall::SrtCall(std::shared_ptr<SrtSocket> socket, const Address& peer, Tell tell, const CallKind& kind)
     : socket_(std::move(socket)),
       peer_(peer),
       tell_(std::move(tell)),
+      kind_(kind),
       next_loss_check_(monotonic_now() + kLossPeriod) {}
 
 std::optional<std::size_t> SrtCall::read(std::span<std::uint8_t> into) {

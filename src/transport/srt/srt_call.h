@@ -8,12 +8,16 @@
 #include <string>
 #include <tl/expected.hpp>
 
+#include "core/base/bytes.h"
 #include "core/base/time.h"
+#include "transport/srt/call_kind.h"
 #include "transport/srt/srt_url.h"
 
 namespace holdfast::inline transport {
 
 class SrtSocket;
+
+inline constexpr std::size_t kLargestSrtMessage = 1456;
 
 // The error of a call to a gateway that has no such stream, or none yet.
 inline constexpr const char* kSrtCallRefused = "the server refuses the call";
@@ -30,7 +34,7 @@ class SrtCall {
   static tl::expected<std::unique_ptr<SrtCall>, std::string> dial(const SrtUrl& url, Tell tell,
                                                                   const std::stop_token& stop);
 
-  SrtCall(std::shared_ptr<SrtSocket> socket, const Address& peer, Tell tell);
+  SrtCall(std::shared_ptr<SrtSocket> socket, const Address& peer, Tell tell, const CallKind& kind = {});
   virtual ~SrtCall() = default;
 
   // Returns how many bytes it read, which is 0 if none came in 50 ms, or nothing once the call is over.
@@ -38,11 +42,15 @@ class SrtCall {
   // A packet has arrived since this time, though SRT's latency may keep it from being read yet.
   [[nodiscard]] Instant heard_until() const { return heard_until_; }
   [[nodiscard]] Address peer() const { return peer_; }
+  [[nodiscard]] const CallKind& kind() const { return kind_; }
+  // To a presenter's page. It may be lost.
+  virtual void reply(ByteView /*message*/) {}
   [[nodiscard]] virtual bool is_another_waiting() const { return false; }
 
  protected:
   // Zero once the call is broken.
   [[nodiscard]] std::int64_t packets_received() const;
+  void hear(Instant now) { heard_until_ = now; }
 
  private:
   void note_arrivals();
@@ -51,6 +59,7 @@ class SrtCall {
   std::shared_ptr<SrtSocket> socket_;
   Address peer_;
   Tell tell_;
+  CallKind kind_;
   std::int64_t received_ = 0;
   Instant counted_at_ = kLongAgo;
   Instant heard_until_ = kLongAgo;

@@ -5,6 +5,7 @@
 #include <sys/socket.h>
 
 #include <array>
+#include <bit>
 #include <cstring>
 #include <system_error>
 
@@ -27,6 +28,10 @@ constexpr Duration kAbandonedHandshake = 1s;
 constexpr std::size_t kLargestPacket = 1 << 16;
 
 // As draft-sharabayko-srt lays it out in section 3.2.
+constexpr std::size_t kHeaderBytes = 16;
+constexpr std::size_t kDestinationAt = 12;
+constexpr std::uint32_t kShutdown = 0x8005'0000;
+
 bool is_handshake(ByteView packet) {
   return packet.size() >= 2 && packet[0] == 0x80 && packet[1] == 0;
 }
@@ -48,10 +53,11 @@ struct Message {
 
 }  // namespace
 
-SrtDoor::SrtDoor(const Address& place, std::uint16_t libsrts_port)
+SrtDoor::SrtDoor(const Address& place, std::uint16_t libsrts_port, ServedCalls former)
     : outer_(place),
       inner_(socket(AF_INET, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0)),
-      libsrts_port_(htons(libsrts_port)) {
+      libsrts_port_(htons(libsrts_port)),
+      former_(std::move(former)) {
   const int yes = 1;
   if (setsockopt(inner_.get(), SOL_SOCKET, SO_BINDTODEVICE, "lo", sizeof "lo") != 0 ||
       setsockopt(inner_.get(), IPPROTO_IP, IP_PKTINFO, &yes, sizeof yes) != 0) {
@@ -66,10 +72,27 @@ SrtDoor::Caller SrtDoor::caller(std::uint32_t alias) {
   return found == visits_.end() ? Caller{} : found->second.caller;
 }
 
+ServedCalls SrtDoor::served() {
+  const Instant now = monotonic_now();
+  const std::scoped_lock lock(mutex_);
+  ServedCalls calls = former_;
+  for (const auto& [alias, visit] : visits_) {
+    if (now - visit.served_at < kMemory) calls[visit.caller.address] = visit.socket_id;
+  }
+  return calls;
+}
+
+void SrtDoor::hang_up_if_former(const Address& caller) {
+  const auto former = former_.find(caller);
+  if (former == former_.end()) return;
+  const std::array<std::uint32_t, 5> shutdown{htonl(kShutdown), 0, 0, former->second, 0};
+  outer_.send(caller, std::bit_cast<std::array<std::uint8_t, sizeof shutdown>>(shutdown));
+}
+
 void SrtDoor::pass_in(Instant now, const Address& from, ByteView packet) {
   auto alias = aliases_.find(from);
   if (alias == aliases_.end()) {
-    if (!is_handshake(packet)) return;
+    if (!is_handshake(packet)) return hang_up_if_former(from);
     if (aliases_.size() >= kMaxVisits) forget_visits(now, kNever);
     std::uint32_t fresh = 0;
     while (fresh == 0 || visits_.contains(fresh)) fresh = kFirstAlias + (aliases_made_++ % kAliases);
@@ -108,7 +131,10 @@ void SrtDoor::pass_out(Instant now) {
     const auto visit = visits_.find(ntohl(destination.ipi_addr.s_addr));
     if (visit == visits_.end()) continue;
     const ByteView packet(buffer.data(), static_cast<std::size_t>(bytes));
-    if (!is_handshake(packet)) visit->second.served_at = now;
+    if (!is_handshake(packet) && packet.size() >= kHeaderBytes) {
+      visit->second.served_at = now;
+      std::memcpy(&visit->second.socket_id, &packet[kDestinationAt], sizeof(std::uint32_t));
+    }
     outer_.send(visit->second.caller.address, packet);
   }
 }
@@ -136,6 +162,7 @@ void SrtDoor::run(const std::stop_token& stop) {
     if (now - swept_at < kMemory) continue;
     swept_at = now;
     forget_visits(now, now - kMemory);
+    former_.clear();
     outer_.forget_silent_peers();
   }
 }

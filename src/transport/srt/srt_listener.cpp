@@ -1,65 +1,87 @@
 #include "transport/srt/srt_listener.h"
 
 #include <fmt/format.h>
-#include <srt/access_control.h>
-#include <srt/srt.h>
 
 #include <algorithm>
 #include <array>
-#include <system_error>
+#include <deque>
+#include <mutex>
 #include <utility>
 
 #include "transport/net/addresses.h"
-#include "transport/net/socket_address.h"
+#include "transport/net/clock.h"
 #include "transport/srt/copy_name.h"
-#include "transport/srt/srt_latency.h"
+#include "transport/srt/srt_paths.h"
 #include "transport/srt/srt_socket.h"
 
 namespace holdfast::inline transport {
 namespace {
 
 constexpr std::size_t kRememberedCopies = 64;
-
-void set_latency(SRTSOCKET call, std::chrono::milliseconds latency) {
-  const auto milliseconds = static_cast<int>(latency.count());
-  srt_setsockflag(call, SRTO_RCVLATENCY, &milliseconds, sizeof milliseconds);
-}
-
-std::uint32_t alias_of(const sockaddr& peer) {
-  return ntohl(reinterpret_cast<const sockaddr_in&>(peer).sin_addr.s_addr);
-}
-
-std::string last_error() {
-  int system_error = 0;
-  srt_getlasterror(&system_error);
-  return system_error != 0 ? std::generic_category().message(system_error) : srt_getlasterror_str();
-}
-
-std::string stream_id_of(SRTSOCKET id) {
-  constexpr int kLongestStreamId = 512;
-  std::array<char, kLongestStreamId + 1> text{};
-  int size = kLongestStreamId;
-  srt_getsockflag(id, SRTO_STREAMID, text.data(), &size);
-  return text.data();
-}
+constexpr std::size_t kMostArrivals = 4;
 
 }  // namespace
 
+// Between libsrt's thread and the listeners of one port.
+struct SrtListener::Shared {
+  struct Seat {
+    std::deque<Caller> arrivals;
+    std::optional<Caller> holder;
+  };
+
+  std::optional<SrtPort::Refusal> screen(std::string_view name) {
+    const std::scoped_lock lock(mutex);
+    if (std::ranges::find(turned_away, name) != turned_away.end()) return SrtPort::Refusal::kTaken;
+    const auto has_it = [&](const Seat& seat) { return seat.holder && seat.holder->copy_name == name; };
+    return !name.empty() && std::ranges::any_of(seats, has_it) ? std::optional(SrtPort::Refusal::kBusy)
+                                                               : std::nullopt;
+  }
+
+  std::mutex mutex;
+  std::deque<std::string> turned_away;
+  bool takes_backups = false;
+  std::array<Seat, 2> seats;
+  std::unique_ptr<SrtPort> port;  // last, since libsrt reads the rest until it is closed
+};
+
 class SrtListener::Call final : public SrtCall {
  public:
-  Call(SrtListener& listener, Caller caller)
-      : SrtCall(std::move(caller.socket), caller.peer, listener.tell_),
+  Call(SrtListener& listener, const Caller& caller)
+      : SrtCall(caller.socket, caller.peer, listener.tell_, caller.kind),
         listener_(listener),
-        label_(caller.label) {}
+        label_(caller.label),
+        copy_name_(caller.copy_name) {
+    if (kind().is_page()) paths_.emplace().add(caller.socket);
+  }
+
+  ~Call() override {
+    const std::scoped_lock lock(listener_.shared_->mutex);
+    listener_.shared_->seats.at(listener_.seat_).holder.reset();
+  }
 
   std::optional<std::size_t> read(std::span<std::uint8_t> into) override {
-    if (listener_.socket_->is_ready_within(0)) {
-      listener_.accept_caller();
-      received_before_rival_ = packets_received();
+    if (std::optional<Caller> caller = listener_.next_caller(0ms)) {
+      if (paths_ && caller->kind == kind()) {
+        paths_->add(caller->socket);
+      } else {
+        listener_.caller_ = std::move(caller);
+        received_before_rival_ = received();
+      }
     }
+    if (must_give_way()) return std::nullopt;
     // What is read may be older than the rival's call by SRT's latency, so it does not show who is there now.
-    if (listener_.caller_ && packets_received() > received_before_rival_) listener_.turn_away_caller(label_);
-    return SrtCall::read(into);
+    if (listener_.caller_ && received() > received_before_rival_) listener_.turn_away_caller(label_);
+    if (!paths_) return SrtCall::read(into);
+    const std::optional<std::size_t> bytes = paths_->read(into);
+    if (bytes > 0) {
+      ++pieces_;
+      hear(monotonic_now());
+    }
+    return bytes;
+  }
+
+  void reply(ByteView message) override {
+    if (paths_) paths_->send(message);
   }
 
   [[nodiscard]] bool is_another_waiting() const override {
@@ -67,87 +89,116 @@ class SrtListener::Call final : public SrtCall {
   }
 
  private:
+  [[nodiscard]] std::int64_t received() const { return paths_ ? pieces_ : packets_received(); }
+
+  [[nodiscard]] bool must_give_way() const {
+    const auto takes_over = [this](const std::optional<Caller>& rival) {
+      return rival && rival->kind.takes_over_from(kind());
+    };
+    const std::optional<Caller>& rival = listener_.caller_;
+    if (takes_over(rival) || (rival && !paths_ && has_copier_restarted(copy_name_, rival->copy_name)))
+      return true;
+    const std::scoped_lock lock(listener_.shared_->mutex);
+    return takes_over(listener_.shared_->seats.at(1 - listener_.seat_).holder);
+  }
+
   SrtListener& listener_;
   std::string label_;
+  std::string copy_name_;
   std::int64_t received_before_rival_ = 0;
+  // Only for a page.
+  std::optional<SrtPaths> paths_;
+  std::int64_t pieces_ = 0;
 };
 
-tl::expected<std::unique_ptr<SrtListener>, std::string> SrtListener::open(const SrtUrl& url, Tell tell) {
-  const auto address = resolve_address(url.place);
-  if (!address) return tl::unexpected(address.error());
-  std::unique_ptr<SrtListener> listener(
-      new SrtListener(std::move(tell), !sets_latency(url), url.is_one_of_a_pair));
-  const auto socket = listener->socket_ = std::make_shared<SrtSocket>(SRT_EPOLL_IN);
-  if (const auto refused = configure_receiver(*socket, url))
-    return tl::unexpected("bad value for " + *refused);
-
-  const auto screen = [](void* self, SRTSOCKET call, int, const sockaddr* peer, const char* stream_id) {
-    auto& called = *static_cast<SrtListener*>(self);
-    // A relay's copies must reach both encoders at the same time.
-    if (called.fits_latency_ && !presenter_of_copy(stream_id)) {
-      const Duration round_trip = called.door_->caller(alias_of(*peer)).handshake;
-      set_latency(call, called.is_one_of_a_pair_ ? kLatencyOfAPair : fitting_latency(round_trip));
-    }
-    if (!called.has_turned_away(stream_id)) return 0;
-    srt_setrejectreason(call, SRT_REJX_CONFLICT);
-    return -1;
-  };
-  srt_listen_callback(socket->id(), screen, listener.get());
-  SocketAddress inner{.v4 = {.sin_family = AF_INET, .sin_addr = {htonl(INADDR_LOOPBACK)}}};
-  int size = sizeof inner.v4;
-  if (srt_bind(socket->id(), &inner.any, size) != 0 || srt_getsockname(socket->id(), &inner.any, &size) != 0)
-    return tl::unexpected(last_error());
-  try {
-    listener->door_.emplace(*address, ntohs(inner.v4.sin_port));
-  } catch (const std::system_error& error) {
-    return tl::unexpected(error.code().message());
-  }
-  constexpr int kBacklog = 4;
-  if (srt_listen(socket->id(), kBacklog) != 0) return tl::unexpected(last_error());
-  return listener;
+tl::expected<std::unique_ptr<SrtListener>, std::string> SrtListener::open(const SrtUrl& url, Tell tell,
+                                                                          const ServedCalls& former) {
+  const auto shared = std::make_shared<Shared>();
+  auto port = SrtPort::open(
+      url,
+      [self = shared.get(), passphrase = url.option("passphrase").value_or("")](
+          std::string_view stream_id) -> tl::expected<std::string, SrtPort::Refusal> {
+        if (const auto refusal = self->screen(stream_id)) return tl::unexpected(*refusal);
+        return passphrase;
+      },
+      former);
+  if (!port) return tl::unexpected(port.error());
+  shared->port = *std::move(port);
+  return std::unique_ptr<SrtListener>(new SrtListener(std::move(tell), shared, 0));
 }
 
-// Only a caller who knows the passphrase gets this far.
-void SrtListener::accept_caller() {
-  SocketAddress peer{};
-  int size = sizeof peer;
-  const SRTSOCKET id = srt_accept(socket_->id(), &peer.any, &size);
-  if (id == SRT_INVALID_SOCK) return;
-  Caller caller{std::make_shared<SrtSocket>(SRT_EPOLL_IN, id), door_->caller(alias_of(peer.any)).address};
-  caller.label = format_ip(caller.peer);
-  const std::string stream_id = stream_id_of(id);
-  if (const auto presenter = presenter_of_copy(stream_id)) {
-    caller.label = fmt::format("{} through {}", format_ip(*presenter), caller.label);
-    caller.copy_name = stream_id;
+std::unique_ptr<SrtListener> SrtListener::open_for_backup(Tell tell) {
+  const std::scoped_lock lock(shared_->mutex);
+  shared_->takes_backups = true;
+  return std::unique_ptr<SrtListener>(new SrtListener(std::move(tell), shared_, 1));
+}
+
+ServedCalls SrtListener::served() {
+  return shared_->port->served();
+}
+
+std::optional<SrtListener::Caller> SrtListener::next_caller(std::chrono::milliseconds patience) {
+  if (const std::optional<SrtPort::Caller> accepted = shared_->port->accept(patience)) {
+    Caller caller{.socket = accepted->socket,
+                  .peer = accepted->peer,
+                  .kind = kind_of_call(accepted->stream_id),
+                  .latency_ms = accepted->latency_ms};
+    caller.presenter = caller.label = format_ip(accepted->peer);
+    if (const auto presenter = presenter_of_copy(accepted->stream_id)) {
+      caller.presenter = format_ip(*presenter);
+      caller.label = fmt::format("{} through {}", caller.presenter, caller.label);
+      caller.copy_name = accepted->stream_id;
+    }
+    const std::scoped_lock lock(shared_->mutex);
+    auto& arrivals = shared_->seats.at(shared_->takes_backups && caller.kind.is_backup ? 1 : 0).arrivals;
+    if (arrivals.size() < kMostArrivals) arrivals.push_back(caller);
   }
-  tell_(fmt::format("is called from {}, with a latency of {} ms", caller.label,
-                    caller.socket->get(SRTO_RCVLATENCY)));
-  caller_ = std::move(caller);
+  std::unique_lock lock(shared_->mutex);
+  std::deque<Caller>& arrivals = shared_->seats.at(seat_).arrivals;
+  if (arrivals.empty()) return std::nullopt;
+  Caller caller = std::move(arrivals.front());
+  arrivals.pop_front();
+  lock.unlock();
+  tell_(caller.kind.is_page()
+            ? "is called by a presenter's page, from " + caller.label
+            : fmt::format("is called from {}, with a latency of {} ms", caller.label, caller.latency_ms));
+  return caller;
 }
 
 // A relay cannot tell being hung up on from an encoder's restart, so it dials again, and is then told why.
 void SrtListener::turn_away_caller(const std::string& present) {
-  tell_(fmt::format("turned away a second presenter, at {}: the one at {} is still sending", caller_->label,
+  const Caller caller = std::exchange(caller_, std::nullopt).value();
+  tell_(fmt::format("turned away a second presenter, at {}: the one at {} is still sending", caller.label,
                     present));
-  if (!caller_->copy_name.empty()) {
-    const std::scoped_lock lock(mutex_);
-    if (turned_away_.size() == kRememberedCopies) turned_away_.pop_front();
-    turned_away_.push_back(caller_->copy_name);
-  }
-  caller_.reset();
+  if (caller.copy_name.empty()) return;
+  const std::scoped_lock lock(shared_->mutex);
+  if (shared_->turned_away.size() == kRememberedCopies) shared_->turned_away.pop_front();
+  shared_->turned_away.push_back(caller.copy_name);
 }
 
-bool SrtListener::has_turned_away(const char* copy_name) {
-  const std::scoped_lock lock(mutex_);
-  return std::ranges::find(turned_away_, copy_name) != turned_away_.end();
+// Students may be shown either seat's picture at any moment, so both must be one hall's.
+std::optional<std::string> SrtListener::find_stranger_in_other_seat(const Caller& caller) {
+  const std::scoped_lock lock(shared_->mutex);
+  const std::optional<Caller>& other = shared_->seats.at(1 - seat_).holder;
+  if (other && !caller.kind.takes_over_from(other->kind) &&
+      (other->presenter != caller.presenter || other->kind.is_page() || caller.kind.is_page()))
+    return other->label;
+  shared_->seats.at(seat_).holder = {.presenter = caller.presenter,
+                                     .label = caller.label,
+                                     .copy_name = caller.copy_name,
+                                     .kind = caller.kind};
+  return std::nullopt;
 }
 
 std::unique_ptr<SrtCall> SrtListener::answer(const std::stop_token& stop) {
-  while (!caller_) {
-    if (stop.stop_requested()) return nullptr;
-    if (socket_->is_ready_within(kSrtWaitMs)) accept_caller();
+  while (!stop.stop_requested()) {
+    if (!caller_) caller_ = next_caller(kSrtWaitMs * 1ms);
+    if (!caller_) continue;
+    const std::optional<std::string> stranger = find_stranger_in_other_seat(*caller_);
+    if (!stranger) return std::make_unique<Call>(*this, *std::exchange(caller_, std::nullopt));
+    turn_away_caller(*stranger);
   }
-  return std::make_unique<Call>(*this, *std::exchange(caller_, std::nullopt));
+  return nullptr;
 }
 
 }  // namespace holdfast::inline transport

@@ -1,15 +1,13 @@
 #pragma once
 
-#include <deque>
 #include <memory>
-#include <mutex>
 #include <optional>
 #include <stop_token>
 #include <string>
 #include <tl/expected.hpp>
 
 #include "transport/srt/srt_call.h"
-#include "transport/srt/srt_door.h"
+#include "transport/srt/srt_port.h"
 
 namespace holdfast::inline transport {
 
@@ -19,36 +17,41 @@ class SrtListener {
  public:
   using Tell = SrtCall::Tell;
 
-  static tl::expected<std::unique_ptr<SrtListener>, std::string> open(const SrtUrl& url, Tell tell);
+  static tl::expected<std::unique_ptr<SrtListener>, std::string> open(const SrtUrl& url, Tell tell,
+                                                                      const ServedCalls& former = {});
+  // A listener at the same port, for another thread, which takes the presenter's backup from now on.
+  std::unique_ptr<SrtListener> open_for_backup(Tell tell);
 
   // Waits for a presenter. Null if told to stop. The call must not outlive the listener.
   std::unique_ptr<SrtCall> answer(const std::stop_token& stop);
+  // As SrtPort::served().
+  ServedCalls served();
 
  private:
   class Call;
+  struct Shared;
 
   struct Caller {
     std::shared_ptr<SrtSocket> socket;
     Address peer;
+    std::string presenter;  // its IP address
     std::string label;
     std::string copy_name;  // empty unless it is a relay
+    CallKind kind;
+    int latency_ms = 0;
   };
 
-  SrtListener(Tell tell, bool fits_latency, bool is_one_of_a_pair)
-      : tell_(std::move(tell)), fits_latency_(fits_latency), is_one_of_a_pair_(is_one_of_a_pair) {}
+  SrtListener(Tell tell, std::shared_ptr<Shared> shared, std::size_t seat)
+      : tell_(std::move(tell)), shared_(std::move(shared)), seat_(seat) {}
 
-  void accept_caller();
+  std::optional<Caller> next_caller(std::chrono::milliseconds patience);
   void turn_away_caller(const std::string& present);
-  [[nodiscard]] bool has_turned_away(const char* copy_name);
+  // If it has none, the caller has the seat.
+  std::optional<std::string> find_stranger_in_other_seat(const Caller& caller);
 
   Tell tell_;
-  const bool fits_latency_;  // since the URL sets none
-  const bool is_one_of_a_pair_;
-  // libsrt's thread reads these, until `socket_` is closed.
-  std::mutex mutex_;
-  std::deque<std::string> turned_away_;
-  std::optional<SrtDoor> door_;
-  std::shared_ptr<SrtSocket> socket_;
+  std::shared_ptr<Shared> shared_;
+  std::size_t seat_;  // 1 for the backup's
   // Connected, but not yet heard. It may be the presenter, back before the old call is known to be dead.
   std::optional<Caller> caller_;
 };

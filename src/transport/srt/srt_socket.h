@@ -5,6 +5,7 @@
 #include <stop_token>
 #include <string>
 
+#include "core/base/bytes.h"
 #include "transport/net/addresses.h"
 #include "transport/net/socket_address.h"
 
@@ -12,6 +13,14 @@ namespace holdfast::inline transport {
 
 // The longest that a thread waits on a socket before it looks whether it should stop.
 inline constexpr int kSrtWaitMs = 50;
+
+// For both ends of a call, before it is made: each message is given as it comes, with no latency, and none is
+// given up.
+inline void deliver_all_at_once(SRTSOCKET call) {
+  const bool no = false;
+  for (const SRT_SOCKOPT option : {SRTO_TSBPDMODE, SRTO_TLPKTDROP})
+    srt_setsockflag(call, option, &no, sizeof no);
+}
 
 // No call on it blocks, but for connect().
 class SrtSocket {
@@ -51,14 +60,25 @@ class SrtSocket {
     srt_epoll_update_usock(poll_, id_, &events);
   }
 
-  // Waits for the answer. It must be ready on SRT_EPOLL_OUT.
-  [[nodiscard]] bool connect(const Address& address, const std::stop_token& stop) const {
+  // It must be ready on SRT_EPOLL_OUT, and becomes so with the answer.
+  [[nodiscard]] bool begin_connecting(const Address& address) const {
     const int family = is_ipv4(address) ? AF_INET : AF_INET6;
     const SocketAddress peer = to_socket_address(address, family);
-    if (srt_connect(id_, &peer.any, static_cast<int>(socket_address_size(family))) == SRT_ERROR) return false;
+    return srt_connect(id_, &peer.any, static_cast<int>(socket_address_size(family))) != SRT_ERROR;
+  }
+
+  // Waits for the answer.
+  [[nodiscard]] bool connect(const Address& address, const std::stop_token& stop) const {
+    if (!begin_connecting(address)) return false;
     while (!stop.stop_requested() && !is_ready_within(kSrtWaitMs)) {
     }
     return is_connected();
+  }
+
+  // False if the call is broken, or too much waits.
+  bool send(ByteView message) const {
+    return srt_send(id_, reinterpret_cast<const char*>(message.data()), static_cast<int>(message.size())) !=
+           SRT_ERROR;
   }
 
   [[nodiscard]] SRTSOCKET id() const { return id_; }

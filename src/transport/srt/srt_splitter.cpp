@@ -3,21 +3,17 @@
 #include <fmt/format.h>
 #include <srt/srt.h>
 
-#include <algorithm>
 #include <array>
-#include <list>
 #include <utility>
 
 #include "transport/net/clock.h"
-#include "transport/srt/encoder_copy.h"
+#include "transport/srt/call_copies.h"
 
 namespace holdfast::inline transport {
 namespace {
 
 // The least silence for which an encoder hangs up.
 constexpr Duration kLongSilence = 3s;
-// Until a call is this old, one encoder's refusal ends it. Later it is the lecture, which the other carries.
-constexpr Duration kNewCall = 3s;
 
 tl::expected<SrtUrl, std::string> parse_listener(const std::string& input, const std::string& passphrase) {
   const auto refusal = tl::unexpected<std::string>("it must be an SRT listener, such as srt://0.0.0.0:9000");
@@ -63,68 +59,60 @@ std::optional<std::string> SrtSplitter::find_fault(const std::string& input,
 }
 
 tl::expected<std::unique_ptr<SrtSplitter>, std::string> SrtSplitter::open(
-    const std::string& input, const std::vector<CopyTarget>& targets, const SrtListener::Tell& tell) {
+    const std::string& input, const std::vector<CopyTarget>& targets, const SrtListener::Tell& tell,
+    std::string copier, const ServedCalls& former) {
   auto plan = make_plan(input, targets);
   if (!plan) return tl::unexpected(plan.error());
   const auto tell_of_input = [tell, label = plan->place.label](const std::string& news) {
     tell("input " + label + " " + news);
   };
-  auto listener = SrtListener::open(plan->place, tell_of_input);
+  auto listener = SrtListener::open(plan->place, tell_of_input, former);
   if (!listener) return tl::unexpected(plan->place.label + ": " + listener.error());
   return std::unique_ptr<SrtSplitter>(
-      new SrtSplitter(*std::move(listener), std::move(plan->copies), tell_of_input));
+      new SrtSplitter(*std::move(listener), std::move(plan->copies), tell_of_input, std::move(copier)));
 }
 
 SrtSplitter::SrtSplitter(std::unique_ptr<SrtListener> listener, std::vector<SrtUrl> copies,
-                         SrtListener::Tell tell)
+                         SrtListener::Tell tell, std::string copier)
     : listener_(std::move(listener)),
       copies_(std::move(copies)),
       tell_(std::move(tell)),
+      copier_(std::move(copier)),
       thread_([this](const std::stop_token& stop) { run(stop); }) {}
 
 void SrtSplitter::set_hosts(const std::vector<Address>& hosts, const std::vector<Address>& successors) {
   const std::scoped_lock lock(mutex_);
-  lanes_.resize(2 * hosts.size());
-  for (std::size_t target = 0; target < hosts.size(); ++target) {
-    const std::size_t own = (2 * target) + (lanes_[(2 * target) + 1] == hosts[target] ? 1 : 0);
-    const bool has_successor = target < successors.size() && successors[target] != Address{};
-    lanes_[own] = hosts[target];
-    lanes_[own ^ 1U] = has_successor ? std::optional(successors[target]) : std::nullopt;
-  }
-}
-
-std::optional<Address> SrtSplitter::host(std::size_t lane) {
-  const std::scoped_lock lock(mutex_);
-  return lane < lanes_.size() ? lanes_[lane] : std::nullopt;
-}
-
-// The encoders are called afresh for each presenter, so they see just what a direct call would show them, and
-// they decide who presents. Returns how the call ended.
-std::string SrtSplitter::pass_on(const std::stop_token& stop, SrtCall& call) {
-  std::list<EncoderCopy> copies;
-  for (std::size_t lane = 0; lane < 2 * copies_.size(); ++lane) {
-    copies.emplace_back(copies_[lane / 2], std::bind_front(&SrtSplitter::host, this, lane), call.peer(),
-                        tell_);
-  }
-  const auto any_is = [&](EncoderCopy::State state) {
-    return std::ranges::find(copies, state, &EncoderCopy::state) != copies.end();
+  inlets_.clear();
+  const auto add = [&](const SrtUrl& url, Address host) {
+    if (host != Address{}) host.port = url.place.port;
+    inlets_.push_back({host, url.option("passphrase").value_or(""), url.label});
   };
-  Instant began = kNever;
+  for (std::size_t target = 0; target < hosts.size(); ++target) {
+    add(copies_.at(target), hosts[target]);
+    if (target < successors.size() && successors[target] != Address{})
+      add(copies_[target], successors[target]);
+  }
+}
+
+// Returns how the call ended.
+std::string SrtSplitter::pass_on(const std::stop_token& stop, SrtCall& call) {
+  CallCopies copies({.presenter = call.peer(), .tell = tell_, .copier = copier_, .kind = call.kind()});
   Instant heard_at = monotonic_now();
   std::array<std::uint8_t, SRT_LIVE_MAX_PLSIZE> message{};
   for (std::optional<std::size_t> bytes = 0; bytes && !stop.stop_requested(); bytes = call.read(message)) {
-    const Instant now = monotonic_now();
-    if (*bytes != 0) {
-      began = std::min(began, now);
-      heard_at = now;
-      for (EncoderCopy& copy : copies) copy.put(ByteView(message).first(*bytes));
+    {
+      const std::scoped_lock lock(mutex_);
+      copies.aim_at(inlets_);
     }
-    const bool is_taken = any_is(EncoderCopy::State::kTaken);
-    if (any_is(EncoderCopy::State::kTurnedAway) && (!is_taken || now - began < kNewCall)) {
+    if (*bytes != 0) {
+      heard_at = monotonic_now();
+      copies.put(ByteView(message).first(*bytes));
+    }
+    if (copies.is_turned_away()) {
       return fmt::format("turned away a second presenter, at {}: an encoder has another one",
                          format_ip(call.peer()));
     }
-    if (!is_taken && now - heard_at >= kLongSilence && call.is_another_waiting()) {
+    if (!copies.is_taken() && monotonic_now() - heard_at >= kLongSilence && call.is_another_waiting()) {
       return "has dropped: it sends nothing, and another presenter is calling";
     }
   }

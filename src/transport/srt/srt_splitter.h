@@ -7,6 +7,7 @@
 #include <tl/expected.hpp>
 #include <vector>
 
+#include "transport/srt/encoder_copy.h"
 #include "transport/srt/srt_listener.h"
 
 namespace holdfast::inline transport {
@@ -23,10 +24,13 @@ struct CopyTarget {
 class SrtSplitter {
  public:
   // Presenters give the passphrase of the first target, unless `input` has its own. `tell` gets log lines, on
-  // any thread. Those and the error are free of secrets.
+  // any thread. Those and the error are free of secrets. The last two are as for draw_copy_name() and
+  // SrtPort.
   static tl::expected<std::unique_ptr<SrtSplitter>, std::string> open(const std::string& input,
                                                                       const std::vector<CopyTarget>& targets,
-                                                                      const SrtListener::Tell& tell);
+                                                                      const SrtListener::Tell& tell,
+                                                                      std::string copier = "",
+                                                                      const ServedCalls& former = {});
 
   // What open() would say is wrong with these, short of taking the port.
   static std::optional<std::string> find_fault(const std::string& input,
@@ -35,18 +39,20 @@ class SrtSplitter {
   // Where the targets' hosts are, in their order. The splitter looks up no name itself. A host that is about
   // to replace a target's is sent a copy too, which goes on unbroken when it has.
   void set_hosts(const std::vector<Address>& hosts, const std::vector<Address>& successors = {});
+  [[nodiscard]] ServedCalls served() { return listener_->served(); }
 
  private:
-  SrtSplitter(std::unique_ptr<SrtListener> listener, std::vector<SrtUrl> copies, SrtListener::Tell tell);
-  [[nodiscard]] std::optional<Address> host(std::size_t lane);
+  SrtSplitter(std::unique_ptr<SrtListener> listener, std::vector<SrtUrl> copies, SrtListener::Tell tell,
+              std::string copier);
   std::string pass_on(const std::stop_token& stop, SrtCall& call);
   void run(const std::stop_token& stop);
 
   std::unique_ptr<SrtListener> listener_;
   std::vector<SrtUrl> copies_;
   SrtListener::Tell tell_;
+  std::string copier_;
   std::mutex mutex_;
-  std::vector<std::optional<Address>> lanes_;  // two for each target
+  std::vector<EncoderInlet> inlets_;
   std::jthread thread_;
 };
 

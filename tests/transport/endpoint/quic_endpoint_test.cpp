@@ -2,12 +2,15 @@
 
 #include <gmock/gmock.h>
 
+#include <latch>
 #include <list>
-#include <optional>
+#include <mutex>
 #include <set>
 #include <system_error>
+#include <thread>
 
 #include "core/base/terms.h"
+#include "transport/endpoint/steering.h"
 #include "transport/net/clock.h"
 #include "transport/quic/webtransport_client.h"
 
@@ -28,7 +31,7 @@ Bytes piece(std::uint8_t asked, std::size_t n) {
 struct Client final : WebTransportClientHost {
   Client(EventLoop& event_loop, const WebTransportTarget& target)
       : loop(event_loop),
-        server(loopback_address(target.contact.place.port)),
+        server(resolve_address(target.contact.place).value()),
         session(monotonic_now(), target, *this) {
     rebind();
   }
@@ -37,7 +40,12 @@ struct Client final : WebTransportClientHost {
     loop.unwatch(socket.descriptor());
     socket = UdpSocket(loopback_address(0));
     loop.watch(socket.descriptor(), [this] {
-      socket.receive([this](const Address&, ByteView packet) { session.on_packet(monotonic_now(), packet); });
+      socket.receive([this](const Address& from, ByteView packet) {
+        // Another program may still be sending to this port's last owner.
+        if (from.port != server.port) return;
+        EXPECT_EQ(from, server);
+        session.on_packet(monotonic_now(), packet);
+      });
     });
   }
 
@@ -57,18 +65,113 @@ struct Client final : WebTransportClientHost {
   bool closed = false;
 };
 
-// An endpoint with some number of threads, which answers each message with a burst, on real sockets.
-class QuicEndpointTest : public testing::TestWithParam<std::uint32_t>, protected SessionListener {
- protected:
-  QuicEndpointTest() {
-    endpoint.emplace(loop, loopback_address(0), certificate, listener(), WebTransportLimits(), GetParam());
+// One thread's endpoint, which answers each message with a burst. It gives every other request to a sibling.
+struct Server final : SessionListener {
+  Server(UdpSocket socket, const Certificate& certificate, std::uint32_t next_sibling, bool has_siblings)
+      : endpoint(loop, std::move(socket), certificate, *this),
+        sibling(next_sibling),
+        hands_over(has_siblings) {}
+
+  void start() {
+    thread = std::jthread([this] {
+      loop.run([this](Instant now) {
+        const Instant due = endpoint.flush(now);
+        const std::scoped_lock lock(mutex);
+        udp = endpoint.udp_counters();
+        open = std::max<std::size_t>(sessions.size(), endpoint.counters().sessions);
+        handshakes = endpoint.counters().handshakes;
+        return due;
+      });
+    });
   }
 
-  SessionListener& listener() { return *this; }
+  int authorise(ConnectionId connection, const Address& from, std::string_view path,
+                std::string_view origin) override {
+    if (path != "/watch" || !origin.empty() || !is_loopback(from)) return 403;
+    if (!hands_over || ++requests % 2 == 0) return kStatusOk;
+    endpoint.hand_over(connection, sibling, [](ConnectionId) {});
+    return kStatusLater;
+  }
+
+  void on_opened(Instant, ConnectionId connection) override {
+    EXPECT_TRUE(sessions.insert(connection).second);
+  }
+
+  void on_message(Instant, ConnectionId connection, ByteView message) override {
+    EXPECT_TRUE(sessions.contains(connection));
+    // Every body comes from one place, with other bytes each time.
+    Bytes body(kMaxMessageBytes - 1);
+    for (std::size_t n = 0; n < kBurst; ++n) {
+      std::ranges::fill(body, n);
+      endpoint.send(connection, message, body);
+    }
+    if (message[0] == kGoodbye) {
+      endpoint.close(connection);
+      sessions.erase(connection);
+    }
+  }
+
+  void on_closed(Instant, ConnectionId connection) override { EXPECT_EQ(sessions.erase(connection), 1U); }
+
+  EventLoop loop;
+  QuicEndpoint endpoint;
+  std::uint32_t sibling;
+  bool hands_over;
+  int requests = 0;
+  std::set<ConnectionId> sessions;
+  std::mutex mutex;  // of these three
+  UdpCounters udp;
+  std::size_t open = 0;
+  std::uint64_t handshakes = 0;
+  std::jthread thread;
+};
+
+// Some number of those on one port of every address.
+class QuicEndpointTest : public testing::TestWithParam<std::uint32_t> {
+ protected:
+  QuicEndpointTest() {
+    std::vector<QuicEndpoint*> endpoints;
+    for (UdpSocket& socket : open_steered_sockets(resolve_address("0.0.0.0:0").value(), GetParam())) {
+      endpoints.push_back(&servers
+                               .emplace_back(std::move(socket), certificate,
+                                             (servers.size() + 1) % GetParam(), GetParam() > 1)
+                               .endpoint);
+    }
+    address = endpoints[0]->local_address();
+    QuicEndpoint::join(endpoints);
+    endpoints[0]->deal_among(dealt());
+    for (Server& server : servers) server.start();
+  }
+
+  ~QuicEndpointTest() override { stop(); }
+
+  // The last gets only what a sibling gives it.
+  static std::uint32_t dealt() { return std::max(GetParam() - 1, 1U); }
+
+  void stop() {
+    for (Server& server : servers) {
+      server.loop.stop();
+      server.thread.join();
+    }
+    servers.clear();
+  }
+
+  std::uint64_t sum(const std::function<std::uint64_t(const Server&)>& figure) {
+    std::uint64_t total = 0;
+    for (Server& server : servers) {
+      const std::scoped_lock lock(server.mutex);
+      total += figure(server);
+    }
+    return total;
+  }
+
+  void expect_sessions(std::size_t count) {
+    run_until_all([&](const Client&) { return sum(&Server::open) == count; });
+  }
 
   void connect(const std::string& path = "/watch") {
     WebTransportTarget target;
-    target.contact.place = parse_host_port(format_address(endpoint->local_address())).value();
+    target.contact.place = {"127.0.0.2", address.port};  // which the kernel would not answer from by itself
     target.contact.hashes = {certificate.hash};
     target.path = path;
     for (std::size_t i = 0; i < kClients; ++i) clients.emplace_back(loop, target);
@@ -88,7 +191,6 @@ class QuicEndpointTest : public testing::TestWithParam<std::uint32_t>, protected
         client.session.poll(now);
         client.socket.flush();
       }
-      if (endpoint) endpoint->flush(now);
       if (all || now >= limit) loop.stop();
       return now + 5ms;
     });
@@ -97,38 +199,14 @@ class QuicEndpointTest : public testing::TestWithParam<std::uint32_t>, protected
 
   EventLoop loop;
   Certificate certificate = make_self_signed_certificate();
-  std::optional<QuicEndpoint> endpoint;
+  Address address;
+  std::list<Server> servers;
   std::list<Client> clients;
-  std::set<ConnectionId> sessions;
-
- private:
-  int authorise(ConnectionId, const Address& from, std::string_view path, std::string_view origin) override {
-    return path == "/watch" && origin.empty() && is_loopback(from) ? kStatusOk : 403;
-  }
-
-  void on_opened(Instant, ConnectionId connection) override {
-    EXPECT_TRUE(sessions.insert(connection).second);
-  }
-
-  void on_message(Instant, ConnectionId connection, ByteView message) override {
-    EXPECT_TRUE(sessions.contains(connection));
-    // Every body comes from one place, with other bytes each time.
-    Bytes body(kMaxMessageBytes - 1);
-    for (std::size_t n = 0; n < kBurst; ++n) {
-      std::ranges::fill(body, n);
-      endpoint->send(connection, message, body);
-    }
-    if (message[0] == kGoodbye) {
-      endpoint->close(connection);
-      sessions.erase(connection);
-    }
-  }
-
-  void on_closed(Instant, ConnectionId connection) override { EXPECT_EQ(sessions.erase(connection), 1U); }
 };
 
 TEST_P(QuicEndpointTest, CarriesSessionsFromOpenToClose) {
   connect();
+  expect_sessions(kClients);
   std::uint8_t question = 0;
   for (Client& client : clients) client.session.send(monotonic_now(), Bytes{question++});
   run_until_all([](const Client& client) { return client.messages.size() == kBurst; });
@@ -139,21 +217,26 @@ TEST_P(QuicEndpointTest, CarriesSessionsFromOpenToClose) {
     ++question;
     client.session.close(monotonic_now());
   }
-  run_until_all([&](const Client&) { return sessions.empty() && endpoint->counters().sessions == 0; });
-  EXPECT_GT(endpoint->udp_counters().sent_bytes, kClients * kBurst * kMaxMessageBytes);
-  EXPECT_LE(endpoint->udp_counters().sent_batches + kClients * (kBurst - 3),
-            endpoint->udp_counters().sent_packets);
+  expect_sessions(0);
+  EXPECT_GT(sum([](const Server& each) { return each.udp.sent_bytes; }),
+            kClients * kBurst * kMaxMessageBytes);
+  EXPECT_GE(sum([](const Server& each) { return each.udp.sent_packets - each.udp.sent_batches; }),
+            kClients * (kBurst - 3));
 }
 
 TEST_P(QuicEndpointTest, SendsAllOfAFloodHoweverFastItComes) {
   constexpr std::uint64_t kFlood = 5000;
   connect();
   const auto handled = [&] {
-    return endpoint->udp_counters().sent_packets + endpoint->udp_counters().unsent_packets;
+    return sum([](const Server& each) { return each.udp.sent_packets + each.udp.unsent_packets; });
   };
   const std::uint64_t before = handled();
-  for (const ConnectionId session : sessions) {
-    for (std::uint64_t i = 0; i < kFlood; ++i) endpoint->send(session, Bytes{1});
+  for (Server& server : servers) {
+    server.loop.post([&server] {
+      for (const ConnectionId session : server.sessions) {
+        for (std::uint64_t i = 0; i < kFlood; ++i) server.endpoint.send(session, Bytes{1});
+      }
+    });
   }
   run_until_all([&](const Client&) { return handled() - before >= kClients * kFlood; });
 }
@@ -161,7 +244,7 @@ TEST_P(QuicEndpointTest, SendsAllOfAFloodHoweverFastItComes) {
 TEST_P(QuicEndpointTest, RefusesWhatItsListenerDoes) {
   connect("/other");
   for (const Client& client : clients) EXPECT_EQ(client.session.failure(), "HTTP status 403");
-  EXPECT_TRUE(sessions.empty());
+  EXPECT_EQ(sum(&Server::open), 0U);
 }
 
 TEST_P(QuicEndpointTest, SaysNoMoreOfAConnectionThatItWasToldToClose) {
@@ -179,26 +262,40 @@ TEST_P(QuicEndpointTest, FollowsViewersToNewPorts) {
     if (client.messages.empty()) client.session.send(monotonic_now(), Bytes{1});
     return !client.messages.empty();
   });
-  EXPECT_EQ(sessions.size(), kClients);
+  expect_sessions(kClients);
+}
+
+TEST_P(QuicEndpointTest, DealsHandshakesOnlyAmongThoseInUse) {
+  connect();
+  connect();
+  expect_sessions(2 * kClients);
+  EXPECT_EQ(sum([](const Server& each) { return each.handshakes > 0; }), dealt());
+  EXPECT_EQ(sum([](const Server& each) { return each.open > 0; }), GetParam());
 }
 
 TEST_P(QuicEndpointTest, TakesANewCertificate) {
   connect();
   certificate = make_self_signed_certificate();
-  endpoint->set_certificate(certificate);
+  std::latch taken(GetParam());
+  for (Server& server : servers) {
+    server.loop.post([&] {
+      server.endpoint.set_certificate(certificate);
+      taken.count_down();
+    });
+  }
+  taken.wait();
   connect();
-  EXPECT_EQ(sessions.size(), 2 * kClients);
+  expect_sessions(2 * kClients);
 }
 
 TEST_P(QuicEndpointTest, TellsItsViewersWhenItGoes) {
   connect();
-  endpoint.reset();
+  stop();
   run_until_all([](const Client& client) { return client.session.failure() == "closed by the server"; });
 }
 
 TEST_P(QuicEndpointTest, SharesItsPortWithNoOtherEndpoint) {
-  EXPECT_THROW(QuicEndpoint(loop, endpoint->local_address(), certificate, listener(), {}, GetParam()),
-               std::system_error);
+  EXPECT_THROW(open_steered_sockets(address, GetParam()), std::system_error);
 }
 
 INSTANTIATE_TEST_SUITE_P(Threads, QuicEndpointTest, testing::Values(1, 2, 7));

@@ -12,6 +12,7 @@
 #include <boost/beast/websocket/ssl.hpp>
 #include <boost/beast/websocket/stream.hpp>
 #include <future>
+#include <map>
 #include <thread>
 
 #include "core/base/terms.h"
@@ -610,6 +611,38 @@ TEST_F(HttpServerTest, SpendsNoHandshakeOnAClientThatHasGivenUp) {
   std::string answer;
   asio::read(socket, asio::dynamic_buffer(answer), last_error);
   EXPECT_EQ(answer.size(), 0);
+}
+
+// Answers each session as it opens, and notes the thread that it is on.
+struct Greeter : WebSocketListener {
+  explicit Greeter(std::optional<HttpServer>& its_server) : server(its_server) {}
+  HttpResponse on_upgrade(ConnectionId /*connection*/, const HttpRequest& /*request*/) override { return {}; }
+  void on_opened(ConnectionId connection) override {
+    ++sessions[std::this_thread::get_id()];
+    server->send(connection, Bytes{7}, {}, false, 2);
+    server->flush(2);
+  }
+  void on_message(ConnectionId /*connection*/, ByteView /*message*/) override {}
+  void on_closed(ConnectionId /*connection*/) override {}
+
+  std::optional<HttpServer>& server;
+  std::map<std::thread::id, int> sessions;
+};
+
+TEST_F(HttpServerTest, DealsWebSocketsAmongAThreadForEachSender) {
+  Greeter greeter(server);
+  config.websockets = &greeter;
+  config.senders = 4;
+  start();
+  for (int count = 0; count < 40; ++count) {
+    ask(kLastRequest);
+    client.emplace(connect());
+    client->handshake("localhost", "/watch");
+    EXPECT_EQ(receive(), Bytes{7});
+  }
+  server.reset();
+  EXPECT_THAT(greeter.sessions,
+              testing::AllOf(testing::SizeIs(4), testing::Each(testing::Pair(testing::_, testing::Ge(5)))));
 }
 
 TEST_F(HttpServerTest, AnswersTheLastOfACrowdWithinTheWaitThatAJoinerIsPromised) {

@@ -36,6 +36,44 @@ TEST(EventLoop, SpacesItsRounds) {
   EXPECT_GE(monotonic_now() - start, 20ms);
 }
 
+TEST(EventLoop, LetsInputThatKeepsComingWait) {
+  EventLoop loop;
+  loop.set_round_spacing(50ms);
+  const Instant start = monotonic_now();
+  int turns = 0;
+  loop.run([&](Instant /*now*/) {
+    ++turns == 12 ? loop.stop() : loop.wake();
+    return kNever;
+  });
+  EXPECT_GE(monotonic_now() - start, 200ms);
+}
+
+TEST(EventLoop, LetsNothingWaitWhileItHurries) {
+  EventLoop loop;
+  loop.set_round_spacing(10s);
+  const Instant start = monotonic_now();
+  int turns = 0;
+  loop.run([&](Instant now) {
+    if (++turns == 2) loop.hurry(1min);
+    turns == 12 ? loop.stop() : loop.wake();
+    return now;
+  });
+  EXPECT_LT(monotonic_now() - start, 10s);
+}
+
+TEST(EventLoop, SpacesItsRoundsAgainAfterAHurry) {
+  EventLoop loop;
+  loop.set_round_spacing(20ms);
+  const Instant start = monotonic_now();
+  int turns = 0;
+  loop.run([&](Instant now) {
+    if (++turns == 2) loop.hurry({});
+    if (turns == 9) loop.stop();
+    return now;
+  });
+  EXPECT_GE(monotonic_now() - start, 100ms);
+}
+
 TEST(EventLoop, RunsPostedWorkInOrder) {
   constexpr int kPosts = 20000;
   EventLoop loop;

@@ -50,11 +50,11 @@ TEST(UdpSocket, BatchesKeepPacketsApartAndInOrder) {
   EXPECT_EQ(sender.counters().sent_bytes, receiver.counters().received_bytes);
 }
 
-TEST(UdpSocket, ABatchHoldsAtMostEight) {
+TEST(UdpSocket, ABatchHoldsAtMost48) {
   UdpSocket socket(loopback_address(0));
-  for (int i = 0; i < 17; ++i) socket.send(socket.local_address(), Bytes(1200));
+  for (int i = 0; i < 97; ++i) socket.send(socket.local_address(), Bytes(1232));
   socket.flush();
-  EXPECT_EQ(socket.counters().sent_packets, 17U);
+  EXPECT_EQ(socket.counters().sent_packets, 97U);
   EXPECT_EQ(socket.counters().sent_batches, 3U);
 }
 

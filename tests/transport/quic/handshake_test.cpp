@@ -72,18 +72,20 @@ TEST(Handshake, AStormIsSpreadOutAndAllGetIn) {
   EXPECT_EQ(network.server.counters().sessions, 301U);
 }
 
-TEST(Handshake, CostlySignaturesTakeAThirdOfTheThreadOneAtATime) {
+TEST(Handshake, CostlySignaturesComeOneAtATimeAndTakeAllIdleTime) {
   // Each reading of the clock finds 3 ms more, so a hello of two packets costs as much as RSA-4096.
   Duration used{};
   VirtualNetwork network({}, {.cpu_time = [&] { return used += 3ms; }});
   for (int i = 0; i < 100; ++i) network.connect();
-  for (int step = 1; step <= 400; ++step) {
+  int turns = 0;
+  for (int step = 1; step <= 300; ++step) {
+    network.run_for(1ms);
     const Duration before = used;
-    network.run_for(8ms);
-    // The gate sees every other step of the clock.
-    EXPECT_LE((used - before) / 2, 6ms);
-    EXPECT_LE(used / 2, (step * 8ms / 3) + 6ms);
+    network.server.poll(network.now);
+    EXPECT_LE(used - before, 2 * 3ms);
+    turns += used > before ? 1 : 0;
   }
+  EXPECT_GT(turns, 0);
   EXPECT_EQ(network.server.counters().sessions, 100U);
 }
 
@@ -231,6 +233,25 @@ TEST_F(HandshakeWithAChain, AProvedAddressIsSentTheChainUntilItArrives) {
   const auto& client = connect("relay.test", root_file);
   network.run_for(4s);
   EXPECT_TRUE(client.opened);
+}
+
+TEST_F(HandshakeWithAChain, IsSignedWithEachKindOfKeyThatBrowsersTake) {
+  const std::string key_file = root_file + ".key";
+  for (const char* kind :
+       {"rsa:2048", "ec -pkeyopt ec_paramgen_curve:P-256", "ec -pkeyopt ec_paramgen_curve:P-384"}) {
+    const std::string make = "openssl req -x509 -nodes -subj /CN=relay.test -keyout " + key_file + " -out " +
+                             root_file + " 2>/dev/null -newkey " + kind;
+    ASSERT_EQ(std::system(make.c_str()), 0);  // NOLINT(cert-env33-c,concurrency-mt-unsafe)
+    network.server.set_certificate(load_certificate(root_file, key_file).value());
+    // A client reads each file of authorities only once.
+    const std::string authority = root_file + std::to_string(network.packets_down);
+    std::filesystem::copy_file(root_file, authority);
+    const auto& client = connect("relay.test", authority);
+    network.run_for(1s);
+    EXPECT_TRUE(client.opened) << kind;
+    std::filesystem::remove(authority);
+  }
+  std::filesystem::remove(key_file);
 }
 
 TEST_F(HandshakeWithAChain, WithNoPinTheClientNeedsAnAuthorityAndTheRightName) {

@@ -1,0 +1,37 @@
+#pragma once
+
+#include <list>
+#include <span>
+
+#include "transport/srt/encoder_copy.h"
+
+namespace holdfast::inline transport {
+
+// One presenter's bytes, on their way to a lecture's encoders. Those are called afresh for each presenter, so
+// they see just what a direct call would show them, and they decide who presents. Only its end waits.
+class CallCopies {
+ public:
+  explicit CallCopies(CopiedCall call) : call_(std::move(call)) {}
+
+  // The copy to an address that it already has goes on unbroken.
+  void aim_at(std::span<const EncoderInlet> inlets);
+  // At most one SRT message.
+  void put(ByteView bytes);
+  // To a presenter's page: the newest of each encoder since the last call.
+  std::vector<Bytes> take_replies();
+
+  // The encoders that have taken the call.
+  [[nodiscard]] std::vector<EncoderInlet> takers() const;
+  [[nodiscard]] bool is_taken() const { return is_any(EncoderCopy::State::kTaken); }
+  // The lecture has another presenter.
+  [[nodiscard]] bool is_turned_away() const;
+
+ private:
+  [[nodiscard]] bool is_any(EncoderCopy::State state) const;
+
+  CopiedCall call_;
+  std::list<EncoderCopy> copies_;  // one that is not needed is kept for the next, since ending it takes time
+  Instant began_at_ = kNever;
+};
+
+}  // namespace holdfast::inline transport
