@@ -7,13 +7,11 @@
 #include <utility>
 
 #include "core/base/invariant.h"
-#include "core/base/usable_cores.h"
+#include "media/av1/codec_threads.h"
 
 namespace holdfast::inline media {
 namespace {
 
-constexpr unsigned kFewestThreads = 4;
-constexpr unsigned kMostThreads = 8;
 // Never binds, since each frame's quantizer is pinned.
 constexpr int kNominalKbps = 6000;
 constexpr int kOnlyOnReferences = 2;
@@ -29,11 +27,11 @@ aom_image_t wrap(const Picture& picture) {
 
 }  // namespace
 
-AomEncoder::AomEncoder(PictureSize size) {
+AomEncoder::AomEncoder(PictureSize size, Tiles tiles) {
   check(aom_codec_enc_config_default(aom_codec_av1_cx(), &config_, AOM_USAGE_REALTIME));
   config_.g_w = static_cast<unsigned>(size.width);
   config_.g_h = static_cast<unsigned>(size.height);
-  config_.g_threads = std::clamp(usable_cores(), kFewestThreads, kMostThreads);
+  config_.g_threads = tiles == Tiles::kOne ? 1 : codec_threads().load();
   config_.g_timebase = {1, 30};
   config_.g_lag_in_frames = 0;
   // A join key restores pixels only, so no frame may inherit its reference's probabilities.
@@ -43,7 +41,7 @@ AomEncoder::AomEncoder(PictureSize size) {
   config_.rc_target_bitrate = kNominalKbps;
   config_.rc_dropframe_thresh = 0;
   check(aom_codec_enc_init(&codec_, aom_codec_av1_cx(), &config_, 0));
-  choose_tools();
+  choose_tools(tiles);
 }
 
 AomEncoder::~AomEncoder() {
@@ -59,12 +57,13 @@ void AomEncoder::check(aom_codec_err_t result) const {
             codec_.err_detail != nullptr ? codec_.err_detail : aom_codec_err_to_string(result));
 }
 
-void AomEncoder::choose_tools() {
+void AomEncoder::choose_tools(Tiles tiles) {
   const std::initializer_list<std::pair<int, int>> controls = {
       {AOME_SET_CPUUSED, 7},
       {AV1E_SET_TUNE_CONTENT, AOM_CONTENT_SCREEN},
       {AV1E_SET_ROW_MT, 1},
-      {AV1E_SET_TILE_COLUMNS, 2},  // a logarithm
+      {AV1E_SET_TILE_COLUMNS, tiles == Tiles::kOne ? 0 : 2},  // a logarithm
+      {AV1E_SET_ENABLE_OBMC, 0},
       // libaom never filters its own copy of a frame that no slot keeps. If decoders did, the two could not
       // be compared.
       {AV1E_SET_LOOPFILTER_CONTROL, kOnlyOnReferences},
@@ -124,6 +123,14 @@ void AomEncoder::choose_slots(const EncodeRequest& request) {
     }
   }
   check(aom_codec_control(&codec_, AV1E_SET_SVC_REF_FRAME_CONFIG, &slots));
+}
+
+Bytes AomEncoder::warm_up() {
+  const Picture blank(size());
+  Bytes key = encode(blank, {.kind = FrameKind::kSharedKey}, {kCoarsestQuantizer, kUsualSpeed});
+  // The first frame of its upper layer finds no motion, and would code a scrolling page anew.
+  encode(blank, {.kind = FrameKind::kInner, .read_slot = 0}, {kCoarsestQuantizer, kUsualSpeed});
+  return key;
 }
 
 Bytes AomEncoder::encode(const Picture& picture, const EncodeRequest& request, Effort effort) {

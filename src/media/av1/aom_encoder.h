@@ -14,6 +14,9 @@ namespace holdfast::inline media {
 inline constexpr int kLosslessQuantizer = 0;
 inline constexpr int kCoarsestQuantizer = 63;
 
+inline constexpr int kUsualSpeed = 7;
+inline constexpr int kFastestSpeed = 10;
+
 struct Effort {
   int quantizer = 0;
   int speed = 0;
@@ -24,13 +27,18 @@ struct Effort {
 // slots and quantizer, and a frame depends on nothing but the pixels in the slot that it reads.
 class AomEncoder {
  public:
-  explicit AomEncoder(PictureSize size);
+  // A frame of one tile is coded on the caller's thread, and can be spliced into a larger one.
+  enum class Tiles : std::uint8_t { kOne, kSeveral };
+
+  explicit AomEncoder(PictureSize size, Tiles tiles = Tiles::kSeveral);
   ~AomEncoder();
   AomEncoder(const AomEncoder&) = delete;
   AomEncoder& operator=(const AomEncoder&) = delete;
 
   [[nodiscard]] PictureSize size() const;
 
+  // Codes blank pictures, so that no later frame waits for libaom to set itself up. Gives their key.
+  Bytes warm_up();
   Bytes encode(const Picture& picture, const EncodeRequest& request, Effort effort);
   // Of the last frame, and valid until the next.
   [[nodiscard]] PictureView reconstruction();
@@ -38,7 +46,7 @@ class AomEncoder {
   void load(std::uint8_t slot, const Picture& picture);
 
  private:
-  void choose_tools();
+  void choose_tools(Tiles tiles);
   void declare_layers(int quantizer);
   void choose_slots(const EncodeRequest& request);
   void check(aom_codec_err_t result) const;

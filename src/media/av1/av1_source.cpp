@@ -35,7 +35,7 @@ Av1Source::Av1Source(double max_mbps, std::function<void()> wake, Duration playo
       follower_(wake_) {}
 
 void Av1Source::show(SharedPicture picture, Instant at) {
-  if (step_.is_off()) return disconnect();
+  if (step_.is_off() || prints_.is_other()) return disconnect();
   for (SourceState before = state_; before != SourceState::kEnded;) {
     if (state_.compare_exchange_weak(before, SourceState::kLive)) break;
   }
@@ -43,7 +43,7 @@ void Av1Source::show(SharedPicture picture, Instant at) {
 }
 
 void Av1Source::play(AudioPacket packet) {
-  if (state_ == SourceState::kEnded) return;
+  if (state_ == SourceState::kEnded || prints_.is_other()) return;
   {
     const std::scoped_lock lock(mutex_);
     if (audio_.size() == kMaxUntakenAudio) audio_.pop_front();
@@ -96,6 +96,17 @@ void Av1Source::keep_step(Instant said_at, Duration played) {
   step_.on_leader(said_at, played);
   if (step_.is_off()) disconnect();
   if (step_.leaders_start(monotonic_now())) note_streaming();
+}
+
+RecordingMark Av1Source::recording() const {
+  if (state_ == SourceState::kEnded || prints_.is_other()) return {};
+  return prints_.mark(step_.played(monotonic_now()));
+}
+
+bool Av1Source::refuse_if_other_than(const RecordingMark& leaders) {
+  prints_.on_leader(leaders);
+  if (prints_.is_other()) disconnect();
+  return prints_.is_other();
 }
 
 Instant Av1Source::deadline() const {

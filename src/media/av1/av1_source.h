@@ -13,6 +13,7 @@
 #include "media/av1/frame_coder.h"
 #include "media/av1/job_thread.h"
 #include "media/av1/join_key_coder.h"
+#include "media/av1/recording_prints.h"
 #include "media/av1/recording_step.h"
 
 namespace holdfast::inline media {
@@ -38,6 +39,7 @@ class Av1Source : public Source {
   void hold_still();
   // A recording shows no picture while this says that it is off.
   RecordingStep& step() { return step_; }
+  RecordingPrints& prints() { return prints_; }
   // Blocks until the first frame has been encoded or the leader has told its place, but not past `latest`.
   void wait_until_streaming(const std::stop_token& stop, Instant latest);
 
@@ -49,6 +51,8 @@ class Av1Source : public Source {
   [[nodiscard]] Instant heard_until() const override { return heard_until_; }
   [[nodiscard]] Duration played(Instant now) const override;
   void keep_step(Instant said_at, Duration played) override;
+  [[nodiscard]] RecordingMark recording() const override;
+  bool refuse_if_other_than(const RecordingMark& leaders) override;
 
   std::optional<Capture> take_capture(Instant until) override;
   void encode(Instant now, const EncodeRequest& request) override;
@@ -81,6 +85,7 @@ class Av1Source : public Source {
   std::atomic<bool> is_still_image_ = false;
 
   RecordingStep step_;
+  RecordingPrints prints_;
   std::mutex mutex_;
   std::deque<Finished> finished_;  // a frame and a join key at most
   std::deque<AudioPacket> audio_;

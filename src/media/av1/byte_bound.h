@@ -4,6 +4,7 @@
 #include <cstddef>
 
 #include "core/base/terms.h"
+#include "core/base/tight_booking.h"
 #include "core/base/time.h"
 #include "core/base/token_bucket.h"
 
@@ -13,9 +14,11 @@ namespace holdfast::inline media {
 // that carries the cap brings each frame within a window, which is what viewers have in hand.
 class ByteBound {
  public:
-  // A playout that is shorter than usual accepts some gaps, and should not cost sharpness too.
+  // A playout that is shorter than usual accepts some gaps, and should not cost sharpness too. A longer one
+  // first gives time to code and repair a frame, and only then lets it grow.
   ByteBound(double max_mbps, Duration playout)
-      : burst_(max_mbps * 1e6 / 8 * to_seconds(std::max(playout, kDefaultPlayout))),
+      : burst_(max_mbps * 1e6 / 8 *
+               to_seconds(std::max(playout - (kTightPlayout - kDefaultPlayout), kDefaultPlayout))),
         bucket_(max_mbps * 1e6 / 8, burst_),
         before_last_(bucket_) {}
 

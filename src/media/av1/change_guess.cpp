@@ -8,7 +8,7 @@
 namespace holdfast::inline media {
 namespace {
 
-constexpr int kSide = 32;
+constexpr int kSide = 2 * Picture::kBandRows;
 constexpr int kPixels = kSide * kSide / 2;  // every other row is read
 constexpr int kMostDifference = kPixels * 255;
 constexpr std::size_t kPricedBlocks = 96;
@@ -120,15 +120,16 @@ Look look_of(const Picture& picture, Block block) {
 }
 
 bool has_stroke(const Picture& before, const Picture& after) {
-  const ByteView one(before.row(0, 0), before.row(1, 0));
-  const std::uint8_t* other = after.row(0, 0);
   std::uint8_t most = 0;
-  for (std::size_t at = 0; at < one.size(); ++at) {
-    const std::uint8_t first = one[at];
-    const std::uint8_t second = other[at];
-    const std::uint8_t lighter = first > second ? first : second;
-    const std::uint8_t darker = first > second ? second : first;
-    most = std::max(most, static_cast<std::uint8_t>(lighter - darker));
+  for (int y = 0; y < after.height(0); ++y) {
+    if (before.shares_band(after, y)) continue;
+    const std::uint8_t* other = after.row(0, y);
+    for (const std::uint8_t first : ByteView(before.row(0, y), before.width(0))) {
+      const std::uint8_t second = *other++;
+      const std::uint8_t lighter = first > second ? first : second;
+      const std::uint8_t darker = first > second ? second : first;
+      most = std::max(most, static_cast<std::uint8_t>(lighter - darker));
+    }
   }
   return most >= kStrokeContrast;
 }
@@ -139,6 +140,7 @@ Change guess_change(const Picture& before, const Picture& after) {
   if (&before == &after) return {};
   std::vector<Block> changed;
   for (int y = 0; y + kSide <= after.height(0); y += kSide) {
+    if (before.shares_band(after, y) && before.shares_band(after, y + kSide - 1)) continue;
     for (int x = 0; x + kSide <= after.width(0); x += kSide) {
       if (difference(after, {x, y}, before, {}, kNoise) > kNoise) changed.push_back({x, y});
     }

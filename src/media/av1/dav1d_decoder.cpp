@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "core/base/invariant.h"
+#include "media/av1/splice.h"
 
 namespace holdfast::inline media {
 namespace {
@@ -54,10 +55,11 @@ std::optional<PictureView> Dav1dDecoder::show(ByteView frame) {
                      {shown_->stride[0], shown_->stride[1], shown_->stride[1]}};
 }
 
-// dav1d has no call for this, but the picture that it gives out is the very buffer that its slots hold.
-void Dav1dDecoder::start_from(ByteView key, const Picture& picture) {
-  const std::optional<PictureView> blank = show(key);
-  invariant(blank && blank->size == picture.size(), "the key is of the picture's size");
+// dav1d has no call for this, but the picture that it gives out is the very buffer that its slot holds.
+void Dav1dDecoder::load(std::uint8_t slot, const Picture& picture) {
+  const std::optional<PictureView> fresh = show(
+      repeat_frame(picture.size(), {.kind = FrameKind::kSpine, .read_slot = slot, .refresh_slot = slot}));
+  if (!fresh || fresh->size != picture.size()) return;
   for (int plane = 0; plane < Picture::kPlanes; ++plane) {
     for (int y = 0; y < picture.height(plane); ++y)
       std::copy_n(picture.row(plane, y), picture.width(plane), row_of(*shown_, plane, y));

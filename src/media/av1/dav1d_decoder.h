@@ -24,8 +24,8 @@ class Dav1dDecoder {
   std::optional<Picture> decode(ByteView frame);
   // The same with no copy. The view is valid until the next call.
   std::optional<PictureView> show(ByteView frame);
-  // Puts the picture in every slot. `key` is any key of that size, and gives the sequence header.
-  void start_from(ByteView key, const Picture& picture);
+  // Puts the picture in that slot. Does nothing unless the last key was AomEncoder's, and of that size.
+  void load(std::uint8_t slot, const Picture& picture);
 
  private:
   bool try_decode(ByteView frame);

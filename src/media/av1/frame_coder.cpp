@@ -19,7 +19,6 @@ void FrameCoder::prepare(PictureSize size) {
 void FrameCoder::resume(std::uint8_t slot, const SharedPicture& decoded) {
   prepare(decoded->size());
   coder_->start_from(slot, decoded);
-  viewer_.start_from(coder_->blank_key(), *decoded);
   has_slots_ = true;
   fitter_.start_from(decoded);
   spine_ = {{slot, decoded}};
@@ -34,14 +33,12 @@ std::optional<Bytes> FrameCoder::encode(Instant now, const SharedPicture& pictur
       key ? fitter_.key(now, *coder_, picture) : fitter_.predict(now, *coder_, picture, request, step_bytes);
   if (!frame) return Bytes{};
 
-  const std::optional<PictureView> shown = viewer_.show(frame->payload);
-  has_slots_ = shown == coder_->reconstruction();
+  const SlotPicture reference{request.read_slot, key ? nullptr : coder_->decoded(request.read_slot)};
+  has_slots_ = coder_->keep(request, frame->payload);
   if (!has_slots_) {
     coder_.reset();  // nothing that it remembers can be trusted
     return std::nullopt;
   }
-  const SlotPicture reference{request.read_slot, key ? nullptr : coder_->decoded(request.read_slot)};
-  coder_->keep(request, *shown);
   if (request.kind != FrameKind::kInner) extend_spine(request, reference, *frame);
   return std::move(frame->payload);
 }

@@ -4,7 +4,6 @@
 
 #include "core/base/terms.h"
 #include "core/source/source.h"
-#include "media/av1/dav1d_decoder.h"
 #include "media/av1/frame_fitter.h"
 #include "media/av1/picture.h"
 #include "media/av1/slot_coder.h"
@@ -43,7 +42,6 @@ class FrameCoder {
                     const FrameFitter::Fitted& frame);
 
   std::optional<SlotCoder> coder_;
-  Dav1dDecoder viewer_;
   FrameFitter fitter_;
   bool has_slots_ = false;
   Spine spine_;

@@ -130,7 +130,7 @@ std::optional<Bytes> JoinKeyCoder::encode(const Spine& spine) {
 std::optional<Bytes> JoinKeyCoder::encode_lossy(const SharedPicture& picture) {
   SlotCoder coder(picture->size());
   Bytes key = coder.encode_key(picture, Quantizer::kUsual);
-  return Dav1dDecoder().show(key) == coder.reconstruction() ? std::optional(std::move(key)) : std::nullopt;
+  return coder.keep({.kind = FrameKind::kSharedKey}, key) ? std::optional(std::move(key)) : std::nullopt;
 }
 
 std::optional<Bytes> JoinKeyCoder::replay(const Spine& spine) {

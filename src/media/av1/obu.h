@@ -10,5 +10,8 @@ namespace holdfast::inline media {
 ByteView sequence_header(ByteView key);
 // One for each picture. Only a join key has more than one.
 std::vector<ByteView> temporal_units(ByteView payload);
+// The header and the tiles of a temporal unit's frame, and the reverse.
+ByteView unwrap_frame(ByteView unit);
+Bytes wrap_frame(ByteView frame, int temporal_layer);
 
 }  // namespace holdfast::inline media

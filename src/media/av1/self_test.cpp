@@ -3,6 +3,7 @@
 #include "core/base/terms.h"
 #include "media/av1/frame_coder.h"
 #include "media/av1/join_key_coder.h"
+#include "media/av1/splice.h"
 
 namespace holdfast::inline media {
 namespace {
@@ -21,6 +22,13 @@ SharedPicture pattern(int step) {
   return picture;
 }
 
+// No repeat is checked later.
+bool repeats_exactly(const SharedPicture& picture) {
+  const EncodeRequest request{.kind = FrameKind::kInner, .read_slot = 0};
+  Witness witness(SlotCoder(picture->size()).blank_key());
+  return witness.show(repeat_frame(picture->size(), request), request, picture) == picture->view();
+}
+
 }  // namespace
 
 bool encoder_and_decoder_agree() {
@@ -32,7 +40,7 @@ bool encoder_and_decoder_agree() {
   return standby.encode({}, pattern(1), {.kind = FrameKind::kSpine, .read_slot = 0, .refresh_slot = 1}) &&
          standby.encode({}, pattern(2), {.kind = FrameKind::kInner, .read_slot = 1}) &&
          standby.encode({}, pattern(3), {.kind = FrameKind::kSpine, .read_slot = 1, .refresh_slot = 2}) &&
-         JoinKeyCoder().encode(standby.spine());
+         repeats_exactly(pattern(4)) && JoinKeyCoder().encode(standby.spine());
 }
 
 }  // namespace holdfast::inline media

@@ -5,21 +5,16 @@
 namespace holdfast::inline media {
 namespace {
 
-constexpr int kUsualSpeed = 7;
 // At the usual speed a large frame outlasts its period, and the next one then has further to predict.
 constexpr int kBriskSpeed = 8;
 constexpr int kHurriedSpeed = 9;
-constexpr int kFastestSpeed = 10;
 
 constexpr EncodeRequest kKey{.kind = FrameKind::kSharedKey};
 
 }  // namespace
 
-SlotCoder::SlotCoder(PictureSize size) : encoder_(size) {
-  const auto blank = std::make_shared<Picture>(size);
-  blank_key_ = encode(blank, kKey, {kCoarsestQuantizer, kUsualSpeed});
-  // The first frame of its upper layer finds no motion, and would code a scrolling page anew.
-  encode(blank, {.kind = FrameKind::kInner, .read_slot = 0}, {kCoarsestQuantizer, kUsualSpeed});
+SlotCoder::SlotCoder(PictureSize size) : encoder_(size), blank_key_(encoder_.warm_up()) {
+  sharing_.set();
 }
 
 const SharedPicture& SlotCoder::original(std::uint8_t slot) const {
@@ -30,7 +25,7 @@ const SharedPicture& SlotCoder::original(std::uint8_t slot) const {
 void SlotCoder::start_from(std::uint8_t slot, const SharedPicture& decoded) {
   originals_.keep_only(slot, decoded);
   decoded_.keep_only(slot, decoded);
-  encoder_.load(slot, *decoded);
+  load(slot);
   compare_with(decoded, slot);
 }
 
@@ -41,31 +36,66 @@ Bytes SlotCoder::encode_key(const SharedPicture& picture, int quantizer) {
 
 Bytes SlotCoder::predict(const SharedPicture& picture, const EncodeRequest& request, Quality quality,
                          const Change& change) {
+  // A palette makes a photograph up to six times as large, and takes twice the time.
+  Effort effort{quality.quantizer, kUsualSpeed, !change.is_photo || quality.is_sharper};
+  const bool is_large = change.bytes >= kLargeFrameBytes || change.is_photo;
+  const int fastest = change.is_photo ? kFastestSpeed : kHurriedSpeed;
+  if (is_large) effort.speed = quality.is_sharper || quality.will_stay ? kBriskSpeed : fastest;
+  const SharedPicture before = original(request.read_slot);
+  if (request.refresh_slot != kNoSlot) replaced_original_ = originals_[request.refresh_slot];
+  originals_.store(request.kind, request.refresh_slot, picture);
+
+  // A patch has no loop filter, without which a film would grow blocky.
+  const bool needs_whole =
+      quality.is_sharper || (request.kind != FrameKind::kInner && (is_settling_ || change.is_photo));
+  if (!needs_whole && quality.quantizer != kLosslessQuantizer) {
+    if (auto patch =
+            patches_.encode(*picture, *before, decoded_[request.read_slot], request, effort, witness())) {
+      extent_ = patch->is_repeat ? Extent::kRepeat : Extent::kPatch;
+      return std::move(patch->frame);
+    }
+  }
+
+  load(request.read_slot);
   // libaom tries a palette, which suits text, only on blocks that it believes have changed.
   if (quality.is_afresh) compare_with(std::make_shared<Picture>(size()), request.read_slot);
   // In a hurry libaom skips blocks that match the input that it compares with, which leaves them stale unless
   // the reference was made from that.
-  const bool may_hurry = compared_input(request.read_slot) == original(request.read_slot) &&
-                         !quality.is_sharper && !quality.will_stay;
-  const int fastest = change.is_photo ? kFastestSpeed : kHurriedSpeed;
-  // A palette makes a photograph up to six times as large, and takes twice the time.
-  Effort effort{quality.quantizer, kUsualSpeed, !change.is_photo || quality.is_sharper};
-  if (change.bytes >= kLargeFrameBytes || change.is_photo) effort.speed = may_hurry ? fastest : kBriskSpeed;
-  if (request.refresh_slot != kNoSlot) replaced_original_ = originals_[request.refresh_slot];
-  originals_.store(request.kind, request.refresh_slot, picture);
+  if (compared_input(request.read_slot) != before) effort.speed = std::min(effort.speed, kBriskSpeed);
   return encode(picture, request, effort);
 }
 
 void SlotCoder::take_back(const EncodeRequest& request) {
-  if (request.refresh_slot != kNoSlot && decoded_[request.refresh_slot])
-    encoder_.load(request.refresh_slot, *decoded_[request.refresh_slot]);
   originals_.store(request.kind, request.refresh_slot, replaced_original_);
-  compare_with(original(request.read_slot), request.read_slot);
+  if (extent_ == Extent::kWhole) compare_with(original(request.read_slot), request.read_slot);
 }
 
-void SlotCoder::keep(const EncodeRequest& request, PictureView decoded) {
-  if (is_key(request.kind) || request.refresh_slot != kNoSlot)
-    decoded_.store(request.kind, request.refresh_slot, std::make_shared<Picture>(decoded));
+bool SlotCoder::keep(const EncodeRequest& request, ByteView frame) {
+  replaced_original_ = nullptr;
+  const bool key = is_key(request.kind);
+  const bool is_whole = extent_ == Extent::kWhole;
+  const SharedPicture reference = key ? nullptr : decoded_[request.read_slot];
+  if (is_whole && witness().show(frame, request, reference) != encoder_.reconstruction()) return false;
+  if (request.kind != FrameKind::kInner) is_settling_ = is_whole && frame.size() >= kLargeFrameBytes;
+  if (!key && request.refresh_slot == kNoSlot) return true;
+  const SharedPicture made = extent_ == Extent::kRepeat ? reference : witness().keep(request);
+  decoded_.store(request.kind, request.refresh_slot, made);
+  if (is_whole) in_encoder_.store(request.kind, request.refresh_slot, made);
+  return true;
+}
+
+Witness& SlotCoder::witness() {
+  return witness_ ? *witness_ : witness_.emplace(blank_key_);
+}
+
+void SlotCoder::load(std::uint8_t slot) {
+  const SharedPicture& wanted = decoded_[slot];
+  if (in_encoder_[slot].lock() == wanted) return;
+  encoder_.load(slot, *wanted);
+  for (std::uint8_t each = 0; each < kSlotCount; ++each) {
+    if (each == slot || (sharing_[slot] && sharing_[each]))
+      in_encoder_.store(FrameKind::kSpine, each, wanted);
+  }
 }
 
 // libaom has no call that sets the input to compare with, so this encodes it and drops the frame.
@@ -78,6 +108,10 @@ const SharedPicture& SlotCoder::compared_input(std::uint8_t slot) const {
 }
 
 Bytes SlotCoder::encode(const SharedPicture& picture, const EncodeRequest& request, Effort effort) {
+  extent_ = Extent::kWhole;
+  in_encoder_.store(request.kind, request.refresh_slot, {});
+  if (request.refresh_slot != kNoSlot) sharing_.reset(request.refresh_slot);
+  if (is_key(request.kind)) sharing_.set();
   last_input_ = picture;
   if (request.kind != FrameKind::kInner) last_spine_input_ = picture;
   last_refreshed_ = request.refresh_slot;

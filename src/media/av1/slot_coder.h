@@ -1,9 +1,12 @@
 #pragma once
 
+#include <bitset>
+
 #include "core/base/slots.h"
 #include "core/source/source.h"
 #include "media/av1/aom_encoder.h"
 #include "media/av1/change_guess.h"
+#include "media/av1/patch_coder.h"
 #include "media/av1/picture.h"
 #include "media/av1/quantizer.h"
 
@@ -27,8 +30,6 @@ class SlotCoder {
   [[nodiscard]] const SharedPicture& original(std::uint8_t slot) const;
   // What viewers hold in the slot, as told by keep().
   [[nodiscard]] const SharedPicture& decoded(std::uint8_t slot) const { return decoded_[slot]; }
-  // What libaom believes that a decoder shows for the last frame. Valid until the next.
-  [[nodiscard]] PictureView reconstruction() { return encoder_.reconstruction(); }
 
   // Makes that picture the only reference. Slots may share a buffer in libaom, so the others are lost.
   void start_from(std::uint8_t slot, const SharedPicture& decoded);
@@ -37,15 +38,27 @@ class SlotCoder {
                 const Change& change);
   // The last frame can be taken back only until it is kept.
   void take_back(const EncodeRequest& request);
-  void keep(const EncodeRequest& request, PictureView decoded);
+  // Fails if dav1d makes another picture of it than libaom goes on from.
+  [[nodiscard]] bool keep(const EncodeRequest& request, ByteView frame);
 
  private:
+  enum class Extent : std::uint8_t { kWhole, kPatch, kRepeat };
+
+  Witness& witness();
+  void load(std::uint8_t slot);
   void compare_with(const SharedPicture& input, std::uint8_t slot);
   Bytes encode(const SharedPicture& picture, const EncodeRequest& request, Effort effort);
   [[nodiscard]] const SharedPicture& compared_input(std::uint8_t slot) const;
 
   AomEncoder encoder_;
   Bytes blank_key_;
+  PatchCoder patches_;
+  std::optional<Witness> witness_;  // once it is needed
+  Extent extent_{};                 // of the last frame
+  bool is_settling_ = false;  // the last spine frame drew so much that another pass will find more to mend
+  // libaom sees no patch, so a slot is loaded if it is about to read one that is out of date.
+  Slots<std::weak_ptr<const Picture>> in_encoder_;
+  std::bitset<kSlotCount> sharing_;  // the buffer of the last key
   Slots<SharedPicture> originals_;
   Slots<SharedPicture> decoded_;
   SharedPicture replaced_original_;  // by the last frame

@@ -8,6 +8,7 @@
 #include "core/base/invariant.h"
 #include "media/av1/aom_encoder.h"
 #include "media/av1/dav1d_decoder.h"
+#include "media/av1/patch_coder.h"
 
 namespace holdfast::inline media {
 namespace {
@@ -57,6 +58,19 @@ class Trial {
     add(joiner_.encode(last, delta(0, slot), {kLosslessQuantizer, kSpeed}), FrameKind::kSpine);
   }
 
+  // A patch among uneven tiles, and then a repeat. `held` is what the slot holds.
+  void patch(const Picture& held, std::uint8_t slot) {
+    Picture marked = held;
+    marked.paste(held.part({.size = {16, 16}}), 300, 120);
+    Witness witness(frames_[0]["bytes"].get<Bytes>());
+    const EncodeRequest request{.kind = FrameKind::kInner, .read_slot = slot};
+    for (const Picture& picture : {marked, held}) {
+      const auto made = PatchCoder().encode(picture, held, std::make_shared<Picture>(held), request,
+                                            {kQuantizer, kSpeed}, witness);
+      add(made.value().frame, request.kind);
+    }
+  }
+
   // The frame before the join key, once more, from the slot that the key has restored.
   void show_again(const Bytes& frame) { add(frame, FrameKind::kSpine); }
   [[nodiscard]] Bytes last_frame() const { return frames_.back()["bytes"].get<Bytes>(); }
@@ -93,6 +107,7 @@ nlohmann::json make_trial() {
   const Picture anchor = trial.show(delta(7, 5));
   trial.show(delta(5, 1));
   const Bytes after_anchor = trial.last_frame();
+  trial.patch(anchor, 5);
   trial.join(aside, anchor, 5);
   trial.show_again(after_anchor);
   return trial.frames();

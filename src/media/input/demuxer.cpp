@@ -116,6 +116,12 @@ int Demuxer::refuse(std::string cause) {
 
 tl::expected<void, std::string> Demuxer::connect() {
   first_complaint.clear();
+  if (feed_ && feed_->is_from_page()) {
+    page_.emplace();
+    context_ = PageInput::make_context();
+    ++generation_;
+    return {};
+  }
   if (place_.is_pipe) {
     auto pipe = open_pipe_feed(place_.url);
     if (!pipe) return tl::unexpected(explain(pipe.error()));
@@ -404,7 +410,7 @@ tl::expected<Owned<AVPacket>, std::string> Demuxer::read_own(Duration patience, 
   Owned<AVPacket> packet(av_packet_alloc());
   for (must_give_up(this); !is_out_of_patience(); must_give_up(this)) {
     flushes_ = held_picture_ && held_picture_->is_still();
-    int result = av_read_frame(context_.get(), packet.get());
+    int result = page_ ? page_->read(*feed_, *packet) : av_read_frame(context_.get(), packet.get());
     if (result >= 0 && gate_.stop() == TsGate::Stop::kNewSender) {
       av_packet_unref(packet.get());
       continue;

@@ -16,6 +16,7 @@
 #include "media/input/held_picture.h"
 #include "media/input/input_place.h"
 #include "media/input/opened_sockets.h"
+#include "media/input/page_input.h"
 #include "media/input/segment_feed.h"
 #include "media/input/ts_gate.h"
 #include "media/input/two_lists.h"
@@ -50,6 +51,7 @@ class Demuxer {
   [[nodiscard]] bool is_transport_stream() const { return is("mpegts"); }
   // One that serves JPEGs over HTTP, with no timestamps and no end.
   [[nodiscard]] bool is_web_camera() const;
+  [[nodiscard]] bool is_page() const { return page_.has_value(); }
   [[nodiscard]] bool is_playlist() const { return segments_ != nullptr; }
   [[nodiscard]] bool is_live_playlist() const { return is_live_playlist_; }
   [[nodiscard]] bool lists_sound_apart() const { return sound_ != nullptr; }
@@ -140,6 +142,8 @@ class Demuxer {
   // Only for RTP. An interrupted read makes FFmpeg flush its parsers.
   std::optional<HeldPicture> held_picture_;
   bool flushes_ = false;
+
+  std::optional<PageInput> page_;
 
   // Only for a pipe, an SRT call, a playlist and MPEG-TS. FFmpeg reads other inputs itself.
   std::unique_ptr<ByteFeed> feed_;

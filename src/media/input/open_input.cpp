@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "media/av1/av1_source.h"
+#include "media/av1/codec_threads.h"
 #include "media/av1/self_test.h"
 #include "media/input/demo_feed.h"
 #include "media/input/input_place.h"
@@ -53,7 +54,7 @@ class InputSource final : public Av1Source {
     return parse_input(url, passphrase)
         .map([&](const InputPlace& place) { return with_fitting_latency(place, is_one_of_a_pair_); })
         .and_then([&](const InputPlace& place) {
-          return readers_.emplace_back(place, wanted, *this, notice_).wait_until_open();
+          return readers_.emplace_back(place, wanted, Outlet(*this), notice_).wait_until_open();
         })
         .map_error([&](std::string cause) {
           // What was meant for the passphrase looks like a file's name.
@@ -100,6 +101,7 @@ tl::expected<std::unique_ptr<Source>, std::string> open_input(const InputOptions
       std::filesystem::equivalent(options.audio_url, options.save_stream, ignored)) {
     return tl::unexpected<std::string>("cannot save the stream over its own input");
   }
+  if (options.threads > 0) codec_threads() = options.threads;
   if (!encoder_and_decoder_agree()) {
     return tl::unexpected<std::string>(
         "libaom and dav1d disagree on a test picture, so one of them is faulty");

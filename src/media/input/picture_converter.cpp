@@ -16,8 +16,6 @@ constexpr double kMaxSide = 4096;
 constexpr int kMinSide = 16;
 constexpr int kBandRows = 16;
 constexpr int kTallestStandardDefinition = 576;
-constexpr std::uint8_t kBlack = 16;
-constexpr std::uint8_t kWhite = 235;
 
 bool is_packed_rgb(AVPixelFormat format) {
   const std::uint64_t flags = av_pix_fmt_desc_get(format)->flags;
@@ -41,18 +39,10 @@ bool has_streamed_form(const AVFrame& frame) {
          matrix_of(frame) == SWS_CS_ITU709;
 }
 
-// No screen shows luma beyond black or white. There it is the ringing of the presenter's codec, which costs
-// bytes and hides a scroll from libaom.
-void copy_within_range(const AVFrame& from, int top, int rows, Picture& into) {
-  const auto visible = [](std::uint8_t luma) { return std::min(std::max(luma, kBlack), kWhite); };
-  for (int y = 0; y < rows; ++y) {
-    const std::uint8_t* row = from.data[0] + (std::ptrdiff_t{y} * from.linesize[0]);
-    std::transform(row, row + into.width(0), into.row(0, top + y), visible);
-  }
-  for (int plane = 1; plane < Picture::kPlanes; ++plane) {
-    av_image_copy_plane(into.row(plane, top / 2), into.width(plane), from.data[plane], from.linesize[plane],
-                        into.width(plane), rows / 2);
-  }
+PictureView view_of(const AVFrame& frame, PictureSize size) {
+  return {size,
+          {frame.data[0], frame.data[1], frame.data[2]},
+          {frame.linesize[0], frame.linesize[1], frame.linesize[2]}};
 }
 
 }  // namespace
@@ -106,11 +96,11 @@ bool PictureConverter::band_changed(const AVFrame& frame, int top) const {
   return false;
 }
 
-void PictureConverter::scale(const AVFrame& frame, int top, int rows, Picture& into) {
+PictureView PictureConverter::scale(const AVFrame& frame, int top, int rows) {
   const std::array<const std::uint8_t*, 4> from = {frame.data[0] + (std::ptrdiff_t{top} * frame.linesize[0]),
                                                    frame.data[1], frame.data[2], frame.data[3]};
   sws_scale(scaler_.get(), from.data(), frame.linesize, 0, rows, scaled_->data, scaled_->linesize);
-  copy_within_range(*scaled_, top, scaled_->height, into);
+  return view_of(*scaled_, {to_.width, scaled_->height});
 }
 
 SharedPicture PictureConverter::convert(const AVFrame& frame) {
@@ -119,13 +109,8 @@ SharedPicture PictureConverter::convert(const AVFrame& frame) {
   if (std::exchange(layout_, layout) != layout) configure(frame);
   if (!scaler_) return nullptr;
   if (!in_bands_) {
-    auto picture = std::make_shared<Picture>(to_);
-    if (from_ == to_ && has_streamed_form(frame)) {
-      copy_within_range(frame, 0, to_.height, *picture);
-    } else {
-      scale(frame, 0, from_.height, *picture);
-    }
-    return picture;
+    return holder_.take(from_ == to_ && has_streamed_form(frame) ? view_of(frame, to_)
+                                                                 : scale(frame, 0, from_.height));
   }
 
   std::shared_ptr<Picture> changed;
@@ -134,7 +119,7 @@ SharedPicture PictureConverter::convert(const AVFrame& frame) {
     if (!band_changed(frame, top)) continue;
     if (!changed)
       changed = last_frame_ ? std::make_shared<Picture>(*last_picture_) : std::make_shared<Picture>(to_);
-    scale(frame, top, kBandRows, *changed);
+    paste_within_range(scale(frame, top, kBandRows), 0, top, *changed);
   }
   last_frame_.reset(av_frame_clone(&frame));
   if (changed) last_picture_ = std::move(changed);

@@ -4,6 +4,7 @@
 
 #include "media/av1/picture.h"
 #include "media/input/ffmpeg.h"
+#include "media/input/still_holder.h"
 
 namespace holdfast::inline media {
 
@@ -20,7 +21,7 @@ class PictureConverter {
  private:
   void configure(const AVFrame& frame);
   [[nodiscard]] bool band_changed(const AVFrame& frame, int top) const;
-  void scale(const AVFrame& frame, int top, int rows, Picture& into);
+  PictureView scale(const AVFrame& frame, int top, int rows);
 
   std::tuple<int, int, int, int, AVColorSpace, AVColorRange> layout_{};
   Owned<SwsContext> scaler_;
@@ -31,6 +32,7 @@ class PictureConverter {
   bool in_bands_ = false;
   Owned<AVFrame> last_frame_;
   SharedPicture last_picture_;
+  StillHolder holder_;  // for all others
 };
 
 }  // namespace holdfast::inline media

@@ -59,7 +59,7 @@ Duration latency_of(const InputPlace& place) {
 }  // namespace
 
 Playback::Playback(std::shared_ptr<Demuxer> demuxer, DeviceThread* device_thread, const InputPlace& place,
-                   WantedTracks wanted, Av1Source& output, Tell tell)
+                   WantedTracks wanted, Outlet& output, Tell tell)
     : demuxer_(std::move(demuxer)),
       device_thread_(device_thread),
       place_(place),
@@ -69,7 +69,7 @@ Playback::Playback(std::shared_ptr<Demuxer> demuxer, DeviceThread* device_thread
       tell_(std::move(tell)),
       display_(place.device == "x11grab" ? std::make_shared<DisplayWatch>(place) : nullptr),
       is_web_camera_(demuxer_->is_web_camera()),
-      timeline_(place.kind, kind_of_recording(*demuxer_, place)) {
+      timeline_(place.kind, kind_of_recording(*demuxer_, place), demuxer_->is_page()) {
   if (device_thread_ == nullptr) {
     demuxer_->on_waiting([this] {
       notice_silence(demuxer_->waited());
@@ -82,6 +82,8 @@ Playback::Playback(std::shared_ptr<Demuxer> demuxer, DeviceThread* device_thread
     output_.hold_still();
   } else if (has_a_place(*demuxer_, place)) {
     output_.step().begin(monotonic_now());
+    if (const AVStream* pictures = preferred_stream(*demuxer_, place_, AVMEDIA_TYPE_VIDEO))
+      print_taker_.emplace(demuxer_->context(), *pictures, output_.prints());
   }
 }
 
@@ -268,6 +270,7 @@ void Playback::place_in_time(AVPacket& packet, Route& route) {
     timeline_.on_read(Duration{packet.dts}, Duration{packet.pts}, now,
                       (demuxer_->was_held() && period == 0s) || has_waited || has_lost_stamp);
     end_.on_picture(packet);
+    if (print_taker_) print_taker_->on_picture(packet);
   } else {
     timeline_.on_sound_read(Duration{packet.dts}, now, demuxer_->was_held());
   }

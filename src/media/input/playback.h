@@ -7,11 +7,12 @@
 #include <string>
 #include <tl/expected.hpp>
 
-#include "media/av1/av1_source.h"
 #include "media/input/demuxer.h"
 #include "media/input/device_thread.h"
 #include "media/input/display_watch.h"
 #include "media/input/growing_file.h"
+#include "media/input/outlet.h"
+#include "media/input/print_taker.h"
 #include "media/input/recording_end.h"
 #include "media/input/splicer.h"
 #include "media/input/stream_choice.h"
@@ -34,7 +35,7 @@ class Playback {
 
   // A device is read on `device_thread`, which is null for other inputs.
   Playback(std::shared_ptr<Demuxer> demuxer, DeviceThread* device_thread, const InputPlace& place,
-           WantedTracks wanted, Av1Source& output, Tell tell);
+           WantedTracks wanted, Outlet& output, Tell tell);
   Playback(const Playback&) = delete;
   Playback& operator=(const Playback&) = delete;
   ~Playback();
@@ -74,7 +75,7 @@ class Playback {
   DeviceThread* device_thread_;
   const InputPlace& place_;
   WantedTracks wanted_;
-  Av1Source& output_;
+  Outlet& output_;
   const Duration latency_;
   Tell tell_;
   std::shared_ptr<DisplayWatch> display_;
@@ -89,6 +90,7 @@ class Playback {
   Duration sound_at_last_picture_{};
   Duration still_until_ = Duration::min();
   std::optional<GrowingFile> file_;
+  std::optional<PrintTaker> print_taker_;
   RecordingEnd end_;
   Splicer splicer_;
   Timeline timeline_;

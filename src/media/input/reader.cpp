@@ -19,12 +19,13 @@ constexpr Duration kLastPictureTime = 300ms;
 
 }  // namespace
 
-Reader::Reader(InputPlace place, WantedTracks wanted, Av1Source& output,
-               std::function<void(const std::string&)> notice)
+Reader::Reader(InputPlace place, WantedTracks wanted, Outlet output,
+               std::function<void(const std::string&)> notice, std::unique_ptr<SrtListener> listener)
     : place_(std::move(place)),
       wanted_(wanted),
-      output_(output),
+      output_(std::move(output)),
       notice_(std::move(notice)),
+      listener_(std::move(listener)),
       device_thread_(place_.kind == InputKind::kDevice ? std::make_unique<DeviceThread>() : nullptr),
       thread_([this](const std::stop_token& stop) { run(stop); }) {}
 
@@ -67,6 +68,15 @@ tl::expected<std::unique_ptr<Demuxer>, std::string> Reader::answer_srt(const std
     auto listener = SrtListener::open(*place_.srt_listener, [this](const std::string& news) { tell(news); });
     if (!listener) return tl::unexpected(listener.error());
     listener_ = std::move(*listener);
+    if (wanted_.pictures) {
+      InputPlace place = place_;
+      place.label += " (backup)";
+      const auto tell = [this, label = place.label](const std::string& news) {
+        notice_("input " + label + " " + news);
+      };
+      backup_ = std::make_unique<Reader>(place, wanted_, output_.for_backup(), notice_,
+                                         listener_->open_for_backup(tell));
+    }
     report_opened({});
   }
   std::unique_ptr<ByteFeed> call = adopt_feed(listener_->answer(stop));
@@ -99,7 +109,8 @@ std::optional<Duration> Reader::play(const std::stop_token& stop, std::unique_pt
                     [this](const std::string& news) { tell(news); });
   if (!std::exchange(is_short_, false)) tell("is connected");
   const auto played = playback.run(stop);
-  if (stop.stop_requested()) return std::nullopt;
+  // The end of another recording is not that of the lecture.
+  if (stop.stop_requested() || output_.prints().is_other()) return std::nullopt;
   const std::string cause = played ? "" : ": " + played.error();
 
   if (place.kind != InputKind::kRecording || (is_live_playlist && !played)) {

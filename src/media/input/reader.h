@@ -8,7 +8,6 @@
 #include <thread>
 #include <tl/expected.hpp>
 
-#include "media/av1/av1_source.h"
 #include "media/input/input_place.h"
 #include "media/input/playback.h"
 #include "transport/srt/srt_listener.h"
@@ -18,8 +17,8 @@ namespace holdfast::inline media {
 // Feeds a source from an input, on threads of its own. It opens a live input again whenever it drops.
 class Reader {
  public:
-  Reader(InputPlace place, WantedTracks wanted, Av1Source& output,
-         std::function<void(const std::string&)> notice);
+  Reader(InputPlace place, WantedTracks wanted, Outlet output, std::function<void(const std::string&)> notice,
+         std::unique_ptr<SrtListener> listener = {});
 
   // Waits until the input is open or listening. After an error the reader does nothing more. Call it once.
   tl::expected<void, std::string> wait_until_open() { return opened_.get_future().get(); }
@@ -37,7 +36,7 @@ class Reader {
 
   const InputPlace place_;
   const WantedTracks wanted_;
-  Av1Source& output_;
+  Outlet output_;
   std::function<void(const std::string&)> notice_;
   bool is_short_ = false;  // of the leader, when it was last played
   std::string last_news_;
@@ -45,6 +44,7 @@ class Reader {
   std::promise<tl::expected<void, std::string>> opened_;
   std::unique_ptr<SrtListener> listener_;
   std::unique_ptr<DeviceThread> device_thread_;
+  std::unique_ptr<Reader> backup_;  // of the presenter's second output
   std::jthread thread_;
 };
 

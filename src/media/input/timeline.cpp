@@ -25,12 +25,14 @@ constexpr Duration kRefill = 2s;
 constexpr Duration kShortestSegment = 500ms;
 // A damaged timestamp cannot hold a live frame longer than this past the newest packet.
 constexpr Duration kMaxReordering = 1s;
+// Nobody notices a picture that is so far ahead of its sound.
+constexpr Duration kUnseenLead = 80ms;
 
 }  // namespace
 
 void Timeline::on_read(Duration decoded, Duration shown, Instant now, bool was_held) {
   const std::scoped_lock lock(mutex_);
-  note_packet(decoded, shown, now, was_held, /*sets_delay=*/true);
+  note_packet(decoded, shown, now, was_held || puts_sound_first_, /*sets_delay=*/true);
 }
 
 void Timeline::on_sound_read(Duration stamp, Instant now, bool was_held) {
@@ -151,6 +153,11 @@ Instant Timeline::due(Duration stamp, Instant now) {
     origin_ = now - stamp + (refills ? kRefill : 0s);
   }
   return *origin_ + stamp;
+}
+
+Instant Timeline::picture_due(Duration stamp, Instant read, Instant now) {
+  if (kind_ == InputKind::kDevice) return read;
+  return puts_sound_first_ ? std::max(due(stamp, now) - kUnseenLead, read) : due(stamp, now);
 }
 
 Instant Timeline::sound_due(Duration stamp, Duration length, Instant read, Instant now) {

@@ -22,9 +22,12 @@ class Timeline {
     kBroadcast,  // comes seconds at a time, so it keeps the delay that it began with
   };
 
-  explicit Timeline(InputKind kind, Recording recording = Recording::kWhole)
+  // If it `puts_sound_first`, a picture is shown as it comes, unless its sound is far behind. A late one adds
+  // nothing to the delay.
+  explicit Timeline(InputKind kind, Recording recording = Recording::kWhole, bool puts_sound_first = false)
       : kind_(kind),
         recording_(kind == InputKind::kRecording ? recording : Recording::kWhole),
+        puts_sound_first_(puts_sound_first),
         is_live_(kind != InputKind::kRecording) {}
 
   // For each packet of either track, with the timestamps at which it is to be decoded and shown. One that
@@ -53,6 +56,8 @@ class Timeline {
   Instant awaited_since(Duration stamp);
   // When to pass on a decoded frame, which is also its capture time.
   Instant due(Duration stamp, Instant now);
+  // The same, for a picture that was `read` at that time.
+  Instant picture_due(Duration stamp, Instant read, Instant now);
   // The same, for each frame of sound in turn.
   Instant sound_due(Duration stamp, Duration length, Instant read, Instant now);
 
@@ -72,6 +77,7 @@ class Timeline {
 
   const InputKind kind_;
   const Recording recording_;
+  const bool puts_sound_first_;
   std::mutex mutex_;
   bool is_live_;
   bool keeps_step_ = false;

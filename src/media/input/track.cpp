@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "media/av1/codec_threads.h"
 #include "transport/net/clock.h"
 #include "transport/net/wait.h"
 
@@ -23,7 +24,7 @@ constexpr Duration kSameCapture = kCapturePeriod * 11 / 10;
 constexpr Duration kMaxHurry = 100ms;
 // Long enough for a new encoder's first key, and no use if the pictures begin long after the sound.
 constexpr Duration kMaxStartWait = 5s;
-constexpr int kDecoderThreads = 4;
+constexpr unsigned kMostDecoderThreads = 4;
 
 }  // namespace
 
@@ -39,7 +40,8 @@ tl::expected<std::unique_ptr<Track::Decoder>, std::string> Track::open_decoder(c
   if (codec == nullptr || avcodec_parameters_to_context(decoder.get(), stream.codecpar) < 0) return refusal;
   decoder->pkt_timebase = {1, AV_TIME_BASE};
   decoder->max_pixels = kMaxDecodedPixels;
-  decoder->thread_count = codec->id == AV_CODEC_ID_AV1 ? 1 : kDecoderThreads;  // dav1d's workers can deadlock
+  const auto threads = static_cast<int>(std::min<unsigned>(codec_threads(), kMostDecoderThreads));
+  decoder->thread_count = codec->id == AV_CODEC_ID_AV1 ? 1 : threads;  // dav1d's workers can deadlock
   // Frame threads hold pictures back until more come.
   if (may_be_live) {
     decoder->thread_type = FF_THREAD_SLICE;
@@ -49,7 +51,7 @@ tl::expected<std::unique_ptr<Track::Decoder>, std::string> Track::open_decoder(c
   return std::make_unique<Decoder>(Decoder{std::move(decoder), PictureCorrector(stream)});
 }
 
-Track::Track(AVMediaType type, InputKind kind, Timeline& timeline, Av1Source& output)
+Track::Track(AVMediaType type, InputKind kind, Timeline& timeline, Outlet& output)
     : is_video_(type == AVMEDIA_TYPE_VIDEO),
       kind_(kind),
       timeline_(timeline),
@@ -165,8 +167,7 @@ void Track::decode(const std::stop_token& stop, const AVPacket* packet, Instant 
     if (frame->best_effort_timestamp != AV_NOPTS_VALUE) frame_stamp_ = Duration{frame->best_effort_timestamp};
     if (kind_ == InputKind::kRecording && !timeline_.has_started()) cue(stop, *frame);
     if (is_video_) {
-      hold_picture(stop, std::move(frame),
-                   kind_ == InputKind::kDevice ? read : timeline_.due(frame_stamp_, monotonic_now()));
+      hold_picture(stop, std::move(frame), timeline_.picture_due(frame_stamp_, read, monotonic_now()));
       held_stamp_ = std::exchange(frame_stamp_, frame_stamp_ + kCapturePeriod);
     } else if (frame->sample_rate > 0) {
       play(stop, *frame, read);
@@ -238,7 +239,7 @@ void Track::show_held_picture(const std::stop_token& stop, Instant next_at) {
   const Instant now = monotonic_now();
   if (held_start_) output_.step().on_picture(now, std::min(now, next_at) - *held_start_);
   shown_ = picture;
-  output_.show(std::move(picture), held_at_);
+  output_.show(picture, held_at_);
   shown_at_ = held_at_;
   shown_stamp_ = held_stamp_;
   shown_really_ = now;

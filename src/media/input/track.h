@@ -9,9 +9,9 @@
 #include <thread>
 #include <tl/expected.hpp>
 
-#include "media/av1/av1_source.h"
 #include "media/input/ffmpeg.h"
 #include "media/input/opus_packer.h"
+#include "media/input/outlet.h"
 #include "media/input/picture_converter.h"
 #include "media/input/picture_corrector.h"
 #include "media/input/timeline.h"
@@ -29,7 +29,7 @@ class Track {
   static tl::expected<std::unique_ptr<Decoder>, std::string> open_decoder(const AVStream& stream,
                                                                           bool may_be_live);
 
-  Track(AVMediaType type, InputKind kind, Timeline& timeline, Av1Source& output);
+  Track(AVMediaType type, InputKind kind, Timeline& timeline, Outlet& output);
 
   [[nodiscard]] std::uint64_t packets() const { return packets_; }
   [[nodiscard]] bool has_shown_a_picture() const { return has_shown_; }
@@ -74,7 +74,7 @@ class Track {
   const bool is_video_;
   const InputKind kind_;
   Timeline& timeline_;
-  Av1Source& output_;
+  Outlet& output_;
 
   std::uint64_t packets_ = 0;  // the pushing thread's
 

@@ -43,7 +43,10 @@ class WrongPicture : public testing::Test {
   ~WrongPicture() override { fault = Fault::kNone; }
 
   Encoded encode(FrameKind kind, std::uint8_t refresh_slot = kNoSlot) {
-    const FrameId id = station.capture(picture).id;
+    // libaom is not asked for a picture that has not changed.
+    const auto marked = std::make_shared<Picture>(*picture);
+    marked->paste(noise({16, 16}, ++marks, 50)->view(), 96, 64);
+    const FrameId id = station.capture(marked).id;
     station.encode(monotonic_now(), {id, kind, in_first_slot, 0, refresh_slot});
     if (is_key(kind)) in_first_slot = id;
     return station.result();
@@ -61,6 +64,7 @@ class WrongPicture : public testing::Test {
   }
 
   SharedPicture picture = noise({128, 96}, 1, 50);
+  std::uint64_t marks = 0;
   Station station;
   Dav1dDecoder viewer;
   FrameId in_first_slot{};

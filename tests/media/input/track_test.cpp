@@ -35,7 +35,8 @@ TEST(MicrophoneTrack, PlaysALongBunchFromWhenItIsRead) {
   HalfSecond sound;
   Av1Source source(kDefaultMaxMbps, [] {});
   Timeline timeline(InputKind::kDevice);
-  Track track(AVMEDIA_TYPE_AUDIO, InputKind::kDevice, timeline, source);
+  Outlet outlet(source);
+  Track track(AVMEDIA_TYPE_AUDIO, InputKind::kDevice, timeline, outlet);
   const Instant read = monotonic_now();
   timeline.on_read({}, {}, read, /*was_held=*/false);
   sound.push_to(track);
@@ -47,7 +48,8 @@ TEST(SoundOfABroadcast, DoesNotSleepOutAPauseThatIsTakenBack) {
   HalfSecond sound;
   Av1Source source(kDefaultMaxMbps, [] {});
   Timeline timeline(InputKind::kRecording, Timeline::Recording::kBroadcast);
-  Track track(AVMEDIA_TYPE_AUDIO, InputKind::kRecording, timeline, source);
+  Outlet outlet(source);
+  Track track(AVMEDIA_TYPE_AUDIO, InputKind::kRecording, timeline, outlet);
   const Instant end_of_pause = monotonic_now() + 20s;
   timeline.on_read({}, {}, monotonic_now(), /*was_held=*/false);
   timeline.start(end_of_pause);

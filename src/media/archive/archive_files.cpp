@@ -1,0 +1,98 @@
+#include "media/archive/archive_files.h"
+
+#include <fcntl.h>
+
+#include <algorithm>
+
+#include "transport/net/descriptor.h"
+
+namespace holdfast::inline media {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr std::size_t kScanBytes = std::size_t{1} << 20;
+
+Bytes read_part(const fs::path& path, std::uint64_t offset, std::uint64_t most) {
+  const Descriptor file(check_system(::open(path.c_str(), O_RDONLY | O_CLOEXEC), path));
+  Bytes bytes(std::min(most, std::max(fs::file_size(path), offset) - offset));
+  const auto got =
+      static_cast<int>(::pread(file.get(), bytes.data(), bytes.size(), static_cast<off_t>(offset)));
+  bytes.resize(static_cast<std::size_t>(check_system(got, path)));
+  return bytes;
+}
+
+}  // namespace
+
+void ArchiveFiles::find_files() {
+  std::vector<fs::path> found;
+  for (const fs::path& copy : copies_) {
+    if (fs::is_regular_file(copy)) {
+      found.push_back(copy);
+      continue;
+    }
+    for (const fs::directory_entry& each : fs::directory_iterator(copy)) {
+      if (each.path().extension() == kArchiveExtension && each.is_regular_file())
+        found.push_back(each.path());
+    }
+  }
+  std::ranges::sort(found);
+  for (const fs::path& path : found) {
+    if (std::ranges::count(files_, path, &File::path) > 0) continue;
+    // A writer takes back a file whose head it could not write.
+    std::error_code gone;
+    if (fs::file_size(path, gone) >= kArchiveHeadBytes && !gone) files_.push_back({path});
+  }
+}
+
+// A power cut may leave a file with no head. Its entries are then judged by the lecture of the others.
+bool ArchiveFiles::read_head(File& file) {
+  const Bytes bytes = read_part(file.path, 0, kArchiveHeadBytes);
+  if (const std::optional<ArchiveHead> head = read_archive_head(bytes)) {
+    if (head->version > kArchiveVersion)
+      throw std::runtime_error(file.path.string() + " was written by a later release of Holdfast");
+    if (lecture_ != LectureId{} && head->lecture != lecture_)
+      throw std::runtime_error(file.path.string() + " is of another lecture");
+    lecture_ = head->lecture;
+  }
+  if (lecture_ == LectureId{}) return false;
+  file.scanned = kArchiveHeadBytes;
+  return true;
+}
+
+void ArchiveFiles::scan(const Visitor& visit) {
+  find_files();
+  for (File& file : files_) {
+    if (file.scanned == 0) read_head(file);
+  }
+  for (std::uint32_t number = 0; number < files_.size(); ++number) {
+    if (files_[number].scanned > 0 || read_head(files_[number])) scan_file(number, visit);
+  }
+}
+
+void ArchiveFiles::scan_file(std::uint32_t number, const Visitor& visit) {
+  File& file = files_[number];
+  Bytes bytes;
+  ByteView rest;
+  for (;;) {
+    auto [entry, size] = parse_entry(rest, lecture_);
+    if (size > rest.size()) {
+      rest = bytes = read_part(file.path, file.scanned, std::max(size, kScanBytes));
+      if (size > rest.size()) return;
+      continue;
+    }
+    if (entry) {
+      visit(*std::move(entry), {file.scanned, static_cast<std::uint32_t>(size), number});
+    } else {
+      damaged_bytes_ += size;
+    }
+    file.scanned += size;
+    rest = rest.subspan(size);
+  }
+}
+
+std::optional<ArchiveEntry> ArchiveFiles::load(EntryPlace place) const {
+  return parse_entry(read_part(files_.at(place.file).path, place.offset, place.size), lecture_).entry;
+}
+
+}  // namespace holdfast::inline media

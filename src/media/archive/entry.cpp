@@ -1,0 +1,106 @@
+#include "media/archive/entry.h"
+
+#define XXH_INLINE_ALL
+#include <xxhash.h>
+
+#include "core/wire/serial.h"
+
+namespace holdfast::inline media {
+namespace {
+
+constexpr std::array<std::uint8_t, 8> kMagic{'H', 'F', 'A', 'R', 'C', 'H', '\r', '\n'};
+constexpr std::size_t kCaptionIdBytes = 8;
+
+std::uint64_t checksum(ByteView bytes, std::uint64_t seed) {
+  return XXH3_64bits_withSeed(bytes.data(), bytes.size(), seed);
+}
+
+bool is_time(std::uint64_t microseconds) {
+  return microseconds <= wire::kMaxMicroseconds;
+}
+
+}  // namespace
+
+// Recorders may differ on a caption's time.
+std::uint64_t ArchiveEntry::identity() const {
+  if (kind == EntryKind::kCaption) return checksum(body, 0);
+  return checksum(body, (std::uint64_t{epoch} << 32) + static_cast<std::uint64_t>(captured.count()));
+}
+
+std::string ArchiveEntry::caption_text() const {
+  const ByteView text = ByteView(body).subspan(std::min(body.size(), kCaptionIdBytes));
+  return {text.begin(), text.end()};
+}
+
+Bytes caption_body(std::uint64_t id, std::string_view text) {
+  Bytes body(kCaptionIdBytes + text.size());
+  std::memcpy(body.data(), &id, sizeof id);
+  std::ranges::copy(text, body.begin() + kCaptionIdBytes);
+  return body;
+}
+
+Bytes write_archive_head(LectureId lecture) {
+  wire::Writer head;
+  head.fixed(kMagic);
+  head.fixed(kArchiveVersion);
+  head.fixed(lecture);
+  return {head.view().begin(), head.view().end()};
+}
+
+std::optional<ArchiveHead> read_archive_head(ByteView bytes) {
+  wire::Reader reader(bytes);
+  std::array<std::uint8_t, kMagic.size()> magic{};
+  ArchiveHead head;
+  reader.fixed(magic);
+  reader.fixed(head.version);
+  reader.fixed(head.lecture);
+  return reader.ok() && magic == kMagic ? std::optional(head) : std::nullopt;
+}
+
+void append_entry(Bytes& bytes, LectureId lecture, const ArchiveEntry& entry) {
+  wire::Writer head;
+  head.fixed(kEntryMarker);
+  head.fixed(entry.kind);
+  head.fixed(static_cast<std::uint32_t>(entry.body.size()));
+  head.fixed(entry.epoch);
+  head.fixed(entry.captured.count());
+  head.fixed(entry.received.time_since_epoch().count());
+  head.fixed(checksum(entry.body, raw(lecture)));
+  head.fixed(static_cast<std::uint32_t>(checksum(head.view(), raw(lecture))));
+  bytes.insert(bytes.end(), head.view().begin(), head.view().end());
+  bytes.insert(bytes.end(), entry.body.begin(), entry.body.end());
+}
+
+ParsedEntry parse_entry(ByteView bytes, LectureId lecture) {
+  if (bytes.size() < kEntryHeadBytes) return {.size = kEntryHeadBytes};
+  wire::Reader head(bytes.subspan(1));
+  ArchiveEntry entry;
+  std::uint32_t size = 0;
+  std::uint64_t captured = 0;
+  std::uint64_t received = 0;
+  std::uint64_t body_check = 0;
+  std::uint32_t head_check = 0;
+  head.fixed(entry.kind);
+  head.fixed(size);
+  head.fixed(entry.epoch);
+  head.fixed(captured);
+  head.fixed(received);
+  head.fixed(body_check);
+  head.fixed(head_check);
+  const ByteView checked = bytes.first(kEntryHeadBytes - sizeof head_check);
+  if (bytes[0] != kEntryMarker || size > kMaxFrameBytes || !is_time(captured) || !is_time(received) ||
+      head_check != static_cast<std::uint32_t>(checksum(checked, raw(lecture)))) {
+    const auto next = std::ranges::find(bytes.subspan(1), kEntryMarker);
+    return {.size = static_cast<std::size_t>(next - bytes.begin())};
+  }
+  const std::size_t whole = kEntryHeadBytes + size;
+  if (whole > bytes.size()) return {.size = whole};
+  const ByteView body = bytes.subspan(kEntryHeadBytes, size);
+  if (checksum(body, raw(lecture)) != body_check) return {.size = whole};
+  entry.captured = SourceTime{captured};
+  entry.received = ArchiveWallTime{Duration{received}};
+  entry.body.assign(body.begin(), body.end());
+  return {std::move(entry), whole};
+}
+
+}  // namespace holdfast::inline media

@@ -1,0 +1,53 @@
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "core/wire/frame.h"
+
+// The bytes of a lecture's archive, as docs/archive.md gives them.
+namespace holdfast::inline media {
+
+inline constexpr std::uint32_t kArchiveVersion = 1;
+inline constexpr std::string_view kArchiveExtension = ".hfa";
+inline constexpr std::size_t kArchiveHeadBytes = 20;
+inline constexpr std::size_t kEntryHeadBytes = 38;
+inline constexpr std::uint8_t kEntryMarker = 0xff;
+
+using ArchiveWallTime = std::chrono::sys_time<Duration>;
+
+// Readers pass over any other kind.
+enum class EntryKind : std::uint8_t { kFrame = 1, kSound, kCaption };
+
+struct ArchiveEntry {
+  EntryKind kind{};
+  std::uint32_t epoch = 0;  // the low half
+  SourceTime captured{};
+  ArchiveWallTime received;  // by the clock of the recorder that first got it
+  Bytes body;                // a sealed frame, a packet of Opus, or a caption's id and text
+
+  // The same at every recorder that has this frame, packet or line.
+  [[nodiscard]] std::uint64_t identity() const;
+  [[nodiscard]] std::string caption_text() const;
+};
+
+Bytes caption_body(std::uint64_t id, std::string_view text);
+
+struct ArchiveHead {
+  std::uint32_t version = kArchiveVersion;
+  LectureId lecture{};
+};
+Bytes write_archive_head(LectureId lecture);
+std::optional<ArchiveHead> read_archive_head(ByteView bytes);
+
+// The checksums depend on the lecture, so no entry of another is ever believed.
+void append_entry(Bytes& bytes, LectureId lecture, const ArchiveEntry& entry);
+
+struct ParsedEntry {
+  std::optional<ArchiveEntry> entry;
+  // With no entry, so many bytes are damaged. If it is more than there are, the entry is not all there yet.
+  std::size_t size = 0;
+};
+ParsedEntry parse_entry(ByteView bytes, LectureId lecture);
+
+}  // namespace holdfast::inline media

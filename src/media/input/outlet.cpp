@@ -1,0 +1,54 @@
+#include "media/input/outlet.h"
+
+#include <utility>
+
+#include "transport/net/clock.h"
+
+namespace holdfast::inline media {
+
+OutputSwitch::Turn OutputSwitch::offer(Instant now, std::size_t output, const SharedPicture& picture) {
+  const std::scoped_lock lock(mutex_);
+  SharedPicture& own = pictures_.at(output);
+  if (picture) own = picture;
+  if (output != on_air_ && (!own || (pictures_.at(on_air_) && now < given_at_ + kLongestSilence))) return {};
+  given_at_ = now;
+  return {true, std::exchange(on_air_, output) == output ? picture : own};
+}
+
+bool OutputSwitch::lose(std::size_t output) {
+  const std::scoped_lock lock(mutex_);
+  pictures_.at(output) = nullptr;
+  return pictures_.at(1 - output) == nullptr;
+}
+
+bool OutputSwitch::is_on_air(std::size_t output) {
+  const std::scoped_lock lock(mutex_);
+  return output == on_air_;
+}
+
+Outlet Outlet::for_backup() const {
+  Outlet other = *this;
+  other.output_ = 1;
+  return other;
+}
+
+void Outlet::show(const SharedPicture& picture, Instant at) {
+  if (switch_->offer(monotonic_now(), output_, picture).is_on_air) source_.show(picture, at);
+}
+
+void Outlet::play(AudioPacket packet) {
+  const Instant now = monotonic_now();
+  const OutputSwitch::Turn turn = switch_->offer(now, output_, nullptr);
+  if (turn.picture) source_.show(turn.picture, now);
+  if (turn.is_on_air) source_.play(std::move(packet));
+}
+
+void Outlet::disconnect() {
+  if (switch_->lose(output_)) source_.disconnect();
+}
+
+void Outlet::hear(Instant sent_at) {
+  if (switch_->is_on_air(output_)) source_.hear(sent_at);
+}
+
+}  // namespace holdfast::inline media

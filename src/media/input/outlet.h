@@ -1,0 +1,60 @@
+#pragma once
+
+#include <array>
+#include <mutex>
+
+#include "media/av1/av1_source.h"
+
+namespace holdfast::inline media {
+
+// Which of a hall's two outputs the students get. One stays on the air for as long as it gives anything, so
+// the other's return changes nothing. Thread-safe.
+class OutputSwitch {
+ public:
+  // Three pictures, or five packets of sound.
+  static constexpr Duration kLongestSilence = 100ms;
+
+  struct Turn {
+    bool is_on_air = false;
+    SharedPicture picture;  // to be shown now, if any
+  };
+
+  // `output` is 0 or 1. It has that picture, or with none it has sound.
+  Turn offer(Instant now, std::size_t output, const SharedPicture& picture);
+  // False if the other output has a picture.
+  bool lose(std::size_t output);
+  bool is_on_air(std::size_t output);
+
+ private:
+  std::mutex mutex_;
+  std::size_t on_air_ = 0;
+  Instant given_at_ = kLongAgo;
+  std::array<SharedPicture, 2> pictures_;
+};
+
+// What one reader may do to the source. Its methods are those of Av1Source.
+class Outlet {
+ public:
+  explicit Outlet(Av1Source& source) : source_(source) {}
+  // For the reader of the same presenter's backup.
+  [[nodiscard]] Outlet for_backup() const;
+
+  void show(const SharedPicture& picture, Instant at);
+  void play(AudioPacket packet);
+  void disconnect();
+  void hear(Instant sent_at);
+  void end() { source_.end(); }
+  void hold_still() { source_.hold_still(); }
+  RecordingStep& step() { return source_.step(); }
+  RecordingPrints& prints() { return source_.prints(); }
+  void wait_until_streaming(const std::stop_token& stop, Instant latest) {
+    source_.wait_until_streaming(stop, latest);
+  }
+
+ private:
+  Av1Source& source_;
+  std::shared_ptr<OutputSwitch> switch_ = std::make_shared<OutputSwitch>();
+  std::size_t output_ = 0;
+};
+
+}  // namespace holdfast::inline media

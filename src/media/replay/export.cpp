@@ -1,0 +1,100 @@
+#include "media/replay/export.h"
+
+#include <algorithm>
+#include <cstring>
+
+#include "media/replay/cues.h"
+#include "media/replay/mp4_writer.h"
+#include "media/replay/publish.h"
+
+namespace holdfast::inline media {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr ReplayTime kKeySpacingOfAnExport = 10s;
+
+struct Contents {
+  PictureSize largest;
+  TimedTexts captions;
+};
+
+void read_all(const std::vector<fs::path>& archive, const std::function<void(const PlayedEntry&)>& take) {
+  ArchiveReader reader(archive);
+  reader.read_to_end();
+  while (const std::optional<PlayedEntry> entry = reader.next()) take(*entry);
+}
+
+Contents survey(const std::vector<fs::path>& archive) {
+  Contents contents;
+  Dav1dDecoder decoder;
+  read_all(archive, [&](const PlayedEntry& entry) {
+    if (entry.kind == EntryKind::kCaption)
+      contents.captions.emplace(std::chrono::floor<ReplayTime>(entry.at), entry.caption);
+    if (!entry.frame || !is_key(entry.frame->header().kind)) return;
+    if (const std::optional<PictureView> key = decoder.show(entry.frame->payload())) {
+      contents.largest = std::ranges::max(contents.largest, key->size, {},
+                                          [](PictureSize size) { return size.width * size.height; });
+    }
+  });
+  if (contents.largest == PictureSize{}) throw NoRealPictures();
+  return contents;
+}
+
+// FFmpeg's encoder is needed only for the track's description.
+PacketCoder open_timed_text() {
+  return {"mov_text", {}, [](AVCodecContext& context) {
+            context.time_base = {1, ReplayTime::period::den};
+            context.subtitle_header = reinterpret_cast<std::uint8_t*>(av_strdup("[Script Info]\n"));
+          }};
+}
+
+// A sample of timed text is the line's length and its bytes.
+Packets timed_text(const TimedTexts& captions) {
+  Packets packets;
+  for (const Cue& cue : cues_of(captions)) {
+    AVPacket& packet = *packets.emplace_back(av_packet_alloc());
+    require_success(av_new_packet(&packet, 2 + static_cast<int>(cue.text.size())), "cannot keep a caption");
+    packet.data[0] = cue.text.size() >> 8;
+    packet.data[1] = cue.text.size();
+    std::ranges::copy(cue.text, packet.data + 2);
+    packet.pts = packet.dts = cue.from.count();
+    packet.duration = (cue.until - cue.from).count();
+  }
+  return packets;
+}
+
+void write_mp4(const std::vector<fs::path>& archive, const Contents& contents, const fs::path& path) {
+  const PacketCoder text = open_timed_text();
+  std::optional<Mp4Writer> writer;
+  Transcoder transcoder({.clip_length = kKeySpacingOfAnExport, .size = contents.largest}, [&](Clip clip) {
+    if (!writer && !contents.captions.empty())
+      clip.tracks.push_back({text.context(), timed_text(contents.captions)});
+    if (!writer) writer.emplace(path, clip, "faststart");
+    writer->write(clip);
+  });
+  read_all(archive, [&](const PlayedEntry& entry) { transcoder.add(entry); });
+  transcoder.finish();
+  writer->finish();
+}
+
+}  // namespace
+
+void export_mp4(const std::vector<fs::path>& archive, const fs::path& output) {
+  if (output.extension() != ".mp4") throw std::runtime_error("the name of the output must end in .mp4");
+  const fs::path captions = fs::path(output).replace_extension(".vtt");
+  const fs::path draft = output.string() + ".draft";
+  for (const fs::path& path : {output, captions})
+    if (fs::exists(path)) throw std::runtime_error(path.string() + " exists, and nothing is overwritten");
+  const Contents contents = survey(archive);
+  try {
+    write_mp4(archive, contents, draft);
+  } catch (const std::exception&) {
+    fs::remove(draft);
+    throw;
+  }
+  if (!contents.captions.empty()) publish_file(captions, write_webvtt(contents.captions));
+  fs::rename(draft, output);
+}
+
+}  // namespace holdfast::inline media

@@ -1,0 +1,62 @@
+#pragma once
+
+#include <stdexcept>
+
+#include "media/archive/archive_reader.h"
+#include "media/av1/dav1d_decoder.h"
+#include "media/replay/aac_track.h"
+#include "media/replay/h264_track.h"
+
+namespace holdfast::inline media {
+
+struct NoRealPictures : std::runtime_error {
+  NoRealPictures() : std::runtime_error("the archive has no pictures in AV1") {}
+};
+
+// A stretch of the lecture that plays by itself.
+struct Clip {
+  struct Track {
+    const AVCodecContext& coder;
+    Packets packets;
+  };
+
+  ReplayTime from;
+  ReplayTime until;
+  std::vector<Track> tracks;  // the picture, and then the sound
+};
+
+// Turns an archive's frames and sound into clips of H.264 and AAC, with no hole between them.
+class Transcoder {
+ public:
+  struct Settings {
+    ReplayTime clip_length;
+    int threads = 0;
+    // With none, a change of size begins a new clip.
+    std::optional<PictureSize> size;
+  };
+
+  Transcoder(const Settings& settings, std::function<void(Clip)> take)
+      : settings_(settings), take_(std::move(take)) {}
+
+  // Both throw NoRealPictures.
+  void add(const PlayedEntry& entry);
+  void finish();
+
+  // Null until there is one.
+  [[nodiscard]] const Picture* picture() const { return video_ ? &video_->picture() : nullptr; }
+
+ private:
+  [[nodiscard]] bool is_dispensable(const Frame& frame) const;
+  void show(const PictureView& picture, ReplayTime at);
+  void cut(ReplayTime at, bool is_last = false);
+
+  Settings settings_;
+  std::function<void(Clip)> take_;
+  Dav1dDecoder decoder_;
+  std::optional<H264Track> video_;
+  AacTrack sound_;
+  ReplayTime cut_at_{};
+  ReplayTime newest_{};
+};
+
+}  // namespace holdfast::inline media

@@ -1,0 +1,90 @@
+#include <gtest/gtest.h>
+
+#include "media/input/outlet.h"
+#include "media/input/page_joiner.h"
+#include "media/input/timeline.h"
+
+namespace holdfast {
+namespace {
+
+constexpr Instant kStart{1h};
+
+class PagesPieces : public testing::Test {
+ protected:
+  void put(PagePiece piece, char letter) {
+    const auto byte = static_cast<std::uint8_t>(letter);
+    piece.bytes = {&byte, 1};
+    piece.count = std::max<std::uint16_t>(piece.count, 1);
+    joiner.put(wire::write(piece).view());
+  }
+
+  // Its packets, with a space after each.
+  std::string taken() {
+    std::string text;
+    while (const auto packet = joiner.take())
+      text += std::string(packet->bytes.begin(), packet->bytes.end()) + ' ';
+    return text;
+  }
+
+  PageJoiner joiner;
+};
+
+TEST_F(PagesPieces, GiveEachPictureOnceAndInOrderWhicheverPathIsFirst) {
+  put({.is_key = true, .number = 1, .index = 1, .count = 2}, 'b');
+  put({.number = 3}, 'd');
+  put({.is_key = true, .number = 1, .index = 1, .count = 2}, 'b');
+  EXPECT_EQ(taken(), "");
+  put({.is_key = true, .number = 1, .count = 2}, 'a');
+  put({.number = 2}, 'c');
+  put({.number = 2}, 'c');
+  EXPECT_EQ(taken(), "ab c d ");
+}
+
+TEST_F(PagesPieces, GiveSoundButNoPictureFromAHoleUntilAKey) {
+  put({.number = 1}, 'x');
+  put({.is_sound = true, .number = 1}, '1');
+  put({.is_sound = true, .number = 2}, '2');
+  put({.is_key = true, .number = 2}, 'a');
+  put({.number = 4}, 'x');
+  put({.is_sound = true, .number = 3}, '3');
+  put({.is_sound = true, .number = 3}, '3');
+  EXPECT_EQ(joiner.picture(), 2U);
+  put({.is_key = true, .number = 5}, 'b');
+  put({.number = 3}, 'x');
+  EXPECT_EQ(taken(), "2 a 3 b ");
+}
+
+TEST_F(PagesPieces, AreForgottenOldestFirstWhenTooManyWait) {
+  put({.is_key = true, .number = 1}, 'a');
+  for (std::uint32_t more = 0; more < PageJoiner::kMostWaitingPieces; ++more) put({.number = 3 + more}, 'x');
+  put({.number = 2}, 'b');
+  EXPECT_EQ(taken(), "a b ");
+}
+
+TEST(APagesLatePicture, AddsNothingToTheDelayOfItsSound) {
+  Timeline timeline(InputKind::kNetwork, {}, /*puts_sound_first=*/true);
+  timeline.on_sound_read(0s, kStart, /*was_held=*/false);
+  const Instant late = kStart + 1500ms;
+  timeline.on_read(0s, 0s, late, /*was_held=*/false);
+  timeline.on_sound_read(1500ms, late, /*was_held=*/false);
+  EXPECT_EQ(timeline.picture_due(0s, late, late), late);
+  EXPECT_EQ(timeline.sound_due(1500ms, 20ms, late, late), late);
+}
+
+TEST(TwoOutputs, ChangePlacesOnlyWhenTheOneOnTheAirFallsSilent) {
+  const std::array pictures{std::make_shared<Picture>(PictureSize{16, 16}),
+                            std::make_shared<Picture>(PictureSize{16, 16})};
+  OutputSwitch outputs;
+  EXPECT_TRUE(outputs.offer(kStart, 0, pictures[0]).is_on_air);
+  EXPECT_FALSE(outputs.offer(kStart + 1s, 1, nullptr).is_on_air) << "it has no picture yet";
+  EXPECT_TRUE(outputs.offer(kStart + 1s, 0, nullptr).is_on_air);
+  EXPECT_FALSE(outputs.offer(kStart + 1099ms, 1, pictures[1]).is_on_air);
+  EXPECT_EQ(outputs.offer(kStart + 1100ms, 1, nullptr).picture, pictures[1]) << "its screen may be still";
+  EXPECT_FALSE(outputs.offer(kStart + 1101ms, 0, pictures[0]).is_on_air);
+  EXPECT_FALSE(outputs.lose(1));
+  EXPECT_TRUE(outputs.offer(kStart + 1102ms, 0, nullptr).is_on_air);
+  EXPECT_TRUE(outputs.lose(0));
+}
+
+}  // namespace
+}  // namespace holdfast

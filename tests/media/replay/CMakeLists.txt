@@ -1,0 +1,1 @@
+holdfast_test(holdfast_av1_kit holdfast_replay holdfast_trial)
