@@ -1,1 +1,1 @@
-holdfast_library(holdfast_fleet)
+holdfast_library(holdfast_fleet PRIVATE holdfast_relay)

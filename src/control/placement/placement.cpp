@@ -13,6 +13,9 @@ namespace {
 // Viewers do not spread evenly over their relays, so no class should be a large part of any relay's room.
 constexpr double kLargestPartOfARelay = 1.0 / 8;
 
+// Up to here a relay can take its part of the viewers of another, so nearness counts for more than room.
+constexpr double kEasyPartOfARelay = 0.5;
+
 double seats_for(const RelayOffer& relay, const Booking& booking) {
   return std::min<double>(relay.max_viewers, relay.egress_mbps / (booking.max_mbps * kSeatToCap));
 }
@@ -57,7 +60,6 @@ class Placer {
  private:
   [[nodiscard]] std::vector<std::size_t> choose(const Booking& booking) const {
     std::vector<double> booked;
-    for (const std::vector<Share>& shares : shares_) booked.push_back(peak_during(shares, booking));
     std::map<std::string, std::size_t> by_site;
     std::vector<std::size_t> chosen;
     std::vector<std::size_t> left(relays_.size());
@@ -71,12 +73,20 @@ class Placer {
       const RelayOffer& relay = relays_[at];
       const auto site = by_site.find(relay.site);
       const std::size_t there = site == by_site.end() ? 0 : site->second;
-      return std::tuple(seats_for(relay, booking) < 1, lacks_site() && there > 0,
-                        !booking.sites.contains(relay.site), there, booked[at]);
+      return std::tuple(seats_for(relay, booking) < 1, relay.is_draining, lacks_site() && there > 0,
+                        std::max(booked[at], kEasyPartOfARelay), !booking.sites.contains(relay.site), there,
+                        booked[at]);
     };
-    while (!left.empty() && (chosen.size() < std::max(kFewestRelaysOfALecture, booking.sites.size()) ||
-                             booking.seats > (seats - largest) * kLargestPartOfARelay)) {
-      const auto best = std::ranges::min_element(left, {}, rank);
+    while (!left.empty()) {
+      auto best =
+          std::ranges::find_if(left, [&](std::size_t at) { return booking.kept.contains(relays_[at].id); });
+      if (best == left.end()) {
+        if (chosen.size() >= std::max(kFewestRelaysOfALecture, booking.sites.size()) &&
+            booking.seats <= (seats - largest) * kLargestPartOfARelay)
+          break;
+        while (booked.size() < shares_.size()) booked.push_back(peak_during(shares_[booked.size()], booking));
+        best = std::ranges::min_element(left, {}, rank);
+      }
       const RelayOffer& relay = relays_[chosen.emplace_back(*best)];
       left.erase(best);
       ++by_site[relay.site];
@@ -92,12 +102,14 @@ class Placer {
 
 }  // namespace
 
-// The largest go first, so that the small ones even out what they leave.
+// Of those that have no relay yet, the largest go first, so that the small ones even out what they leave.
 std::vector<Placement> place_lectures(const std::vector<RelayOffer>& relays,
                                       const std::vector<Booking>& bookings) {
   std::vector<std::size_t> order(bookings.size());
   std::iota(order.begin(), order.end(), 0);
-  std::ranges::stable_sort(order, std::greater{}, [&](std::size_t at) { return bookings[at].seats; });
+  std::ranges::stable_sort(order, std::greater{}, [&](std::size_t at) {
+    return std::pair(!bookings[at].kept.empty(), bookings[at].seats);
+  });
   Placer placer(relays);
   std::vector<Placement> placements(bookings.size());
   for (const std::size_t at : order) placements[at] = placer.place(bookings[at]);

@@ -18,6 +18,7 @@ struct RelayOffer {
   std::string site;
   std::uint32_t max_viewers = 0;
   double egress_mbps = 0;
+  bool is_draining = false;  // it is taken last
 };
 
 struct Booking {
@@ -26,6 +27,7 @@ struct Booking {
   std::uint32_t seats = 0;
   double max_mbps = 0;
   std::set<std::string> sites;  // of its class
+  std::set<RelayId> kept;       // relays that it has already
 };
 
 struct Placement {

@@ -1,2 +1,1 @@
-pkg_check_modules(hogweed REQUIRED IMPORTED_TARGET GLOBAL hogweed nettle)
-holdfast_library(holdfast_wire PRIVATE PkgConfig::hogweed)
+holdfast_library(holdfast_wire)

@@ -45,7 +45,8 @@ bool LectureLife::seems_over(Instant now, const PlanExchange& plans) const {
 
 bool LectureLife::is_left_over(const PlanExchange& plans, SourceState source, Instant live_since) const {
   const LecturePlan& plan = plans.plan();
-  if (plan.phase != LecturePhase::kAwaited || number_of(plan.id) == 1) return false;
+  if (plan.phase != LecturePhase::kAwaited || number_of(plan.id) == 1 || plan.held_until == kHeldForGood)
+    return false;
   return source != SourceState::kLive ||
          (plan.needs_new_source && std::max(live_since, started_at_) < plans.revised_at());
 }

@@ -10,12 +10,22 @@ constexpr Duration kGreatestAge = 24h * 365;
 
 }  // namespace
 
-PlanExchange::PlanExchange(Instant now, const std::string& stream, const PlanKey& key, Send send)
-    : key_(key),
-      send_(std::move(send)),
+Bytes write_plan(const LecturePlan& plan) {
+  const wire::Writer writer = wire::write(plan);
+  return {writer.view().begin(), writer.view().end()};
+}
+
+std::optional<LecturePlan> read_plan(ByteView bytes) {
+  std::optional<LecturePlan> plan;
+  wire::dispatch<LecturePlan>(bytes, [&](const LecturePlan& read) { plan = read; });
+  return plan;
+}
+
+PlanExchange::PlanExchange(Instant now, const std::string& stream, Send send)
+    : send_(std::move(send)),
       origin_(now - 1us),
       plan_{.id = first_lecture_of(stream), .stream = stream},
-      signed_(key.sign(plan_)),
+      written_(write_plan(plan_)),
       revised_at_(now) {}
 
 bool PlanExchange::gives_way_to(const LecturePlan& plan) const {
@@ -25,17 +35,16 @@ bool PlanExchange::gives_way_to(const LecturePlan& plan) const {
 void PlanExchange::adopt(Instant revised_at, const LecturePlan& plan) {
   if (!gives_way_to(plan)) return;
   plan_ = plan;
-  signed_ = key_.sign(plan);
+  written_ = write_plan(plan);
   revised_at_ = revised_at;
 }
 
 void PlanExchange::on_news(Instant now, const Address& from, const PlanNews& news) {
-  const std::optional<LecturePlan> theirs = peek_at_plan(news.signed_plan);
+  const std::optional<LecturePlan> theirs = read_plan(news.written_plan);
   if (!theirs || !are_of_one_stream(theirs->id, plan_.id)) return;
   if (gives_way_to(*theirs)) {
-    if (!key_.has_signed(news.signed_plan)) return;
     plan_ = *theirs;
-    signed_ = news.signed_plan;
+    written_ = news.written_plan;
     revised_at_ = now - std::min(news.age, kGreatestAge);
   }
   if (news.answer != Duration{} && news.answer <= now - origin_)

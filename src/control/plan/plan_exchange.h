@@ -2,44 +2,51 @@
 
 #include <functional>
 
-#include "control/plan/plan_key.h"
 #include "core/base/token_bucket.h"
+#include "core/wire/lecture_plan.h"
 
 namespace holdfast::inline control {
+
+// The `held_until` of a lecture that only the control service ends.
+inline constexpr std::uint64_t kHeldForGood = UINT32_MAX;
+
+// Servers pass on and store a plan's very bytes, so a field that one of them does not know is not lost.
+Bytes write_plan(const LecturePlan& plan);
+std::optional<LecturePlan> read_plan(ByteView bytes);
 
 // It has session id 0, and is heeded under the id of any lecture.
 struct PlanNews {
   static constexpr std::uint8_t kType = 53;
-  Bytes signed_plan;
+  Bytes written_plan;
   Duration age{};       // of that revision
   Duration question{};  // the sender's stamp, if it wants an answer
   Duration answer{};    // the stamp of the question that this answers
 
   static void fields(auto& io, auto& self) {
-    io.text(self.signed_plan, 1100);
+    io.text(self.written_plan, 1100);
     io.duration(self.age);
     io.duration(self.question);
     io.duration(self.answer);
   }
 };
 
-// One server's plan of a stream, and how it passes between servers. It only ever gives way to a newer one, so
-// no restart, old disk or late message brings a lecture back. It does no I/O.
+// Which lecture a stream has, as one server knows it, and how that passes between servers. It only ever gives
+// way to a newer one, so no restart, old disk or late message brings a lecture back. It does no I/O.
 class PlanExchange {
  public:
   using Send = std::function<void(const Address& to, const PlanNews& news)>;
 
   // It begins with the stream's first lecture.
-  PlanExchange(Instant now, const std::string& stream, const PlanKey& key, Send send);
+  PlanExchange(Instant now, const std::string& stream, Send send);
 
   [[nodiscard]] const LecturePlan& plan() const { return plan_; }
-  [[nodiscard]] const Bytes& signed_plan() const { return signed_; }
+  [[nodiscard]] const Bytes& written_plan() const { return written_; }
   [[nodiscard]] Instant revised_at() const { return revised_at_; }
   // When it asked the last question that was answered. Its plan was then no older than the other's.
   [[nodiscard]] Instant confirmed_at() const { return confirmed_at_; }
-  [[nodiscard]] PlanNews news(Instant now) const { return {signed_, now - revised_at_}; }
+  [[nodiscard]] PlanNews news(Instant now) const { return {written_, now - revised_at_}; }
 
-  // Signs and takes `plan`, if it is a newer one of this stream.
+  // Takes `plan`, if it is a newer one of this stream.
   void adopt(Instant revised_at, const LecturePlan& plan);
   void on_news(Instant now, const Address& from, const PlanNews& news);
   // Does nothing if it has asked too often.
@@ -48,11 +55,10 @@ class PlanExchange {
  private:
   [[nodiscard]] bool gives_way_to(const LecturePlan& plan) const;
 
-  PlanKey key_;
   Send send_;
   Instant origin_;  // of its stamps
   LecturePlan plan_;
-  Bytes signed_;
+  Bytes written_;
   Instant revised_at_;
   Instant confirmed_at_ = kLongAgo;
   TokenBucket questions_{4, 4};

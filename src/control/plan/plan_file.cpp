@@ -1,10 +1,9 @@
 #include "control/plan/plan_file.h"
 
-#include <fcntl.h>
-#include <unistd.h>
-
 #include <fstream>
 #include <system_error>
+
+#include "control/plan/durable_file.h"
 
 namespace holdfast::inline control {
 namespace {
@@ -12,34 +11,22 @@ namespace {
 struct StoredPlan {
   static constexpr std::uint8_t kType = 'P';
   static constexpr std::uint64_t kYear2200 = 7'258'118'400'000'000;
-  Bytes signed_plan;
+  Bytes written_plan;
   std::uint64_t revised_at_us = 0;  // since 1970
 
   static void fields(auto& io, auto& self) {
-    io.text(self.signed_plan, 1100);
+    io.text(self.written_plan, 1100);
     io.number(self.revised_at_us, kYear2200);
   }
 };
-
-// With no bytes it only syncs what is at `path`.
-void write_and_sync(const std::filesystem::path& path, int flags, ByteView bytes) {
-  const int file = open(path.c_str(), flags | O_CLOEXEC, 0600);  // NOLINT(*-vararg)
-  errno = file < 0 ? errno : ENOSPC;                             // a short write sets none
-  const bool is_done = file >= 0 &&
-                       (bytes.empty() || write(file, bytes.data(), bytes.size()) == std::ssize(bytes)) &&
-                       fsync(file) == 0;
-  const int error = errno;
-  if (file >= 0) close(file);
-  if (!is_done) throw std::system_error(error, std::generic_category(), path.string());
-}
 
 }  // namespace
 
 std::optional<PlanFile::Entry> parse_plan_file(ByteView content) {
   std::optional<PlanFile::Entry> entry;
   wire::dispatch<StoredPlan>(content, [&](const StoredPlan& stored) {
-    if (!peek_at_plan(stored.signed_plan)) return;
-    entry = {stored.signed_plan, std::chrono::system_clock::time_point(Duration(stored.revised_at_us))};
+    if (!read_plan(stored.written_plan)) return;
+    entry = {stored.written_plan, std::chrono::system_clock::time_point(Duration(stored.revised_at_us))};
   });
   return entry;
 }
@@ -54,24 +41,17 @@ std::optional<PlanFile::Entry> PlanFile::load() {
   std::optional<Entry> entry =
       parse_plan_file(ByteView(content).first(static_cast<std::size_t>(file.gcount())));
   if (!entry) throw std::runtime_error(path_.string() + " is damaged");
-  stored_ = peek_at_plan(entry->signed_plan);
+  stored_ = read_plan(entry->written_plan);
   return entry;
 }
 
 void PlanFile::store(const Entry& entry) {
   const std::scoped_lock lock(mutex_);
-  const LecturePlan plan = peek_at_plan(entry.signed_plan).value();
+  const LecturePlan plan = read_plan(entry.written_plan).value();
   if (stored_ && !plan.is_newer_than(*stored_)) return;
-  const std::filesystem::path folder = std::filesystem::absolute(path_).parent_path();
-  if (std::filesystem::create_directories(folder)) write_and_sync(folder.parent_path(), O_RDONLY, {});
   const auto revised_at = std::chrono::floor<Duration>(entry.revised_at.time_since_epoch());
-  const std::filesystem::path draft = path_.string() + ".new";
-  write_and_sync(
-      draft, O_WRONLY | O_CREAT | O_TRUNC,
-      wire::write(StoredPlan{entry.signed_plan, static_cast<std::uint64_t>(std::max(revised_at, {}).count())})
-          .view());
-  std::filesystem::rename(draft, path_);
-  write_and_sync(folder, O_RDONLY, {});
+  const StoredPlan content{entry.written_plan, static_cast<std::uint64_t>(std::max(revised_at, {}).count())};
+  replace_file(path_, wire::write(content).view());
   stored_ = plan;
 }
 

@@ -4,7 +4,7 @@
 #include <filesystem>
 #include <mutex>
 
-#include "control/plan/plan_key.h"
+#include "control/plan/plan_exchange.h"
 
 namespace holdfast::inline control {
 
@@ -12,7 +12,7 @@ namespace holdfast::inline control {
 class PlanFile {
  public:
   struct Entry {
-    Bytes signed_plan;
+    Bytes written_plan;
     std::chrono::system_clock::time_point revised_at;
   };
 

@@ -1,2 +1,3 @@
 find_package(SQLite3 REQUIRED)
-holdfast_library(holdfast_timetable PRIVATE SQLite::SQLite3)
+pkg_check_modules(libpq REQUIRED IMPORTED_TARGET libpq)
+holdfast_library(holdfast_steering PRIVATE SQLite::SQLite3 PkgConfig::libpq)

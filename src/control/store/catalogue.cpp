@@ -1,83 +1,152 @@
 #include "control/store/catalogue.h"
 
-#include "control/timetable/times.h"
+#include <numeric>
+#include <stdexcept>
+#include <utility>
+
 #include "core/wire/lecture_id.h"
 
 namespace holdfast::inline control {
 namespace {
 
-// In SQL that PostgreSQL takes too. Times are seconds since 1970, and `state` is a BookedLecture::State.
+using std::to_string;
+
+// One schema for SQLite and PostgreSQL. Times are seconds since 1970, and `state` is a BookedLecture::State.
 constexpr std::array kSchema{
-    "CREATE TABLE IF NOT EXISTS lectures (id TEXT PRIMARY KEY, stream TEXT NOT NULL, title TEXT NOT NULL, "
-    "starts_at BIGINT NOT NULL, ends_at BIGINT NOT NULL, always_on SMALLINT NOT NULL, state SMALLINT NOT "
+    "CREATE TABLE IF NOT EXISTS revisions (name TEXT PRIMARY KEY, revision BIGINT NOT NULL, content TEXT NOT "
     "NULL)",
-    "CREATE INDEX IF NOT EXISTS lectures_by_end ON lectures (stream, ends_at)"};
+    "INSERT INTO revisions VALUES ('format', 1, ''), ('bookings', 0, ''), ('bulletin', 0, '{}'), ('helm', 0, "
+    "'') "
+    "ON CONFLICT DO NOTHING",
+    "CREATE TABLE IF NOT EXISTS streams (name TEXT PRIMARY KEY)",
+    "CREATE TABLE IF NOT EXISTS bookings (id TEXT PRIMARY KEY, stream TEXT NOT NULL, title TEXT NOT NULL, "
+    "starts_at BIGINT NOT NULL, ends_at BIGINT NOT NULL, state SMALLINT NOT NULL, class_size INTEGER NOT "
+    "NULL, "
+    "max_kbps INTEGER NOT NULL, site TEXT NOT NULL, input TEXT NOT NULL)",
+    "CREATE INDEX IF NOT EXISTS bookings_by_start ON bookings (starts_at, id)"};
+constexpr std::string_view kFormat = "2";
+constexpr const char* kColumns =
+    "id, stream, title, starts_at, ends_at, state, class_size, max_kbps, site, input, record";
 
 std::string text_of(sys_seconds time) {
-  return std::to_string(time.time_since_epoch().count());
+  return to_string(time.time_since_epoch().count());
 }
 
-sys_seconds time_of(const std::string& text) {
-  return sys_seconds(std::chrono::seconds(std::stoll(text)));
+Database::Row row_of(const BookedLecture& booking) {
+  return {format_lecture_id(booking.id),
+          booking.stream,
+          booking.title,
+          text_of(booking.from),
+          text_of(booking.until),
+          to_string(raw(booking.state)),
+          to_string(booking.class_size),
+          to_string(booking.max_kbps),
+          booking.site,
+          booking.input,
+          booking.record ? "1" : "0"};
+}
+
+BookedLecture booking_of(const Database::Row& row) {
+  const auto number = [&](std::size_t column) {
+    return static_cast<std::uint32_t>(std::strtoul(row[column].c_str(), nullptr, 10));
+  };
+  const auto time = [&](std::size_t column) { return sys_seconds(std::chrono::seconds(number(column))); };
+  return {LectureId{parse_hex_id(row[0]).value_or(0)},
+          row[1],
+          row[2],
+          time(3),
+          time(4),
+          static_cast<BookedLecture::State>(number(5)),
+          number(6),
+          number(7),
+          row[8],
+          row[9],
+          number(10) != 0};
 }
 
 }  // namespace
 
-Catalogue::Catalogue(const std::string& path) : database_(path) {
-  database_.transact([this] {
-    for (const char* statement : kSchema) database_.run(statement);
+Catalogue::Catalogue(const std::string& place) : database_(open_database(place)) {
+  database_->transact([this] {
+    for (const char* statement : kSchema) database_->run(statement, {});
+    if (!database_
+             ->run("UPDATE revisions SET revision = 2 WHERE name = 'format' AND revision = 1 RETURNING name",
+                   {})
+             .empty()) {
+      database_->run("ALTER TABLE bookings ADD COLUMN record SMALLINT NOT NULL DEFAULT 0", {});
+    }
+    if (database_->run("SELECT revision FROM revisions WHERE name = 'format'", {}).at(0).at(0) != kFormat)
+      throw std::runtime_error("control.database was written by a later release of Holdfast");
+    revocations().create();
+    students().create();
   });
 }
 
 std::vector<BookedLecture> Catalogue::select(const std::string& condition, const Database::Row& values) {
-  const std::scoped_lock lock(mutex_);
-  std::vector<BookedLecture> bookings;
-  for (const Database::Row& row : database_.run(
-           "SELECT id, stream, title, starts_at, ends_at, always_on, state FROM lectures WHERE " + condition,
-           values)) {
-    bookings.push_back({LectureId{parse_hex_id(row[0]).value()}, row[1], row[2], time_of(row[3]),
-                        time_of(row[4]), row[5] == "1",
-                        static_cast<BookedLecture::State>(std::stoi(row[6]))});
-  }
+  const auto rows =
+      database_->run(std::string("SELECT ") + kColumns + " FROM bookings WHERE " + condition, values);
+  std::vector<BookedLecture> bookings(rows.size());
+  std::ranges::transform(rows, bookings.begin(), booking_of);
   return bookings;
 }
 
-BookedLecture Catalogue::add(sys_seconds now, BookedLecture booking, LectureId current) {
-  require_sound(booking);
-  const std::scoped_lock lock(mutex_);
-  database_.transact([&] {
-    const std::string always_on = booking.is_always_on ? "1" : "0";
-    const Database::Row slot{booking.stream, text_of(booking.from), text_of(booking.until)};
-    for (const BookedLecture& same :
-         select("stream = $1 AND starts_at = $2 AND ends_at = $3 AND state < 2", slot)) {
-      booking.id = same.id;
-      booking.state = same.state;
-      database_.run("UPDATE lectures SET title = $2, always_on = $3 WHERE id = $1",
-                    {format_lecture_id(same.id), booking.title, always_on});
-    }
-    if (booking.id != LectureId{}) return;
-    if (booking.until <= now) throw BookingConflict("that time has passed");
-    for (const BookedLecture& other :
-         select("stream = $1 AND ends_at > $2 AND starts_at < $3 AND state = 0", slot)) {
-      if (other.id < current) continue;
-      throw BookingConflict(booking.stream + " has lecture " + format_lecture_id(other.id) + " from " +
-                            format_time(other.from) + " until " + format_time(other.until));
-    }
-    booking.id = std::max(lecture_id_at(booking.stream, std::max(booking.from, now)), next_lecture(current));
-    while (find(booking.id)) booking.id = next_lecture(booking.id);
-    if (booking.id >= lecture_id_at(booking.stream, booking.until))
-      throw BookingConflict("a later lecture of " + booking.stream + " has been opened already");
-    database_.run(
-        "INSERT INTO lectures VALUES ($1, $2, $3, $4, $5, $6, 0)",
-        {format_lecture_id(booking.id), booking.stream, booking.title, slot[1], slot[2], always_on});
+void Catalogue::change_bookings(const std::function<void()>& statements) {
+  database_->transact([&] {
+    database_->run("UPDATE revisions SET revision = revision + 1 WHERE name = 'bookings'", {});
+    statements();
   });
-  return booking;
+}
+
+void Catalogue::store(std::span<const BookedLecture> bookings) {
+  std::set<std::string> streams;
+  std::vector<Database::Row> rows;
+  for (const BookedLecture& booking : bookings) {
+    streams.insert(booking.stream);
+    rows.push_back(row_of(booking));
+  }
+  database_->insert(std::string("bookings (") + kColumns + ')', std::move(rows),
+                    "ON CONFLICT (id) DO UPDATE SET title = excluded.title, ends_at = excluded.ends_at, "
+                    "class_size = excluded.class_size, max_kbps = excluded.max_kbps, site = excluded.site, "
+                    "input = excluded.input, record = excluded.record");
+  for (const std::string& stream : streams)
+    database_->run("INSERT INTO streams VALUES ($1) ON CONFLICT DO NOTHING", {stream});
+}
+
+std::vector<BookingOutcome> Catalogue::book(sys_seconds now, const HeardHosts& hosts,
+                                            std::span<const BookedLecture> bookings) {
+  std::vector<BookingOutcome> outcomes(bookings.size());
+  if (bookings.empty()) return outcomes;
+  std::vector<std::size_t> order(bookings.size());
+  std::iota(order.begin(), order.end(), 0);
+  std::ranges::stable_sort(order, {}, [&](std::size_t at) { return bookings[at].from; });
+  const sys_seconds first = bookings[order.front()].from - 1h;
+  const sys_seconds last = std::ranges::max_element(bookings, {}, &BookedLecture::until)->until + 1h;
+  change_bookings([&] {
+    std::vector<BookedLecture> known = during(now - 1h, now + 1h);
+    std::erase_if(known, [&](const BookedLecture& each) { return each.until > first && each.from < last; });
+    std::ranges::move(during(first, last), std::back_inserter(known));
+    std::vector<std::string> streams;
+    for (const Database::Row& row : database_->run("SELECT name FROM streams", {})) streams.push_back(row[0]);
+    BookingDesk desk(now, hosts, known, streams);
+    std::map<LectureId, std::size_t> last_change;
+    for (const std::size_t at : order) {
+      outcomes[at] = desk.book(bookings[at]);
+      if (outcomes[at].is_change) last_change[outcomes[at].booking.id] = at;
+    }
+    std::vector<BookedLecture> changed;
+    for (const auto& [id, at] : last_change) changed.push_back(outcomes[at].booking);
+    store(changed);
+  });
+  return outcomes;
+}
+
+void Catalogue::raise_state(LectureId id, BookedLecture::State state) {
+  database_->run("UPDATE bookings SET state = $2 WHERE id = $1 AND state < $2",
+                 {format_lecture_id(id), to_string(raw(state))});
 }
 
 std::optional<BookedLecture> Catalogue::advance(LectureId id, BookedLecture::State state) {
-  const std::scoped_lock lock(mutex_);
-  database_.run("UPDATE lectures SET state = $2 WHERE id = $1 AND state < $2",
-                {format_lecture_id(id), std::to_string(raw(state))});
+  change_bookings([&] { raise_state(id, state); });
   return find(id);
 }
 
@@ -86,17 +155,69 @@ std::optional<BookedLecture> Catalogue::find(LectureId id) {
   return found.empty() ? std::nullopt : std::optional(found.front());
 }
 
-std::vector<BookedLecture> Catalogue::list(const std::string& stream, sys_seconds since) {
-  return select("($1 = '' OR stream = $1) AND ends_at > $2 AND state < 2 ORDER BY starts_at, stream",
-                {stream, text_of(since)});
+bool Catalogue::has_stream(const std::string& name) {
+  return !database_->run("SELECT name FROM streams WHERE name = $1", {name}).empty();
 }
 
-std::vector<BookedLecture> Catalogue::from(sys_seconds now, const LecturePlan& plan) {
-  std::vector<BookedLecture> bookings =
-      select("stream = $1 AND ends_at > $2 AND state = 0 AND id > $3 ORDER BY ends_at LIMIT 1",
-             {plan.stream, text_of(now), format_lecture_id(plan.id)});
-  if (const std::optional<BookedLecture> own = find(plan.id)) bookings.insert(bookings.begin(), *own);
-  return bookings;
+std::vector<BookedLecture> Catalogue::list(const Selection& selection) {
+  const BookedLecture after =
+      find(selection.after).value_or(BookedLecture{.from = selection.ends_after - kLongestLecture});
+  return select(
+      "(starts_at, id) > ($1, $2) AND starts_at < $3 AND ends_at > $4 AND ($5 = '' OR stream = $5) AND state "
+      "< 2 "
+      "ORDER BY starts_at, id LIMIT $6",
+      {text_of(after.from), format_lecture_id(after.id), text_of(selection.starts_before),
+       text_of(selection.ends_after), selection.stream, to_string(selection.most)});
+}
+
+std::vector<BookedLecture> Catalogue::during(sys_seconds from, sys_seconds until) {
+  return select("starts_at > $1 AND starts_at < $2 AND ends_at > $3",
+                {text_of(from - kLongestLecture), text_of(until), text_of(from)});
+}
+
+Catalogue::Revisions Catalogue::revisions() {
+  std::map<std::string, std::uint64_t> stored;
+  for (const Database::Row& row : database_->run("SELECT name, revision FROM revisions", {}))
+    stored[row[0]] = std::strtoull(row[1].c_str(), nullptr, 10);
+  return {stored["bookings"], stored["bulletin"], stored["helm"], stored["revocations"]};
+}
+
+Bulletin Catalogue::bulletin() try {
+  return read_bulletin(
+      database_->run("SELECT content FROM revisions WHERE name = 'bulletin'", {}).at(0).at(0));
+} catch (const std::logic_error& error) {
+  throw std::runtime_error(std::string("the bulletin in control.database is damaged: ") + error.what());
+}
+
+bool Catalogue::replace(const std::string& name, std::uint64_t seen, std::uint64_t revision,
+                        const std::string& content) {
+  const auto changed = database_->run(
+      "UPDATE revisions SET revision = $3, content = $4 WHERE name = $1 AND revision = $2 RETURNING name",
+      {name, to_string(seen), to_string(revision), content});
+  return !changed.empty();
+}
+
+bool Catalogue::publish(std::uint64_t seen, const Bulletin& bulletin) {
+  return replace("bulletin", seen, bulletin.revision, write_bulletin(bulletin));
+}
+
+bool Catalogue::raise_helm(std::uint64_t seen) {
+  return replace("helm", seen, seen + 1, "");
+}
+
+bool Catalogue::catch_up(const Bulletin& bulletin) {
+  revocations().take_back(bulletin.revocations);
+  bool is_taken = false;
+  change_bookings([&] {
+    const std::uint64_t own = revisions().bulletin;
+    is_taken = bulletin.revision > own && publish(own, bulletin);
+    if (!is_taken) return;
+    std::vector<BookedLecture> open;
+    for (const auto& [id, lecture] : bulletin.lectures) open.push_back(lecture.booking);
+    store(open);
+    for (const auto& [id, listed_until] : bulletin.ended) raise_state(id, BookedLecture::State::kEnded);
+  });
+  return is_taken;
 }
 
 }  // namespace holdfast::inline control

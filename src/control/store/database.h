@@ -5,28 +5,35 @@
 #include <string>
 #include <vector>
 
-struct sqlite3;
-
 namespace holdfast::inline control {
 
-// An SQLite file. Values go in and come out as text, with $1, $2 and so on for their places, as PostgreSQL's
-// client has them too. Every method throws std::runtime_error with the cause. It belongs to one thread.
+// One connection. Values go in and come out as text, with $1, $2 and so on for their places. Every method
+// throws std::runtime_error with the cause. It belongs to one thread at a time.
 class Database {
  public:
   using Row = std::vector<std::string>;
 
-  explicit Database(const std::string& path);
+  virtual ~Database() = default;
 
-  std::vector<Row> run(const std::string& statement, const Row& values = {});
-  // No other writer comes between its statements. They survive a power cut once it returns, and are undone if
-  // it throws.
-  void transact(const std::function<void()>& statements);
+  virtual std::vector<Row> run(const std::string& statement, const Row& values) = 0;
+  // The statements survive a power cut once it returns, and are undone if they throw.
+  virtual void transact(const std::function<void()>& statements) = 0;
 
- private:
-  void check(bool is_well) const;
-
-  std::string path_;
-  std::unique_ptr<sqlite3, int (*)(sqlite3*)> connection_;
+  // Runs "INSERT INTO `table` VALUES ... `sequel`" for rows of one length, which have no key twice.
+  void insert(const std::string& table, std::vector<Row> rows, const std::string& sequel);
 };
+
+std::unique_ptr<Database> open_sqlite(const std::string& path);
+// It connects again by itself.
+std::unique_ptr<Database> open_postgresql(const std::string& url);
+
+inline bool is_postgresql_url(const std::string& place) {
+  return place.starts_with("postgresql://") || place.starts_with("postgres://");
+}
+
+// By such a URL, or else a file's path.
+inline std::unique_ptr<Database> open_database(const std::string& place) {
+  return is_postgresql_url(place) ? open_postgresql(place) : open_sqlite(place);
+}
 
 }  // namespace holdfast::inline control

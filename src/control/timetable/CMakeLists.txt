@@ -1,2 +1,2 @@
 find_package(fmt REQUIRED)
-holdfast_library(holdfast_plan PRIVATE fmt::fmt)
+holdfast_library(holdfast_plan PRIVATE fmt::fmt unistring)

@@ -1,8 +1,14 @@
 #include "control/timetable/booking.h"
 
+#include <unistr.h>
+
+#include <algorithm>
+#include <charconv>
+#include <cmath>
 #include <stdexcept>
 
-#include "control/plan/lecture_life.h"
+#include "control/timetable/times.h"
+#include "core/base/terms.h"
 #include "core/wire/lecture_id.h"
 
 namespace holdfast::inline control {
@@ -17,38 +23,74 @@ void require(bool holds, const char* cause) {
   if (!holds) throw std::invalid_argument(cause);
 }
 
+std::string read_text(const Cell& cell, const std::string& name, std::size_t most_bytes) {
+  std::string text = cell(name);
+  if (text.size() > most_bytes)
+    throw std::invalid_argument(name + ": must be at most " + std::to_string(most_bytes) + " bytes");
+  if (std::ranges::any_of(text, [](unsigned char c) { return c < ' ' || c == 0x7f; }))
+    throw std::invalid_argument(name + ": has a line break or another control character");
+  if (u8_check(reinterpret_cast<const std::uint8_t*>(text.data()), text.size()) != nullptr)
+    throw std::invalid_argument(name + ": is not UTF-8 text; save a file as CSV in UTF-8");
+  return text;
+}
+
+// Not a number if it is none.
+template <typename Number>
+double read_number(std::string_view text, double otherwise) {
+  Number number = 0;
+  const auto [end, error] = std::from_chars(text.begin(), text.end(), number);
+  if (text.empty()) return otherwise;
+  return error == std::errc{} && end == text.end() ? static_cast<double>(number) : NAN;
+}
+
+bool read_record(std::string text) {
+  std::ranges::transform(text, text.begin(), [](unsigned char c) { return tolower(c); });
+  if (text == "yes" || text == "true" || text == "1") return true;
+  require(text.empty() || text == "no" || text == "false" || text == "0", "record: must be yes, no or empty");
+  return false;
+}
+
 }  // namespace
 
-void require_sound(const BookedLecture& booking) {
-  require(booking.title.size() <= kMaxTitleBytes, "title: must be at most 200 bytes");
-  require(std::ranges::none_of(booking.title, [](unsigned char c) { return c < ' ' || c == 0x7f; }),
-          "title: has a line break or another control character");
+void require_stream_name(std::string_view name) {
+  const auto is_of_name = [](unsigned char c) { return isalnum(c) != 0 || c == '-' || c == '_' || c == '.'; };
+  require(!name.empty() && name.size() <= kMaxNameBytes && std::ranges::all_of(name, is_of_name),
+          "stream: must be 1 to 32 ASCII letters, digits, dots, dashes or underscores");
+}
+
+BookedLecture read_booking(const Cell& cell) {
+  BookedLecture booking{.stream = cell("stream"),
+                        .title = read_text(cell, "title", kMaxTitleBytes),
+                        .from = parse_time("from", cell("from")),
+                        .until = parse_time("until", cell("until")),
+                        .site = read_text(cell, "site", kMaxNameBytes),
+                        .input = read_text(cell, "input", kMaxInputBytes),
+                        .record = read_record(cell("record"))};
+  require_stream_name(booking.stream);
   require(booking.from > kFirstStart && booking.from < kLastEnd, "from: must be in the years 2026 to 2099");
-  require(booking.until >= booking.from + 1min && booking.until <= booking.from + 24h,
+  require(booking.until >= booking.from + 1min && booking.until <= booking.from + kLongestLecture,
           "until: must be 1 minute to 24 hours after from");
+  std::string count = cell("class_size");
+  // Any other point may part thousands.
+  if (count.size() > 2 && count.ends_with(".0")) count.resize(count.size() - 2);
+  const double class_size = read_number<std::uint32_t>(count, kDefaultClassSize);
+  require(class_size <= 1e6, "class_size: must be a whole number up to 1000000, in digits alone");
+  booking.class_size = static_cast<std::uint32_t>(class_size);
+  std::string cap = cell("max_mbps");
+  std::ranges::replace(cap, ',', '.');
+  const double mbps = read_number<double>(cap, 0);
+  require(cap.empty() || (mbps >= 0.1 && mbps <= 1000),
+          "max_mbps: must be a number from 0.1 to 1000, or empty");
+  booking.max_kbps = static_cast<std::uint32_t>(std::lround(mbps * 1000));
+  return booking;
 }
 
 LectureId lecture_id_at(std::string_view stream, sys_seconds start) {
   return LectureId{raw(first_lecture_of(stream)) + static_cast<std::uint64_t>((start - kFirstStart).count())};
 }
 
-std::optional<LecturePlan> plan_due(sys_seconds now, const LecturePlan& plan,
-                                    std::span<const BookedLecture> bookings) {
-  if (!bookings.empty() && bookings.front().id == plan.id) {
-    if (!bookings.front().is_over(now)) return std::nullopt;
-    return successor_of(plan, /*is_cut_off=*/true, now);
-  }
-  const auto next =
-      std::ranges::find_if(bookings, [&](const BookedLecture& each) { return !each.is_over(now); });
-  if (next == bookings.end()) return std::nullopt;
-  const bool awaits_presenter = plan.phase == LecturePhase::kAwaited && !next->is_always_on;
-  if (now < next->from - (awaits_presenter ? kChangeOfLectures : 0min)) return std::nullopt;
-  LecturePlan opened = successor_of(plan, awaits_presenter && plan.needs_new_source, now);
-  if (plan.phase == LecturePhase::kAwaited) opened.last_end = plan.last_end;
-  opened.id = next->id;
-  opened.held_until =
-      static_cast<std::uint64_t>((next->until - kChangeOfLectures).time_since_epoch().count());
-  return opened;
+sys_seconds start_by_id(LectureId id) {
+  return kFirstStart + seconds(number_of(id)) - 1s;
 }
 
 }  // namespace holdfast::inline control

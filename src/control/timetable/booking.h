@@ -1,18 +1,22 @@
 #pragma once
 
+#include <array>
 #include <chrono>
-#include <span>
+#include <functional>
+#include <string>
 
-#include "core/wire/lecture_plan.h"
+#include "core/base/ids.h"
 
-// The timetable, and what it asks of a stream's plan. None of it does I/O.
 namespace holdfast::inline control {
 
 using std::chrono::sys_seconds;
 
+inline constexpr std::string_view kTestInput = "test";
 inline constexpr std::size_t kMaxTitleBytes = 200;
-// A lecture lets students and its presenter in so long before its start. For as long before its end, an
-// absence of its source ends it as it does any other.
+inline constexpr std::size_t kMaxInputBytes = 500;
+inline constexpr std::uint32_t kDefaultClassSize = 30;
+inline constexpr std::chrono::hours kLongestLecture{24};
+// A lecture lets students and its presenter in so long before its start.
 inline constexpr std::chrono::minutes kChangeOfLectures{15};
 
 struct BookedLecture {
@@ -23,24 +27,31 @@ struct BookedLecture {
   std::string title;
   sys_seconds from;
   sys_seconds until;
-  bool is_always_on = false;  // its source never stops, so it begins at `from` with whatever that shows
   State state{};
+  std::uint32_t class_size = 0;
+  std::uint32_t max_kbps = 0;  // zero leaves it to control
+  std::string site;            // where most of its class is, if that is known
+  // Empty for a presenter who calls by SRT, kTestInput for the synthetic picture, or else what FFmpeg opens.
+  std::string input;
+  bool record = false;
 
   friend bool operator==(const BookedLecture&, const BookedLecture&) = default;
 
   [[nodiscard]] bool is_over(sys_seconds now) const { return state != State::kPlanned || now >= until; }
 };
 
-// Throws std::invalid_argument that names the field and the cause.
-void require_sound(const BookedLecture& booking);
+// What a booking is made of, in a timetable's columns, in the API and on the command line.
+inline constexpr std::array<std::string_view, 9> kBookingFields{
+    "stream", "from", "until", "title", "class_size", "max_mbps", "site", "input", "record"};
+// The text of a field, which is empty if it is absent.
+using Cell = std::function<std::string(std::string_view name)>;
 
-// The id that a lecture of the stream would get if it started then. So a later lecture has a higher id, and
-// there is room between two for those that nobody has booked.
+// These throw std::invalid_argument that names the field and the cause.
+BookedLecture read_booking(const Cell& cell);
+void require_stream_name(std::string_view name);
+
+// The id that a lecture of the stream would get if it started then. So a later lecture has a higher id.
 LectureId lecture_id_at(std::string_view stream, sys_seconds start);
-
-// The plan that should follow `plan`, if one is due. `bookings` are the stream's from that plan's id on, in
-// order.
-std::optional<LecturePlan> plan_due(sys_seconds now, const LecturePlan& plan,
-                                    std::span<const BookedLecture> bookings);
+sys_seconds start_by_id(LectureId id);
 
 }  // namespace holdfast::inline control

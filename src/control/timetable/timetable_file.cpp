@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <stdexcept>
 
 #include "control/timetable/times.h"
@@ -80,7 +81,10 @@ class CsvReader {
 
 Cells read_names(CsvReader& reader) {
   Cells names = reader.row();
-  std::ranges::transform(names, names.begin(), lower);
+  for (std::string& name : names) {
+    name = lower(name);
+    std::ranges::replace_if(name, [](char c) { return c == ' ' || c == '-'; }, '_');
+  }
   for (const char* name : {"stream", "from", "until"}) {
     if (std::ranges::count(names, name) != 1)
       throw std::invalid_argument("must name the columns stream, from and until, each once");
@@ -90,29 +94,19 @@ Cells read_names(CsvReader& reader) {
   return names;
 }
 
-BookedLecture read_booking(const Cells& names, const Cells& cells) {
+BookedLecture read_row(const Cells& names, const Cells& cells) {
   if (cells.size() > names.size()) throw std::invalid_argument("has more cells than there are columns");
   const auto cell = [&](std::string_view name) {
     const auto column = static_cast<std::size_t>(std::ranges::find(names, name) - names.begin());
     return column < cells.size() ? cells[column] : "";
   };
-  const std::string flag = lower(cell("always_on"));
-  const bool is_always_on = flag == "yes" || flag == "true" || flag == "1";
-  if (!is_always_on && !flag.empty() && flag != "no" && flag != "false" && flag != "0")
-    throw std::invalid_argument("always_on: must be yes, no or empty");
-  BookedLecture booking{.stream = cell("stream"),
-                        .title = cell("title"),
-                        .from = parse_time("from", cell("from")),
-                        .until = parse_time("until", cell("until")),
-                        .is_always_on = is_always_on};
-  require_sound(booking);
-  return booking;
+  return read_booking(cell);
 }
 
 }  // namespace
 
 std::vector<TimetableRow> parse_timetable(std::string_view text) {
-  if (text.size() > kMaxTimetableBytes) throw std::invalid_argument("is larger than 4 MiB");
+  if (text.size() > kMaxTimetableBytes) throw std::invalid_argument("is larger than 8 MiB");
   if (text.find('\0') != std::string_view::npos)
     throw std::invalid_argument("is not UTF-8 text; save it as CSV in UTF-8");
   if (text.starts_with("\ufeff")) text.remove_prefix(3);
@@ -124,8 +118,7 @@ std::vector<TimetableRow> parse_timetable(std::string_view text) {
     while (!reader.is_done()) {
       line = reader.line();
       const Cells cells = reader.row();
-      if (!std::ranges::all_of(cells, &std::string::empty))
-        rows.push_back({line, read_booking(names, cells)});
+      if (!std::ranges::all_of(cells, &std::string::empty)) rows.push_back({line, read_row(names, cells)});
     }
     return rows;
   } catch (const std::invalid_argument& error) {

@@ -62,6 +62,16 @@ TEST(Placement, LecturesAtOneTimeEvenOutTheRelaysOfEachSite) {
     EXPECT_NEAR(booked, seats.at(RelayId{raw(relay) ^ 1U}), 10) << raw(relay);
 }
 
+TEST(Placement, ClassesThatFitTheFleetButNotTheirSiteGoElsewhereToo) {
+  const std::vector<Booking> bookings(100, class_of(70, {"b"}));
+  std::map<RelayId, double> seats;
+  for (const Placement& placement : place_lectures(fleet(4), bookings)) {
+    for (const RelayId relay : placement.relays)
+      seats[relay] += 70 / static_cast<double>(placement.relays.size());
+  }
+  for (const auto& [relay, booked] : seats) EXPECT_LE(booked * 1.15, 800) << raw(relay);
+}
+
 TEST(Placement, ALectureThatIsOverTakesNoRoom) {
   Booking morning = class_of(150);
   Booking noon = class_of(100);

@@ -16,9 +16,8 @@ constexpr LectureLife::Encoder kSourceless{true, true, SourceState::kDisconnecte
 
 class Plans : public testing::Test {
  protected:
-  PlanExchange make(const std::string& stream = "physics", const std::string& secret = "secret") {
-    return {now, stream, PlanKey(secret),
-            [this](const Address& /*to*/, const PlanNews& news) { sent.push_back(news); }};
+  PlanExchange make(const std::string& stream = "physics") {
+    return {now, stream, [this](const Address& /*to*/, const PlanNews& news) { sent.push_back(news); }};
   }
 
   void deliver(PlanExchange& to) {
@@ -62,17 +61,10 @@ TEST_F(Plans, AnOlderOneIsRefusedAndAnsweredWithTheNewer) {
   EXPECT_TRUE(sent.empty());
 }
 
-TEST_F(Plans, OneOfAnotherKeyOrStreamOrWithAChangedByteIsRefused) {
-  for (PlanExchange other : {make("physics", "another"), make("maths")}) {
-    other.adopt(now, successor_of(other.plan(), true, {}));
-    encoder.on_news(now, {}, other.news(now));
-  }
-  relay.adopt(now, successor_of(relay.plan(), true, {}));
-  for (std::size_t place = 0; place < relay.signed_plan().size(); ++place) {
-    PlanNews news = relay.news(now);
-    news.signed_plan[place] ^= 4U;
-    encoder.on_news(now, {}, news);
-  }
+TEST_F(Plans, OneOfAnotherStreamIsRefused) {
+  PlanExchange other = make("maths");
+  other.adopt(now, successor_of(other.plan(), true, {}));
+  encoder.on_news(now, {}, other.news(now));
   EXPECT_EQ(encoder.plan(), make().plan());
 }
 
@@ -83,7 +75,7 @@ TEST_F(Plans, TheLongestNewsOfAFleetWithNoCatalogueKeepsTo256Bytes) {
   plan.phase = LecturePhase::kPlayedOut;
   plans.adopt(now, plan);
   EXPECT_LE(sizeof(LectureId) + sizeof(SessionId) +
-                wire::write(PlanNews{plans.signed_plan(), 9000h, 9000h, 9000h}).view().size(),
+                wire::write(PlanNews{plans.written_plan(), 9000h, 9000h, 9000h}).view().size(),
             256U);
 }
 
@@ -173,18 +165,18 @@ TEST_F(StoredPlans, AnOlderOneNeverReplacesANewer) {
   EXPECT_FALSE(PlanFile(path).load());
   encoder.adopt(now, successor_of(encoder.plan(), true, {}));
   const std::chrono::system_clock::time_point then{1'800'000'000s};
-  PlanFile(path).store({encoder.signed_plan(), then});
+  PlanFile(path).store({encoder.written_plan(), then});
   PlanFile file(path);
   EXPECT_EQ(file.load().value().revised_at, then);
-  file.store({relay.signed_plan(), then + 1h});
-  EXPECT_EQ(PlanFile(path).load().value().signed_plan, encoder.signed_plan());
+  file.store({relay.written_plan(), then + 1h});
+  EXPECT_EQ(PlanFile(path).load().value().written_plan, encoder.written_plan());
 }
 
 TEST_F(StoredPlans, ADamagedFileAndAFolderThatCannotBeMadeAreErrors) {
-  PlanFile(path).store({encoder.signed_plan()});
+  PlanFile(path).store({encoder.written_plan()});
   std::filesystem::resize_file(path, 20);
   EXPECT_THROW(PlanFile(path).load(), std::runtime_error);
-  EXPECT_THROW(PlanFile(path / "b.plan").store({encoder.signed_plan()}), std::runtime_error);
+  EXPECT_THROW(PlanFile(path / "b.plan").store({encoder.written_plan()}), std::runtime_error);
 }
 
 }  // namespace

@@ -1,62 +1,98 @@
 #include "control/store/catalogue.h"
 
 #include <gmock/gmock.h>
+#include <unistd.h>
 
-#include "core/wire/lecture_id.h"
+#include <filesystem>
+#include <fstream>
+
+#include "control/bulletin/control_key.h"
 
 namespace holdfast {
 namespace {
 
 using namespace std::chrono;
 using testing::ElementsAre;
+using testing::HasSubstr;
+using enum BookedLecture::State;
 
 constexpr sys_seconds kNow = sys_days(2027y / 2 / 1);
 
 class Bookings : public testing::Test {
  protected:
-  BookedLecture add(minutes from, minutes until, const std::string& stream = "hall",
-                    const std::string& title = "") {
-    return catalogue.add(kNow, {.stream = stream, .title = title, .from = kNow + from, .until = kNow + until},
-                         stream == "hall" ? plan.id : first_lecture_of(stream));
+  BookingOutcome add(minutes from, minutes until, const std::string& stream = "hall",
+                     const std::string& title = "") {
+    const HostOffer relay{.id = {HostKind::kRelay, 1}, .max_viewers = 100, .egress_mbps = 1000};
+    const HostOffer agent{.id = {HostKind::kAgent, 1}, .encoders = 10, .ports = 100};
+    const BookedLecture booking{.stream = stream, .title = title, .from = kNow + from, .until = kNow + until};
+    return catalogue.book(kNow, {{relay.id, {{relay}}}, {agent.id, {{agent}}}}, {&booking, 1}).at(0);
   }
 
   Catalogue catalogue{":memory:"};
-  LecturePlan plan{.id = first_lecture_of("hall"), .stream = "hall"};
 };
 
 TEST_F(Bookings, OfOneStreamNeverOverlapAndHaveIdsInTheOrderOfTheirStarts) {
-  const BookedLecture late = add(2h, 3h);
-  const BookedLecture early = add(1h, 2h);
+  const BookedLecture late = add(2h, 3h).booking;
+  const BookedLecture early = add(1h, 2h).booking;
   EXPECT_LT(early.id, late.id);
-  EXPECT_THROW(add(179min, 4h), BookingConflict);
-  EXPECT_THROW(add(-2h, -1h), BookingConflict);
-  const BookedLecture elsewhere = add(90min, 3h, "lab");
-  EXPECT_THAT(catalogue.list("", kNow), ElementsAre(early, elsewhere, late));
-  EXPECT_THAT(catalogue.from(kNow, plan), ElementsAre(early));
-  plan.id = early.id;
-  EXPECT_THAT(catalogue.from(kNow, plan), ElementsAre(early, late));
+  EXPECT_THAT(add(179min, 4h).refusal, HasSubstr("hall has lecture"));
+  EXPECT_THAT(add(-2h, -1h).refusal, HasSubstr("has passed"));
+  const BookedLecture elsewhere = add(90min, 3h, "lab").booking;
+  EXPECT_THAT(catalogue.list({.ends_after = kNow}), ElementsAre(early, elsewhere, late));
+  EXPECT_THAT(catalogue.list({.ends_after = kNow, .after = early.id, .most = 1}), ElementsAre(elsewhere));
 }
 
 TEST_F(Bookings, KeepTheirIdsAndStatesWhenTheTimetableIsReadAgain) {
-  const LectureId id = add(1h, 2h).id;
-  catalogue.advance(id, BookedLecture::State::kEnded);
-  const std::string title = "'); DROP TABLE lectures; -- Zoë $1";
-  const BookedLecture again = add(1h, 2h, "hall", title);
+  const LectureId id = add(1h, 2h).booking.id;
+  const std::string title = "'); DROP TABLE bookings; -- Zoë $1";
+  EXPECT_EQ(add(1h, 3h, "hall", title).booking.id, id);
+  catalogue.advance(id, kEnded);
+  const BookedLecture again = add(1h, 3h, "hall", title).booking;
   EXPECT_EQ(again.id, id);
-  EXPECT_EQ(again.state, BookedLecture::State::kEnded);
-  EXPECT_THAT(catalogue.list("hall", kNow), ElementsAre(again));
+  EXPECT_EQ(again.state, kEnded);
+  EXPECT_THAT(catalogue.list({"hall", kNow}), ElementsAre(again));
 }
 
 TEST_F(Bookings, NeverGetAnIdThatWasUsed) {
-  const LectureId removed = add(1h, 2h).id;
-  catalogue.advance(removed, BookedLecture::State::kRemoved);
-  EXPECT_EQ(catalogue.advance(removed, BookedLecture::State::kEnded).value().state,
-            BookedLecture::State::kRemoved);
-  EXPECT_GT(add(1h, 2h).id, removed);
-  plan.id = lecture_id_at("hall", kNow + 5s);
-  EXPECT_GT(add(-5min, 5min).id, plan.id);
-  plan.id = lecture_id_at("hall", kNow + 15min);
-  EXPECT_THROW(add(5min, 10min), BookingConflict);
+  const LectureId removed = add(100h, 101h).booking.id;
+  catalogue.advance(removed, kRemoved);
+  EXPECT_EQ(catalogue.advance(removed, kEnded).value().state, kRemoved);
+  EXPECT_GT(add(100h, 101h).booking.id, removed);
+}
+
+TEST_F(Bookings, ABulletinIsStoredOnlyOverTheOneThatItWasMadeFrom) {
+  EXPECT_TRUE(catalogue.publish(0, {.revision = 1, .made_at = kNow}));
+  EXPECT_FALSE(catalogue.publish(0, {.revision = 1}));
+  EXPECT_FALSE(catalogue.catch_up({.revision = 1}));
+  EXPECT_EQ(catalogue.bulletin().made_at, kNow);
+}
+
+TEST(StoredFormat, TheCatalogueAndAHostsBulletinOfRelease060OpenWhole) {
+  const std::filesystem::path samples = HOLDFAST_SOURCE_DIR "/tests/control/store/0.6.0";
+  const std::string copy = testing::TempDir() + "catalogue-" + std::to_string(getpid());
+  std::filesystem::copy_file(samples / "catalogue.sqlite", copy,
+                             std::filesystem::copy_options::overwrite_existing);
+  Catalogue catalogue(copy);
+  const std::vector<BookedLecture> listed = catalogue.list({});
+  const Bulletin bulletin = catalogue.bulletin();
+  EXPECT_TRUE(catalogue.has_stream("botany")) << "its one lecture was removed";
+  std::filesystem::remove(copy);
+
+  ASSERT_EQ(listed.size(), 3U);
+  const BookedLecture& open = listed[0];
+  EXPECT_EQ(open, (BookedLecture{open.id, "physics", "Zoë's forces", open.from, open.from + 1h, kPlanned, 120,
+                                 3500, "north", "test"}));
+  EXPECT_EQ(listed[1].state, kEnded);
+  EXPECT_TRUE(bulletin.ended.contains(listed[1].id));
+  EXPECT_EQ(bulletin.lectures.at(open.id).booking, open);
+  EXPECT_EQ(bulletin.lectures.at(open.id).plan.voters.size(), 3U);
+  EXPECT_TRUE(bulletin.hosts.at(host_of(RelayId{4})).is_retired);
+
+  std::vector<std::string> keys(1);
+  std::ifstream(samples / "public_key") >> keys[0];
+  std::ostringstream text;
+  text << std::ifstream(samples / "relay-1.bulletin").rdbuf();
+  EXPECT_EQ(open_bulletin(text.str(), keys), bulletin);
 }
 
 }  // namespace

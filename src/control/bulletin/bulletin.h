@@ -1,0 +1,72 @@
+#pragma once
+
+#include <map>
+
+#include "control/bulletin/host_report.h"
+#include "control/bulletin/revocations.h"
+#include "control/timetable/booking.h"
+#include "core/wire/lecture_plan.h"
+
+namespace holdfast::inline control {
+
+inline constexpr std::size_t kMaxOpenLectures = 2000;
+inline constexpr std::size_t kMaxBulletinBytes = std::size_t{8} << 20;
+
+// A lecture from shortly before its hour until its end.
+struct OpenLecture {
+  BookedLecture booking;
+  // Its revision is that of the bulletin which last changed it.
+  LecturePlan plan;
+  std::vector<std::uint32_t> agents;         // of each of the plan's encoders
+  std::vector<Address> replaced;             // by each of them, if any
+  std::vector<std::uint32_t> former_agents;  // those that may still run an encoder which it has given up
+  // The revisions that named the plan's voters, and that found every encoder to know of them.
+  std::uint64_t voters_named_at = 0;
+  std::uint64_t voters_known_at = 0;
+  std::vector<std::uint32_t> recorders;
+  std::uint32_t playout_ms = 0;  // zero for the usual delay
+
+  friend bool operator==(const OpenLecture&, const OpenLecture&) = default;
+
+  // Until it is, no host does anything for it.
+  [[nodiscard]] bool is_placed() const { return !plan.relays.empty() && !plan.encoders.empty(); }
+};
+
+struct ListedHost {
+  HostOffer offer;
+  bool is_retired = false;         // its lectures move away, and it gets no more
+  std::uint32_t kept_percent = 0;  // of a relay, for classes that are yet to come
+
+  friend bool operator==(const ListedHost&, const ListedHost&) = default;
+};
+
+// All that control has decided and that still matters. Every host gets the whole of it under one signature,
+// and only ever gives it up for one of a higher revision. A lecture that it no longer has is over.
+struct Bulletin {
+  std::uint64_t revision = 0;
+  sys_seconds made_at;
+  std::map<HostId, ListedHost> hosts;
+  std::map<LectureId, OpenLecture> lectures;  // at most one of a stream
+  // Each until a while after its booked end, so that an old copy of the catalogue brings none back.
+  std::map<LectureId, sys_seconds> ended;
+  Revocations revocations;
+  bool takes_attendance = false;
+
+  friend bool operator==(const Bulletin&, const Bulletin&) = default;
+
+  // False for one that is open, or is yet to be.
+  [[nodiscard]] bool has_ended(LectureId id) const;
+  [[nodiscard]] std::size_t lectures_on(HostId host) const;
+  // A host marks what it reads from its disk, which may be an old one, until control has answered it.
+  void set_recalled(bool is_recalled);
+};
+
+// Where a presenter's page may send, each as SCHEME://HOST:PORT.
+std::vector<std::string> page_entrances(const Bulletin& bulletin);
+
+// As JSON, whose readers pass over what they do not know.
+std::string write_bulletin(const Bulletin& bulletin);
+// Throws std::invalid_argument with the cause.
+Bulletin read_bulletin(std::string_view json);
+
+}  // namespace holdfast::inline control

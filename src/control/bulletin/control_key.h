@@ -1,0 +1,38 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <span>
+#include <string>
+#include <string_view>
+
+namespace holdfast::inline control {
+
+struct Bulletin;
+
+// The Ed25519 key with which control signs bulletins and students' links. Other hosts have only its public
+// half.
+class ControlKey {
+ public:
+  explicit ControlKey(std::string_view secret);
+
+  // 64 hexadecimal digits.
+  [[nodiscard]] std::string public_key() const;
+  // 64 bytes.
+  [[nodiscard]] std::string sign(std::string_view text) const;
+
+ private:
+  std::array<std::uint8_t, 32> private_{};
+  std::array<std::uint8_t, 32> public_{};
+};
+
+bool is_public_key(std::string_view text);
+bool is_signed_by_any(std::span<const std::string> public_keys, std::string_view text,
+                      std::string_view signature);
+
+// A line with the signature in hexadecimal, and then the JSON. Hosts store these very bytes.
+std::string sign_bulletin(const Bulletin& bulletin, const ControlKey& key);
+// Throws std::invalid_argument with the cause.
+Bulletin open_bulletin(std::string_view signed_text, std::span<const std::string> public_keys);
+
+}  // namespace holdfast::inline control

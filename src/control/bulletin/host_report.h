@@ -1,0 +1,110 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "core/base/address.h"
+#include "core/base/ids.h"
+#include "core/base/time.h"
+
+namespace holdfast::inline control {
+
+inline constexpr std::size_t kMaxHosts = 1000;
+inline constexpr Duration kHostReportPeriod = 500ms;
+
+enum class HostKind : std::uint8_t { kRelay, kAgent, kIngest, kRecorder };
+
+// The kinds are numbered apart, each by its --id.
+struct HostId {
+  HostKind kind{};
+  std::uint32_t number = 0;
+
+  friend auto operator<=>(const HostId&, const HostId&) = default;
+};
+
+constexpr HostId host_of(RelayId relay) {
+  return {HostKind::kRelay, raw(relay)};
+}
+
+// As "relay-3", "agent-1" or "ingest-2".
+std::string format_host_id(HostId id);
+std::optional<HostId> parse_host_id(std::string_view text);
+
+// An ingest host's ways in besides SRT, each as SCHEME://HOST:PORT. One that is closed is empty.
+struct Entrances {
+  std::string page;
+  std::string rtmp;
+  std::string rtmps;
+  std::string whip;
+
+  friend bool operator==(const Entrances&, const Entrances&) = default;
+};
+
+// What a host gives the campus. It seldom changes, and the bulletin repeats it.
+struct HostOffer {
+  HostId id;
+  std::string site;
+  Address address;      // a relay's or a recorder's fleet port, or the first of an agent's ports
+  std::string contact;  // how viewers reach a relay or a recorder, or presenters an ingest
+  // Of a relay:
+  std::uint32_t max_viewers = 0;
+  double egress_mbps = 0;
+  std::uint32_t threads = 1;
+  // Of an agent:
+  std::uint32_t encoders = 0;  // how many may have a source at once
+  std::uint32_t ports = 0;     // each encoder takes kPortsOfAnEncoder, also while it waits for its hour
+  // Of an ingest host:
+  Entrances entrances;
+
+  friend bool operator==(const HostOffer&, const HostOffer&) = default;
+};
+
+// The port of its slot's address is for relays on UDP, and for operators on TCP. The next is for its source.
+inline constexpr std::uint32_t kPortsOfAnEncoder = 2;
+
+// One process under an agent.
+struct EncoderReport {
+  LectureId lecture{};
+  std::uint32_t slot = 0;
+  std::uint32_t generation = 0;
+  std::uint16_t port = 0;
+  bool holds_slot = false;
+  bool is_ready = false;  // it could take the lead
+  bool leads = false;
+  bool has_source = false;
+  bool has_failed = false;     // it cannot be kept running here, so its slot should go elsewhere
+  bool is_wanted = false;      // its hour or its presenter has come
+  std::string fault;           // why it last stopped, if it does not run
+  std::uint64_t revision = 0;  // of the plan that it follows
+
+  friend bool operator==(const EncoderReport&, const EncoderReport&) = default;
+};
+
+// What a host tells each control host.
+struct HostReport {
+  HostOffer offer;
+  bool is_draining = false;
+  bool is_overloaded = false;
+  std::uint32_t viewers = 0;
+  double used = 0;                      // Mbit/s of a relay, or cores of an agent
+  std::string fault;                    // one sentence, if something is wrong
+  std::vector<LectureId> carried;       // by a relay or a recorder
+  std::vector<EncoderReport> encoders;  // of an agent
+  // ControlLink sets these.
+  std::string version;
+  std::uint64_t life = 0;      // drawn at each start
+  std::uint64_t revision = 0;  // of its newest bulletin
+  std::uint64_t kept = 0;      // of the newest that it both follows and has on its disk
+  std::uint64_t revoked = 0;   // the newest stamp among the revocations of its newest
+  std::uint64_t clock_ms = 0;  // since 1970
+
+  friend bool operator==(const HostReport&, const HostReport&) = default;
+};
+
+std::string write_report(const HostReport& report);
+// Throws std::invalid_argument with the cause.
+HostReport read_report(std::string_view json);
+
+}  // namespace holdfast::inline control

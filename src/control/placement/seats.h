@@ -1,0 +1,28 @@
+#pragma once
+
+#include <span>
+
+#include "core/base/load.h"
+
+// How many viewers a set of relays seats, by arithmetic alone.
+namespace holdfast::inline control {
+
+// A player whose spare relays are both full must look for a third.
+inline constexpr double kSeatsPerStudent = 1.15;
+
+struct RelayLimits {
+  std::uint32_t max_viewers = 0;
+  double egress_mbps = 0;
+  std::uint32_t threads = 1;
+};
+
+struct FleetSeats {
+  [[nodiscard]] std::uint64_t with_a_relay_lost() const { return total - largest.seats; }
+
+  std::uint64_t total = 0;
+  Capacity largest;
+};
+
+FleetSeats count_seats(std::span<const RelayLimits> relays, double max_mbps);
+
+}  // namespace holdfast::inline control

@@ -1,0 +1,42 @@
+#pragma once
+
+#include <set>
+
+#include "control/steering/room.h"
+
+namespace holdfast::inline control {
+
+struct BookingOutcome {
+  BookedLecture booking;  // with its id, unless it is refused
+  std::string refusal;
+  bool is_change = false;  // of the timetable
+};
+
+// Decides on new bookings, one after another. It does no I/O.
+class BookingDesk {
+ public:
+  // `known` has every booking, removed or not, from now until the end of the last new one, and at least for
+  // the next hour. `streams` has every name that was ever booked.
+  BookingDesk(sys_seconds now, const HeardHosts& hosts, std::span<const BookedLecture> known,
+              std::span<const std::string> streams);
+
+  // If its stream has a booking with that very start, that one is changed and keeps its id. So a timetable
+  // can be read again, and a lecture that overruns can be made longer.
+  BookingOutcome book(BookedLecture booking);
+
+ private:
+  struct Course {
+    std::string name;
+    std::multimap<sys_seconds, BookedLecture> by_start;
+  };
+
+  // Why its stream cannot have it. It gives a new one its id.
+  [[nodiscard]] std::string fit_into(const Course& course, BookedLecture& booking) const;
+
+  sys_seconds now_;
+  Room room_;
+  std::map<LectureId, Course> courses_;  // by their first lectures
+  std::set<LectureId> ids_;
+};
+
+}  // namespace holdfast::inline control

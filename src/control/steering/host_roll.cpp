@@ -1,0 +1,83 @@
+#include "control/steering/host_roll.h"
+
+#include "core/fleet/key_vote.h"
+
+namespace holdfast::inline control {
+namespace {
+
+// When nobody at all is heard for so long, the fault is this host's.
+constexpr Duration kDeafAfter = 2s;
+constexpr Duration kPastAKey = 2 * kConsentLife + kKeySpacing;
+// It may have restarted since it was last heard, and clocks drift.
+constexpr Duration kPastTrust = kVoterTrustedFor + kPastAKey + kDeafAfter;
+
+}  // namespace
+
+const HeardHost& heard_of(const HeardHosts& hosts, HostId id) {
+  static const HeardHost forgotten{.silence = Duration::max()};
+  const auto found = hosts.find(id);
+  return found == hosts.end() ? forgotten : found->second;
+}
+
+std::uint64_t HostRoll::Entry::kept_for(Instant now, Duration time) const {
+  const auto later = kept_since.upper_bound(now - time);
+  return later == kept_since.begin() || now - heard_at >= kDeafAfter ? 0 : std::prev(later)->second;
+}
+
+bool HostRoll::hear(Instant now, HostReport report) {
+  if (entries_.size() >= kMaxHosts && !entries_.contains(report.offer.id)) {
+    const auto is_gone = [&](const auto& each) { return now - each.second.heard_at > 1min; };
+    if (std::erase_if(entries_, is_gone) == 0) return false;
+  }
+  if (last_heard_at_ <= now - kDeafAfter) listening_since_ = now;
+  last_heard_at_ = now;
+  Entry& entry = entries_[report.offer.id];
+  if (report.life != entry.report.life) {
+    // The older of two is passed over while the other is heard, or the bulletin would change with each
+    // report.
+    if (report.life == entry.former_life && now - entry.heard_at < kDeafAfter) {
+      entry.twin_heard_at = now;
+      return true;
+    }
+    entry.former_life = entry.report.life;
+    entry.kept_since.clear();
+  }
+  if (entry.kept_since.empty() || report.kept != entry.report.kept) entry.kept_since[now] = report.kept;
+  if (const auto later = entry.kept_since.upper_bound(now - kPastTrust); later != entry.kept_since.begin())
+    entry.kept_since.erase(entry.kept_since.begin(), std::prev(later));
+  entry.report = std::move(report);
+  entry.heard_at = now;
+  return true;
+}
+
+HeardHosts HostRoll::hosts(Instant now, const Bulletin& bulletin) const {
+  HeardHosts hosts;
+  for (const auto& [id, listed] : bulletin.hosts)
+    hosts[id] = {{listed.offer}, now - started_at_, false, listed.is_retired};
+  for (const auto& [id, entry] : entries_) {
+    if (!hosts.contains(id) && now - entry.heard_at >= kHostLostAfter) continue;
+    HeardHost& host = hosts[id];
+    host = {entry.report,
+            now - entry.heard_at,
+            true,
+            host.is_retired,
+            entry.twin_heard_at > now - kDeafAfter,
+            entry.kept_for(now, kPastAKey),
+            entry.kept_for(now, kPastTrust)};
+  }
+  return hosts;
+}
+
+bool HostRoll::knows_enough(Instant now, const Bulletin& bulletin) const {
+  if (last_heard_at_ <= now - kDeafAfter) return false;
+  if (now - listening_since_ >= kHostLostAfter) return true;
+  const auto is_heard = [&](const auto& listed) {
+    const auto entry = entries_.find(listed.first);
+    return entry != entries_.end() && entry->second.heard_at >= listening_since_;
+  };
+  const auto is_ahead = [&](const auto& each) { return each.second.report.revision > bulletin.revision; };
+  return now - listening_since_ >= 2 * kHostReportPeriod && std::ranges::all_of(bulletin.hosts, is_heard) &&
+         std::ranges::none_of(entries_, is_ahead);
+}
+
+}  // namespace holdfast::inline control

@@ -1,0 +1,103 @@
+#include "control/steering/steering.h"
+
+#include "control/steering/kept_seats.h"
+#include "control/steering/recorder_steering.h"
+#include "control/steering/relay_steering.h"
+#include "control/steering/room.h"
+#include "control/steering/voter_steering.h"
+#include "core/base/tight_booking.h"
+#include "core/wire/lecture_id.h"
+
+namespace holdfast::inline control {
+namespace {
+
+// By then Bulletin::has_ended() can tell from the id.
+constexpr std::chrono::minutes kEndListedFor{2};
+
+void end_lectures(sys_seconds now, Bulletin& next, std::span<const BookedLecture> bookings) {
+  for (const BookedLecture& booking : bookings) {
+    if (const auto open = next.lectures.find(booking.id); open != next.lectures.end())
+      open->second.booking = booking;
+  }
+  std::erase_if(next.ended, [&](const auto& each) { return each.second <= now; });
+  for (const auto& [id, lecture] : next.lectures) {
+    if (lecture.booking.is_over(now))
+      next.ended[id] = std::max({lecture.booking.until, start_by_id(id), now}) + kEndListedFor;
+  }
+  std::erase_if(next.lectures, [&](const auto& each) { return next.ended.contains(each.first); });
+}
+
+// A relay takes any lecture as the end of those of its stream that have a lower id.
+bool may_open(sys_seconds now, const Bulletin& next, const BookedLecture& booking) {
+  const auto has_one_from = [&](const auto& by_id, LectureId lowest) {
+    const auto found = by_id.lower_bound(lowest);
+    return found != by_id.end() && are_of_one_stream(found->first, booking.id);
+  };
+  return now >= booking.from - kChangeOfLectures && !booking.is_over(now) &&
+         next.lectures.size() < kMaxOpenLectures &&
+         !has_one_from(next.lectures, first_of_its_stream(booking.id)) &&
+         !has_one_from(next.ended, booking.id);
+}
+
+Room room_beside(const Bulletin& bulletin, const HeardHosts& hosts, std::span<const BookedLecture> bookings) {
+  Room room(hosts, {});
+  for (BookedLecture booking : bookings) {
+    const auto open = bulletin.lectures.find(booking.id);
+    if (open != bulletin.lectures.end()) booking.max_kbps = open->second.plan.max_kbps;
+    room.add(booking);
+  }
+  return room;
+}
+
+void open_lectures(sys_seconds now, Bulletin& next, const HeardHosts& hosts,
+                   std::span<const BookedLecture> bookings) {
+  std::map<LectureId, const BookedLecture*> due;
+  for (const BookedLecture& booking : bookings) {
+    if (may_open(now, next, booking)) due[booking.id] = &booking;
+  }
+  if (due.empty()) return;
+  Room room = room_beside(next, hosts, bookings);
+  for (const auto& [id, booking] : due) {
+    if (!may_open(now, next, *booking)) continue;
+    BookedLecture capped = *booking;
+    capped.from = std::max(capped.from, now);
+    if (capped.max_kbps == 0) capped.max_kbps = room.default_kbps(capped);
+    room.remove(*booking);
+    room.add(capped);
+    next.lectures[id] = {
+        *booking, {.id = id, .stream = booking->stream, .max_kbps = capped.max_kbps, .is_replaceable = true}};
+    if (booking->max_kbps == 0 && room.is_tight(capped)) next.lectures[id].playout_ms = kTightPlayout / 1ms;
+  }
+}
+
+}  // namespace
+
+Steered steer(sys_seconds now, const Bulletin& last, const HeardHosts& hosts,
+              std::span<const BookedLecture> bookings) {
+  Steered steered{last};
+  Bulletin& next = steered.bulletin;
+  const std::uint64_t revision = last.revision + 1;
+  for (const auto& [id, host] : hosts) next.hosts[id].offer = host.report.offer;
+  end_lectures(now, next, bookings);
+  open_lectures(now, next, hosts, bookings);
+  steer_relays(revision, hosts, next.lectures);
+  steer_recorders(hosts, next.lectures);
+  steered.faults = place_encoders(now, pool_of(hosts), next.lectures);
+  keep_seats(now, room_beside(next, hosts, bookings), bookings, next);
+  for (auto& [id, lecture] : next.lectures) {
+    if (lecture.plan.relays.empty()) steered.faults[id] = "The campus has no relay for it.";
+    const auto before = last.lectures.find(id);
+    if (before != last.lectures.end()) note_former_agents(hosts, before->second, lecture);
+    if (before == last.lectures.end() || before->second != lecture) lecture.plan.revision = revision;
+  }
+  for (const auto& [id, host] : hosts) {
+    if (host.is_retired && host.silence >= kHostGoneAfter && next.lectures_on(id) == 0) next.hosts.erase(id);
+  }
+  if (next != last) {
+    next.revision = revision;
+    next.made_at = now;
+  }
+  return steered;
+}
+
+}  // namespace holdfast::inline control

@@ -1,0 +1,118 @@
+#include "control/store/student_tables.h"
+
+#include "core/wire/lecture_id.h"
+
+namespace holdfast::inline control {
+namespace {
+
+constexpr std::array kStudentSchema{
+    "CREATE TABLE IF NOT EXISTS nonces (nonce TEXT PRIMARY KEY, expires_at BIGINT NOT NULL)",
+    "CREATE INDEX IF NOT EXISTS nonces_by_expiry ON nonces (expires_at)",
+    "CREATE TABLE IF NOT EXISTS courses (id TEXT PRIMARY KEY, title TEXT NOT NULL, stream TEXT NOT NULL)",
+    "CREATE TABLE IF NOT EXISTS students (id TEXT PRIMARY KEY, name TEXT NOT NULL, email TEXT NOT NULL, "
+    "seen_at BIGINT NOT NULL)",
+    "CREATE INDEX IF NOT EXISTS students_by_time ON students (seen_at)",
+    "CREATE TABLE IF NOT EXISTS stays (lecture TEXT NOT NULL, student TEXT NOT NULL, "
+    "starts_at BIGINT NOT NULL, ends_at BIGINT NOT NULL, PRIMARY KEY (lecture, student, starts_at))",
+    "CREATE INDEX IF NOT EXISTS stays_by_start ON stays (starts_at)"};
+constexpr std::chrono::days kNameKeptFor{400};
+
+std::string text_of(sys_seconds time) {
+  return std::to_string(time.time_since_epoch().count());
+}
+
+sys_seconds time_of(const std::string& text) {
+  return sys_seconds(std::chrono::seconds(std::strtoll(text.c_str(), nullptr, 10)));
+}
+
+}  // namespace
+
+void StudentTables::create() {
+  for (const char* statement : kStudentSchema) database_.run(statement, {});
+}
+
+void StudentTables::note_sign_ins(sys_seconds now, const std::function<void()>& statements) {
+  database_.transact([&] {
+    database_.run("DELETE FROM nonces WHERE expires_at < $1", {text_of(now)});
+    database_.run("DELETE FROM students WHERE seen_at < $1", {text_of(now - kNameKeptFor)});
+    statements();
+  });
+}
+
+bool StudentTables::use_nonce(const std::string& nonce, sys_seconds expires) {
+  const auto added = database_.run(
+      "INSERT INTO nonces VALUES ($1, $2) ON CONFLICT DO NOTHING RETURNING nonce", {nonce, text_of(expires)});
+  return !added.empty();
+}
+
+void StudentTables::note_student(sys_seconds now, const KnownStudent& student) {
+  database_.insert("students", {{student.id, student.name, student.email, text_of(now)}},
+                   "ON CONFLICT (id) DO UPDATE SET name = excluded.name, email = excluded.email, "
+                   "seen_at = excluded.seen_at");
+}
+
+std::string StudentTables::note_course(const std::string& id, const std::string& title) {
+  const auto rows = database_.run(
+      "INSERT INTO courses VALUES ($1, $2, '') ON CONFLICT (id) DO UPDATE SET title = $2 RETURNING stream",
+      {id, title});
+  return rows.at(0).at(0);
+}
+
+PlatformCourse StudentTables::link_course(const std::string& id, const std::string& stream) {
+  const auto rows = database_.run(
+      "INSERT INTO courses VALUES ($1, '', $2) ON CONFLICT (id) DO UPDATE SET stream = $2 RETURNING title",
+      {id, stream});
+  return {id, rows.at(0).at(0), stream};
+}
+
+std::vector<PlatformCourse> StudentTables::courses() {
+  std::vector<PlatformCourse> all;
+  for (const Database::Row& row :
+       database_.run("SELECT id, title, stream FROM courses ORDER BY stream, id", {}))
+    all.push_back({row[0], row[1], row[2]});
+  return all;
+}
+
+std::vector<KnownStudent> StudentTables::find_students(const std::string& text, std::size_t most) {
+  std::string pattern = "%";
+  for (const char letter : text)
+    pattern.append(letter == '%' || letter == '_' || letter == '!' ? "!" : "") += letter;
+  std::vector<KnownStudent> found;
+  for (const Database::Row& row :
+       database_.run("SELECT id, name, email FROM students WHERE lower(id || ' ' || name || ' ' || email) "
+                     "LIKE lower($1) ESCAPE '!' ORDER BY name, id LIMIT $2",
+                     {pattern + '%', std::to_string(most)}))
+    found.push_back({row[0], row[1], row[2]});
+  return found;
+}
+
+void StudentTables::add_stays(std::vector<Stay> stays) {
+  join_stays(stays);
+  std::vector<Database::Row> rows;
+  for (const auto& [lecture, student, from, until] : stays)
+    rows.push_back({format_lecture_id(lecture), student, text_of(from), text_of(until)});
+  database_.transact([&] {
+    database_.insert("stays", std::move(rows),
+                     "ON CONFLICT (lecture, student, starts_at) DO UPDATE SET ends_at = excluded.ends_at "
+                     "WHERE stays.ends_at < excluded.ends_at");
+  });
+}
+
+void StudentTables::forget_stays_before(sys_seconds oldest) {
+  database_.run("DELETE FROM stays WHERE starts_at < $1", {text_of(oldest)});
+}
+
+std::string StudentTables::attendance(const BookedLecture& lecture) {
+  std::vector<Stay> stays;
+  std::map<std::string, std::string> names;
+  for (const Database::Row& row :
+       database_.run("SELECT student, starts_at, ends_at, name FROM stays LEFT JOIN students ON id = student "
+                     "WHERE lecture = $1",
+                     {format_lecture_id(lecture.id)})) {
+    stays.push_back({lecture.id, row[0], time_of(row[1]), time_of(row[2])});
+    names[row[0]] = row[3];
+  }
+  return attendance_csv(lecture, std::move(stays), names);
+}
+
+}  // namespace holdfast::inline control

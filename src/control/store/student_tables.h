@@ -1,0 +1,50 @@
+#pragma once
+
+#include "control/store/database.h"
+#include "control/timetable/attendance.h"
+
+namespace holdfast::inline control {
+
+// As the learning platform last named them.
+struct KnownStudent {
+  std::string id;
+  std::string name;
+  std::string email;
+};
+
+struct PlatformCourse {
+  std::string id;
+  std::string title;   // empty until it has been launched from
+  std::string stream;  // empty until the operator has linked it
+};
+
+// What the catalogue knows of sign-ins and attendance.
+class StudentTables {
+ public:
+  explicit StudentTables(Database& database) : database_(database) {}
+
+  void create();
+
+  // One sync of the disk serves all the sign-ins that `statements` note.
+  void note_sign_ins(sys_seconds now, const std::function<void()>& statements);
+  // False if the nonce has been used. It is remembered until `expires`.
+  bool use_nonce(const std::string& nonce, sys_seconds expires);
+  void note_student(sys_seconds now, const KnownStudent& student);
+  // Gives its stream.
+  std::string note_course(const std::string& id, const std::string& title);
+
+  // An empty stream unlinks it.
+  PlatformCourse link_course(const std::string& id, const std::string& stream);
+  [[nodiscard]] std::vector<PlatformCourse> courses();
+  // By any part of an id, a name or an address.
+  [[nodiscard]] std::vector<KnownStudent> find_students(const std::string& text, std::size_t most);
+
+  void add_stays(std::vector<Stay> stays);
+  void forget_stays_before(sys_seconds oldest);
+  [[nodiscard]] std::string attendance(const BookedLecture& lecture);
+
+ private:
+  Database& database_;
+};
+
+}  // namespace holdfast::inline control
