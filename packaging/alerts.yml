@@ -106,3 +106,62 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "The certificate of {{ $labels.instance }} has under a quarter of its life left."
+  - name: holdfast-archives
+    rules:
+      - alert: HoldfastRecorderFailing
+        expr: holdfast_recorder_failing == 1
+        for: 15s
+        labels: { severity: page }
+        annotations:
+          summary: "The disk of {{ $labels.instance }} is full or slow, or it cannot code a recording. Its log says which."
+      - alert: HoldfastRecorderUnfed
+        expr: holdfast_recorder_unfed_lectures > 0
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: "No relay feeds {{ $labels.instance }} a lecture that it should record."
+      - alert: HoldfastRecorderDiskNearlyFull
+        expr: holdfast_recorder_free_bytes < 10e9
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} has under 10 GB left for recordings."
+  # From a campus's control hosts. Each sees the whole campus, so their instances are left out.
+  - name: holdfast-campus
+    rules:
+      - alert: HoldfastCampusTrouble
+        expr: max by (area) (holdfast_campus_trouble{area!="students"}) == 2
+        for: 30s
+        labels: { severity: page }
+        annotations:
+          summary: "The campus has a fault, in the area {{ $labels.area }}. `holdfast status` names the hosts and the lectures."
+      - alert: HoldfastLecturesUnheard
+        expr: min(holdfast_campus_unheard_lectures) > 0
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: Some lectures' encoders should run, and no control host hears them.
+      - alert: HoldfastHostMissing
+        expr: min by (host) (holdfast_host_missing) == 1
+        for: 2m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.host }} is not heard. Start it, or retire it."
+      - alert: HoldfastCampusNearlyFull
+        expr: max(holdfast_campus_trouble{area="capacity"}) == 1
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: Room is short on the campus. `holdfast status` says where.
+      - alert: HoldfastLectureSourceLost
+        expr: max by (stream) (holdfast_lecture_trouble{area="source"}) == 2 and max by (stream) (holdfast_lecture_viewers) > 0
+        for: 15s
+        labels: { severity: warning }
+        annotations:
+          summary: "Students of {{ $labels.stream }} are watching, and its source gives no pictures."
+      - alert: HoldfastLectureFreezes
+        expr: max by (stream) (holdfast_lecture_trouble{area="students"}) == 2
+        for: 30s
+        labels: { severity: warning }
+        annotations:
+          summary: "Many students of {{ $labels.stream }} keep freezing, or were cut off."

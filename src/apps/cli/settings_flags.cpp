@@ -44,7 +44,7 @@ std::function<EncoderSettings()> add_encoder_settings(CLI::App& app) {
 
 std::function<RelaySettings()> add_relay_settings(CLI::App& app) {
   const auto sources = add_flags(app, "", [](const Key& key) {
-    return key.section != "encoder" && key.section != "control" && key.name != "url";
+    return (key.section == "relay" || key.section == "fleet") && key.name != "url";
   });
   return [sources] {
     RelaySettings settings = load_settings(sources()).relay;

@@ -1,9 +1,10 @@
 #include "apps/encoder_command/encoder_command.h"
 
 #include "apps/cli/settings_flags.h"
+#include "core/wire/lecture_id.h"
 #include "media/synthetic/synthetic_source.h"
 #include "service/config/fitness.h"
-#include "service/encoder_server/encoder_server.h"
+#include "service/encoder_server/agent_line.h"
 #include "service/encoder_server/open_source.h"
 #include "service/server/drifting_clock.h"
 #include "service/server/log.h"
@@ -16,16 +17,47 @@ struct SyntheticFlags {
   std::optional<std::uint64_t> seed;
 };
 
+// The screen of a booked lecture, whose presenter leaves at its end.
+class BookedScreen final : public SyntheticSource {
+ public:
+  BookedScreen(SyntheticSource screen, const AgentLine& agent)
+      : SyntheticSource(std::move(screen)), agent_(agent) {}
+
+  [[nodiscard]] SourceState state() const override {
+    return std::chrono::system_clock::now() < agent_.duty().lecture().booking.until ? SourceState::kLive
+                                                                                    : SourceState::kEnded;
+  }
+
+ private:
+  const AgentLine& agent_;
+};
+
 // For an encoder that has no input.
-std::unique_ptr<Source> open_synthetic_source(const SyntheticFlags& flags, ReadScenario read_scenario,
-                                              const EncoderSettings& settings) {
+SyntheticSource open_synthetic_source(const SyntheticFlags& flags, ReadScenario read_scenario,
+                                      const EncoderSettings& settings) {
   if (!settings.audio_input.empty()) throw std::runtime_error("encoder.audio_input needs encoder.input too");
   if (!settings.save_stream.empty())
     throw std::runtime_error("--save-stream needs an input: the synthetic stream is not AV1");
   const SyntheticStream stream =
       flags.scenario.empty() ? SyntheticStream{} : read_scenario(flags.scenario, settings.server.stream);
-  return std::make_unique<SyntheticSource>(stream.screen, flags.seed.value_or(stream.seed), monotonic_now(),
-                                           shown_for(settings));
+  return {stream.screen, flags.seed.value_or(stream.seed), monotonic_now(), shown_for(settings)};
+}
+
+int run_pooled(AgentLine agent, const SyntheticFlags& flags, ReadScenario read_scenario) try {
+  const EncoderSettings settings = settings_for(agent.duty());
+  add_to_every_log_line(
+      {{"lecture", format_lecture_id(settings.server.lecture)}, {"slot", settings.index() + 1}});
+  const auto clock = make_server_clock(settings.server);
+  EncoderServer server(
+      settings, *clock, [&](EventLoop& loop, const OnSound& on_sound) -> std::unique_ptr<Source> {
+        if (!settings.input.empty()) return open_source(settings, loop, on_sound);
+        return std::make_unique<BookedScreen>(open_synthetic_source(flags, read_scenario, settings), agent);
+      });
+  agent.run(server);
+  return 0;
+} catch (const std::exception& error) {
+  agent.say_last_words(error.what());
+  throw;
 }
 
 }  // namespace
@@ -45,20 +77,26 @@ std::function<int()> declare_encoder(CLI::App& app, ReadScenario read_scenario) 
       ->group("Testing");
   app.add_option("--save-stream", lab->save_stream, "An IVF file to write the AV1 stream to")
       ->group("Testing");
-  return [load, lab, synthetic, read_scenario] {
+  const CLI::Option* pooled = app.add_flag("--pooled")->group("");
+  return [load, lab, synthetic, read_scenario, pooled] {
+    if (*pooled) return run_pooled({}, *synthetic, read_scenario);
     EncoderSettings settings = load();
     settings.server.records = lab->server.records;
     settings.screen_started_us = lab->screen_started_us;
     settings.save_stream = lab->save_stream;
     const auto clock = make_server_clock(settings.server);
-    EncoderServer server(settings, *clock, [&](EventLoop& loop, const OnSound& on_sound) {
-      if (settings.input.empty()) return open_synthetic_source(*synthetic, read_scenario, settings);
-      if (!synthetic->scenario.empty() || synthetic->seed) {
-        throw std::runtime_error(
-            "--scenario and --seed shape the synthetic stream, so they exclude an input");
-      }
-      return open_source(settings, loop, on_sound);
-    });
+    EncoderServer server(
+        settings, *clock, [&](EventLoop& loop, const OnSound& on_sound) -> std::unique_ptr<Source> {
+          if (settings.input.empty()) {
+            return std::make_unique<SyntheticSource>(
+                open_synthetic_source(*synthetic, read_scenario, settings));
+          }
+          if (!synthetic->scenario.empty() || synthetic->seed) {
+            throw std::runtime_error(
+                "--scenario and --seed shape the synthetic stream, so they exclude an input");
+          }
+          return open_source(settings, loop, on_sound);
+        });
     for (const std::uint32_t voter : unlisted_voters(settings)) {
       log_event(LogLevel::kWarn, "voter has no section",
                 {{"relay", voter}, {"cure", "replace it in fleet.voters, or take it out"}});

@@ -1,1 +1,1 @@
-holdfast_program(LINKS holdfast_encoder_command)
+holdfast_program(LINKS holdfast_agent holdfast_encoder_command holdfast_recorder holdfast_replay)

@@ -17,6 +17,7 @@ struct LinkFlags {
   double loss_pct = 0;
   double mbps = 100;
   double mtu_bytes = 1500;
+  double udp_mbps = 0;
   bool udp_blocked = false;
   std::string scenario;
   std::string link;
@@ -30,7 +31,11 @@ Address address_of(const std::string& flag, const std::string& text) {
 }
 
 LinkSpec link_of(const LinkFlags& flags) {
-  if (flags.scenario.empty()) return plain_link(flags.rtt_ms, flags.loss_pct, flags.mbps, flags.mtu_bytes);
+  if (flags.scenario.empty()) {
+    LinkSpec link = plain_link(flags.rtt_ms, flags.loss_pct, flags.mbps, flags.mtu_bytes);
+    link.udp_mbps = flags.udp_mbps;
+    return link;
+  }
   const std::vector<LinkSpec> links = load_scenario(flags.scenario).links;
   const auto found = std::ranges::find(links, flags.link, &LinkSpec::name);
   if (found == links.end()) throw std::runtime_error("--link: the scenario has no link `" + flags.link + "`");
@@ -71,6 +76,8 @@ std::function<int()> declare(CLI::App& app) {
   add_number("--loss-pct", flags->loss_pct, "Packets lost each way", 0, 100);
   add_number("--mbps", flags->mbps, "The rate each way, with a 100 ms queue", 0.01, 100000);
   add_number("--mtu-bytes", flags->mtu_bytes, "Larger packets vanish", 576, 65535);
+  add_number("--udp-mbps", flags->udp_mbps, "If not 0, a policer drops the UDP beyond this on the way down",
+             0, 100000);
   app.add_flag("--udp-blocked", flags->udp_blocked, "Only TCP passes");
   app.add_option("--seed", flags->seed, "Of the link's random draws");
   return [flags] { return run(*flags); };

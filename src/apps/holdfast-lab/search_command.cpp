@@ -39,10 +39,15 @@ std::function<int()> declare(CLI::App& app) {
   add_choice(app, "split", options->split, "Only seeds that split the fleet or lose a site, or none");
   app.add_flag("--wide", options->wide,
                "Add to each seed's faults: failing sources, drains and relays' own certificates");
+  app.add_flag("--lectures", options->lectures,
+               "Add to each seed other lectures that come and go, and worker threads");
+  app.add_flag("--slow", options->slow,
+               "Add to each seed's faults: relays with little CPU, and servers that slow down");
   CLI::Option* one_fault =
       app.add_flag("--one-fault", options->one_fault,
                    "Play one everyday fault a seed, in a fixed fleet, and count each kind");
-  for (const char* drawn : {"--encoders", "--tree", "--full", "--masked", "--split", "--wide"})
+  for (const char* drawn :
+       {"--encoders", "--tree", "--full", "--masked", "--split", "--wide", "--lectures", "--slow"})
     one_fault->excludes(drawn);
   app.add_flag("--safety-only", options->safety_only,
                "Pass over checks 5 to 8, 11 and 12, which promise timing");

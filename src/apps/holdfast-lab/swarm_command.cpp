@@ -12,6 +12,7 @@ struct SwarmFlags {
   std::string file;
   std::optional<std::uint64_t> seed;
   std::pair<std::uint32_t, std::uint32_t> share{1, 1};
+  bool is_at_home = false;
   std::optional<double> start_at;
   SwarmRunOptions options;
 };
@@ -24,9 +25,10 @@ int run(SwarmFlags& flags) {
   flags.options.swarm.shares = shares;
   if (flags.start_at) flags.options.swarm.start = from_seconds(*flags.start_at);
   const Scenario scenario = load_scenario(flags.file);
+  World world(scenario, flags.seed.value_or(scenario.seeds.front()));
+  if (flags.is_at_home) world.leave_core_delay_out();
   catch_interrupts();
-  run_swarm(World(scenario, flags.seed.value_or(scenario.seeds.front())), flags.options, std::cout,
-            std::cerr);
+  run_swarm(world, flags.options, std::cout, std::cerr);
   return exit_code_after_interrupt();
 }
 
@@ -53,6 +55,8 @@ std::function<int()> declare(CLI::App& app) {
       ->option_text("K/N");
   app.add_flag("--by-home", swarm.shares_by_home,
                "A share is the viewers whose home is among the K-th of N equal runs of relays");
+  app.add_flag("--at-home", flags->is_at_home,
+               "This host is at its viewers' home site, so the real network delays their way to other sites");
   app.add_option("--start-at", flags->start_at, "When the run starts, in seconds since 1970; default: now")
       ->check(CLI::Range(0.0, 1e11));
   app.add_option("--threads", swarm.threads, "Default: one for 125 viewers, up to one a core")

@@ -44,6 +44,15 @@ std::function<int()> declare(CLI::App& app) {
   app.add_option("--input", flags->options.input, "Stream what FFmpeg opens here, as AV1");
   app.add_option("--relay-threads", flags->options.relay_threads, "Threads that serve viewers in each relay")
       ->check(CLI::Range(1, 64));
+  CLI::Option* chain = app.add_option("--certificate", flags->options.certificate,
+                                      "A PEM chain for 127.0.0.1, which every relay then serves")
+                           ->check(CLI::ExistingFile);
+  chain->needs(app.add_option("--private-key", flags->options.private_key, "The certificate's PEM key")
+                   ->check(CLI::ExistingFile)
+                   ->needs(chain));
+  chain->needs(app.add_option("--ca-file", flags->options.ca_file, "The root that the viewers trust")
+                   ->check(CLI::ExistingFile)
+                   ->needs(chain));
   app.add_option("--rolling-restart-at", flags->rolling_restart_at,
                  "From this second on, drain and restart each relay in turn")
       ->check(CLI::Range(0.0, 1e6));

@@ -1,1 +1,1 @@
-holdfast_program(LINKS holdfast_control_server holdfast_relay_server WITHOUT media)
+holdfast_program(LINKS holdfast_relay_server WITHOUT media)

@@ -21,8 +21,25 @@ std::function<int()> declare_init(CLI::App& app) {
   app.add_option("--class-size", plan->class_size, "The most students that will watch at once")
       ->check(CLI::Range(1, 100'000'000));
   app.add_option("--stream", plan->stream, "The lecture's name")->capture_default_str();
+  CLI::Option* control =
+      app.add_option("--control", plan->controls,
+                     "HOST[:PORT] of a control host, for a campus of many lectures; once for each");
+  for (const char* flag : {"--encoder", "--standby", "--class-size", "--stream"}) control->excludes(flag);
+  app.add_option("--agent", plan->agents,
+                 "HOST[:PORT] of a host of the campus's encoder pool; once for each");
+  app.add_option("--ingest", plan->ingests,
+                 "HOST[:PORT] that a campus's presenters call; by default, each control host");
+  app.add_option("--recorder", plan->recorders, "HOST[:PORT] where students reach a recorder; once for each");
+  app.add_option("--database", plan->database, "The postgresql:// URL that several control hosts share");
   return [file, plan] {
     write_starter_config(*file, *plan);
+    if (!plan->controls.empty()) {
+      std::cout << "Wrote " << *file
+                << " with new credentials. It signs links, so keep it on the control hosts.\n"
+                << "Copy " << hosts_file_beside(*file).string() << " to every other host, as "
+                << kInstalledConfig << ".\n";
+      return 0;
+    }
     std::cout << "Wrote " << *file << " with new credentials. Read it, and copy it to every server.\n";
     std::cout << "As it stands, " << size_fleet({.file = *file}).text << ".\n";
     return 0;

@@ -9,13 +9,28 @@
 namespace holdfast::inline apps {
 namespace {
 
+struct BookingOrder {
+  std::map<std::string, std::string> fields;
+  std::string file;  // a timetable, in place of those
+};
+
 CLI::App* declare_add(CLI::App& app, BookingOrder& order) {
   CLI::App* add = app.add_subcommand("add", "Book a lecture, or all those of a CSV file");
   CLI::Option* file = add->add_option("--csv", order.file, "A file with the columns stream, from and until");
-  add->add_option("--from", order.from, "Its start, such as 2027-02-01T09:00+01:00")->excludes(file);
-  add->add_option("--until", order.until, "When it is ended, even if its presenter goes on")->excludes(file);
-  add->add_option("--title", order.title, "For the list")->excludes(file);
-  add->add_flag("--always-on", order.is_always_on, "Its source never stops, so it begins at --from")
+  const auto add_field = [&](std::string name, const char* help) {
+    std::string& field = order.fields[name];
+    std::ranges::replace(name, '_', '-');
+    add->add_option("--" + name, field, help)->excludes(file);
+  };
+  add_field("from", "Its start, such as 2027-02-01T09:00+01:00");
+  add_field("until", "When it is ended, even if its presenter goes on");
+  add_field("title", "For the list");
+  add_field("class_size", "The seats that are kept for it; else 30");
+  add_field("max_mbps", "Its stream's highest rate; else the highest that fits");
+  add_field("site", "Where most of its class is");
+  add_field("input", "What FFmpeg opens, such as a camera, or test; else a presenter calls by SRT");
+  add->add_flag("--record{yes}", order.fields["record"],
+                "Record it, so that students can rewind and replay it")
       ->excludes(file);
   return add;
 }
@@ -37,18 +52,25 @@ std::function<int()> declare_lecture(CLI::App& app) {
   CLI::App* remove =
       app.add_subcommand("remove", "Take a lecture out of the timetable, and end it if it is on");
   remove->add_option("id", *id, "Which one")->required();
+  CLI::App* keys = app.add_subcommand("keys", "Show what a booked lecture's presenter and captioner need");
+  keys->add_option("id", *id, "Which one, or a stream for its open or next one")->required();
   app.fallthrough(false);
   const auto run = [=] {
     const bool asks_control = admin->empty() && has_control(sources());
-    if (add->parsed()) return add_bookings(sources(), *order, std::cout, std::cerr);
+    if (!order->file.empty()) return add_timetable(sources(), order->file, std::cout, std::cerr);
     if (remove->parsed()) return close_booking(sources(), "remove", *id, std::cout);
-    if (list->parsed()) {
+    if (add->parsed()) {
+      add_booking(sources(), order->fields, std::cout);
+    } else if (keys->parsed()) {
+      show_lecture_keys(sources(), *id, std::cout);
+    } else if (list->parsed()) {
       asks_control ? list_bookings(sources(), std::cout) : list_lectures(sources(), *admin, std::cout);
     } else if (start->parsed()) {
+      if (asks_control) throw std::invalid_argument("on a campus, `holdfast lecture add` books a lecture");
       start_lecture(sources(), *admin, std::cout);
     } else {
-      return asks_control && !id->empty() ? close_booking(sources(), "end", *id, std::cout)
-                                          : end_lecture(sources(), *admin, *id, std::cout);
+      return asks_control ? close_booking(sources(), "end", *id, std::cout)
+                          : end_lecture(sources(), *admin, *id, std::cout);
     }
     return true;
   };

@@ -3,6 +3,7 @@
 
 #include "apps/cli/commands.h"
 #include "apps/cli/settings_flags.h"
+#include "service/console/bookings.h"
 #include "service/console/lectures.h"
 #include "service/console/links.h"
 
@@ -14,8 +15,9 @@ std::function<int()> declare_ticket(CLI::App& app) {
   const auto order = std::make_shared<LinkOrder>();
   app.add_option("--for", order->holders,
                  "Make a personal link for each of these students; else a course link");
-  app.add_option("--valid", order->valid, "How long it works, such as 90m, 4h or 120d")
-      ->capture_default_str();
+  const CLI::Option* valid =
+      app.add_option("--valid", order->valid, "How long it works, such as 90m, 4h or 120d")
+          ->capture_default_str();
   app.add_option("--from", order->from, "When it starts to work, such as 2027-02-01T09:00+01:00; else now");
   const auto lecture = std::make_shared<std::string>();
   const auto admin = std::make_shared<std::string>();
@@ -25,7 +27,11 @@ std::function<int()> declare_ticket(CLI::App& app) {
                  "The admin HOST:PORT of an encoder to ask for that; else that in the config");
   app.add_flag("--bare", order->bare, "Print the ticket alone, with no address");
   return [=] {
-    if (only->count() > 0) order->lecture = find_lecture(sources(), *admin, *lecture);
+    order->is_valid_given = valid->count() > 0;
+    if (only->count() > 0) {
+      order->lecture = has_control(sources()) ? find_booking(sources(), *lecture)
+                                              : find_lecture(sources(), *admin, *lecture);
+    }
     for (const std::string& link : make_links(load_settings(sources()), *order)) std::cout << link << '\n';
     const auto now = std::chrono::system_clock::now();
     if (expiry_of(*order, now) > std::chrono::floor<std::chrono::seconds>(now)) return 0;

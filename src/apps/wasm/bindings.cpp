@@ -143,13 +143,14 @@ FOR_HOST(gatherContact) void gather_contact(std::size_t size) {
 
 FOR_HOST(start)
 void start(double now, std::uint64_t id, std::uint64_t holder, std::uint64_t proof, std::uint64_t seed,
-           bool has_webtransport, bool has_websocket) {
+           bool has_webtransport, bool has_websocket, bool takes_long_batches) {
   Module& self = module();
   self.config.id = ViewerId{id};
   self.config.pass = {ViewerId{holder}, proof};
   self.config.seed = seed;
   self.config.has_webtransport = has_webtransport;
   self.config.has_websocket = has_websocket;
+  self.config.takes_long_batches = takes_long_batches;
   self.started.emplace(to_instant(now), self.config, self.host, self.recorder);
   self.config.contacts.clear();
 }

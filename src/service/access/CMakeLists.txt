@@ -1,2 +1,2 @@
 find_package(nlohmann_json REQUIRED)
-holdfast_library(holdfast_net holdfast_settings holdfast_wire PRIVATE nlohmann_json::nlohmann_json)
+holdfast_library(holdfast_bulletin holdfast_net holdfast_settings holdfast_wire PRIVATE nlohmann_json::nlohmann_json)

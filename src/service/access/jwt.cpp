@@ -22,7 +22,7 @@ namespace {
 using nlohmann::json;
 
 // RFC 7518, section 3.1.
-constexpr std::array<JwtAlgorithm, 12> kAlgorithms{{
+constexpr std::array<JwtAlgorithm, 13> kAlgorithms{{
     {.name = "HS256", .mac = GNUTLS_MAC_SHA256, .signature_bytes = 32},
     {.name = "HS384", .mac = GNUTLS_MAC_SHA384, .signature_bytes = 48},
     {.name = "HS512", .mac = GNUTLS_MAC_SHA512, .signature_bytes = 64},
@@ -35,6 +35,7 @@ constexpr std::array<JwtAlgorithm, 12> kAlgorithms{{
     {.name = "ES256", .signature = GNUTLS_SIGN_ECDSA_SHA256, .signature_bytes = 64},
     {.name = "ES384", .signature = GNUTLS_SIGN_ECDSA_SHA384, .signature_bytes = 96},
     {.name = "ES512", .signature = GNUTLS_SIGN_ECDSA_SHA512, .signature_bytes = 132},
+    {.name = "EdDSA", .signature_bytes = 64},
 }};
 constexpr std::array<std::size_t, 3> kUsualRsaBytes{256, 384, 512};
 
@@ -117,9 +118,27 @@ std::string Jwt::sign(const json& claims, std::string_view secret) {
   return text + '.' + to_base64url(hmac(GNUTLS_MAC_SHA256, secret, text));
 }
 
+std::string Jwt::sign(const json& claims, const ControlKey& key) {
+  const std::string text = to_base64url(R"({"alg":"EdDSA"})") + '.' + to_base64url(claims.dump());
+  return text + '.' + to_base64url(key.sign(text));
+}
+
+bool Jwt::is_signed_by_control(const std::string& public_key) const {
+  return algorithm_ != nullptr && algorithm_->name == "EdDSA" &&
+         is_signed_by_any({&public_key, 1}, signed_text_, signature_);
+}
+
 bool Jwt::is_signed_by_secret(std::string_view secret) const {
   return algorithm_ != nullptr && algorithm_->mac != GNUTLS_MAC_UNKNOWN &&
          same_secret(signature_, hmac(algorithm_->mac, secret, signed_text_));
+}
+
+// Each try stalls the thread, so a token that names a known key gets that one alone.
+bool Jwt::is_signed_by_one_of(std::span<const PublicKey> keys) const {
+  const bool is_named = !key_id_.empty() && std::ranges::count(keys, key_id_, &PublicKey::id) > 0;
+  return std::ranges::any_of(keys, [&](const PublicKey& key) {
+    return (!is_named || key.id == key_id_) && is_signed_by_public_key(key.pem);
+  });
 }
 
 bool Jwt::is_signed_by_public_key(const std::string& pem) const {

@@ -84,10 +84,7 @@ std::vector<PublicKey> parse_pem(std::string_view text) {
 
 }  // namespace
 
-std::vector<PublicKey> read_public_keys(const std::string& file) try {
-  std::ifstream stream(file, std::ios::binary);
-  if (!stream) throw std::runtime_error(std::generic_category().message(errno));
-  const std::string text(std::istreambuf_iterator<char>(stream), {});
+std::vector<PublicKey> parse_public_keys(const std::string& text) {
   if (text.find('\0') != std::string::npos) throw std::runtime_error("is not UTF-8 text; save it as UTF-8");
   if (const json set = json::parse(text, refuse_deep_nesting, /*allow_exceptions=*/false); set.is_object()) {
     return parse_key_set(set);
@@ -95,6 +92,12 @@ std::vector<PublicKey> read_public_keys(const std::string& file) try {
   if (text.find(kPemStart) == std::string::npos)
     throw std::runtime_error("is neither PEM nor well-formed JSON");
   return parse_pem(text);
+}
+
+std::vector<PublicKey> read_public_keys(const std::string& file) try {
+  std::ifstream stream(file, std::ios::binary);
+  if (!stream) throw std::runtime_error(std::generic_category().message(errno));
+  return parse_public_keys(std::string(std::istreambuf_iterator<char>(stream), {}));
 } catch (const std::exception& error) {
   throw std::runtime_error("access.platform_public_keys: " + name_unopened_file(file) + ": " + error.what());
 }

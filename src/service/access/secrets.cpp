@@ -6,6 +6,7 @@
 #include <array>
 
 #include "core/base/invariant.h"
+#include "core/wire/lecture_id.h"
 
 namespace holdfast::inline service {
 namespace {
@@ -39,12 +40,37 @@ std::string drain_proof(std::string_view fleet_secret, std::string_view life) {
   return prove(fleet_secret, "drain " + std::string(life));
 }
 
+std::string archive_proof(std::string_view fleet_secret) {
+  return prove(fleet_secret, "archives");
+}
+
 std::string death_proof(std::string_view fleet_secret, std::string_view challenge) {
   return prove(fleet_secret, "declare-dead " + std::string(challenge));
 }
 
 std::string lecture_proof(std::string_view fleet_secret, std::string_view verb, std::string_view lecture) {
   return prove(fleet_secret, "lecture " + std::string(verb) + ' ' + std::string(lecture));
+}
+
+std::string host_proof(std::string_view fleet_secret) {
+  return prove(fleet_secret, "host reports");
+}
+
+std::string presenter_key(std::string_view fleet_secret, LectureId lecture) {
+  return prove(fleet_secret, "presenter " + format_lecture_id(lecture)).substr(0, 32);
+}
+
+std::string presenter_link(std::string_view url, std::string_view fleet_secret, LectureId lecture) {
+  return std::string(url) + (url.ends_with('/') ? "" : "/") + "present#" + format_lecture_id(lecture) + '.' +
+         presenter_key(fleet_secret, lecture);
+}
+
+std::string caption_key(std::string_view fleet_secret, LectureId lecture) {
+  return prove(fleet_secret, "captions " + format_lecture_id(lecture));
+}
+
+std::string launch_nonce(std::string_view secret, const std::string& login) {
+  return prove(secret, "launch " + login);
 }
 
 std::string platform_pass_key(std::string_view secret) {

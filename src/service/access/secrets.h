@@ -4,6 +4,8 @@
 #include <string>
 #include <string_view>
 
+#include "core/base/ids.h"
+
 namespace holdfast::inline service {
 
 // The name in the certificate of every admin port, which follows from the admin token.
@@ -19,6 +21,19 @@ std::string drain_proof(std::string_view fleet_secret, std::string_view life);
 std::string death_proof(std::string_view fleet_secret, std::string_view challenge);
 // What an encoder demands before it starts or ends a lecture. No id is reused, so neither is a proof.
 std::string lecture_proof(std::string_view fleet_secret, std::string_view verb, std::string_view lecture);
+
+// What the control service demands of a host that reports to it.
+std::string host_proof(std::string_view fleet_secret);
+// What a recorder demands before it gives out its archive, or deletes a recording.
+std::string archive_proof(std::string_view fleet_secret);
+// On a campus, the SRT passphrase of one lecture's presenter, and the token of its captioner.
+std::string presenter_key(std::string_view fleet_secret, LectureId lecture);
+std::string caption_key(std::string_view fleet_secret, LectureId lecture);
+// The presenter's page for that lecture. `url` is fleet.url.
+std::string presenter_link(std::string_view url, std::string_view fleet_secret, LectureId lecture);
+
+// What a platform must sign to finish one LTI login.
+std::string launch_nonce(std::string_view secret, const std::string& login);
 
 // Signs the passes of a platform's students.
 std::string platform_pass_key(std::string_view secret);

@@ -33,21 +33,13 @@ constexpr std::array<FaultText, kTicketFaultCount> kFaultTexts{{
     {"wrong_audience", "This link was issued for another service."},
     {"too_many_connections", "This ticket is open on too many devices. Close one, and try again."},
     {"ended", "The lecture has ended."},
+    {"revoked", "This link has been withdrawn. Ask whoever runs the course."},
 }};
 
 const std::string* find_signer(const Jwt& jwt, const std::vector<std::string>& keys) {
   const auto signer =
       std::ranges::find_if(keys, [&](const std::string& key) { return jwt.is_signed_by_secret(key); });
   return signer == keys.end() ? nullptr : &*signer;
-}
-
-// Each try stalls the relay's thread, so a token that names a known key gets that one alone.
-bool has_public_signer(const Jwt& jwt, const std::vector<PublicKey>& keys) {
-  const std::string& id = jwt.key_id();
-  const bool is_named = !id.empty() && std::ranges::count(keys, id, &PublicKey::id) > 0;
-  return std::ranges::any_of(keys, [&](const PublicKey& key) {
-    return (!is_named || key.id == id) && jwt.is_signed_by_public_key(key.pem);
-  });
 }
 
 // The standard wants text, but some platforms give a user's number.
@@ -65,6 +57,30 @@ bool is_for_this_fleet(const json& claims, const AccessSettings& settings) {
   const json audience = claims.value("aud", json::array());
   return !audience.is_object() && std::ranges::count(audience, json(settings.platform_audience)) > 0 &&
          (settings.platform_issuer.empty() || claims.value("iss", "") == settings.platform_issuer);
+}
+
+json claims_of(const Ticket& ticket) {
+  json claims{{"stream", ticket.stream}, {"exp", ticket.expires.time_since_epoch().count()}};
+  if (!ticket.holder.empty()) claims["sub"] = ticket.holder;
+  if (ticket.starts != sys_seconds{}) claims["nbf"] = ticket.starts.time_since_epoch().count();
+  if (ticket.is_pass) claims["pass"] = true;
+  if (ticket.lecture != LectureId{}) claims["lecture"] = format_lecture_id(ticket.lecture);
+  if (ticket.given_at != sys_seconds{}) claims["iat"] = ticket.given_at.time_since_epoch().count();
+  if (ticket.serial != 0) claims["jti"] = std::to_string(ticket.serial);
+  if (ticket.is_pass) claims["link"] = format_lecture_id(LectureId{raw(ticket.link)});
+  return claims;
+}
+
+Ticket ticket_of(const Jwt& jwt, std::string_view usual_stream, bool may_be_pass) {
+  const json& claims = jwt.claims();
+  const bool is_pass = may_be_pass && claims.value("pass", json()) == true;
+  const auto link = parse_hex_id(is_pass ? claims.value("link", "") : "");
+  return {.stream = claims.value("stream", std::string(usual_stream)),
+          .holder = holder_of(claims),
+          .starts = to_time(claims.value("nbf", json(0))),
+          .expires = to_time(claims.at("exp")),
+          .is_pass = is_pass,
+          .link = RevocationId{link ? *link : fingerprint("link", jwt.signed_text())}};
 }
 
 }  // namespace
@@ -97,13 +113,11 @@ bool CurrentLecture::is_awaited_by(LectureId told, sys_seconds came_at) const {
 }
 
 std::string sign_ticket(const Ticket& ticket, std::string_view signing_key) {
-  json claims{{"stream", ticket.stream}, {"exp", ticket.expires.time_since_epoch().count()}};
-  if (!ticket.holder.empty()) claims["sub"] = ticket.holder;
-  if (ticket.starts != sys_seconds{}) claims["nbf"] = ticket.starts.time_since_epoch().count();
-  if (ticket.is_pass) claims["pass"] = true;
-  if (ticket.lecture != LectureId{}) claims["lecture"] = format_lecture_id(ticket.lecture);
-  if (ticket.given_at != sys_seconds{}) claims["iat"] = ticket.given_at.time_since_epoch().count();
-  return Jwt::sign(claims, signing_key);
+  return Jwt::sign(claims_of(ticket), signing_key);
+}
+
+std::string sign_ticket(const Ticket& ticket, const ControlKey& key) {
+  return Jwt::sign(claims_of(ticket), key);
 }
 
 std::optional<std::string> claimed_stream(std::string_view text) {
@@ -111,6 +125,37 @@ std::optional<std::string> claimed_stream(std::string_view text) {
   if (!jwt) return std::nullopt;
   const auto claim = jwt->claims().find("stream");
   return claim != jwt->claims().end() && claim->is_string() ? claim->get<std::string>() : "";
+}
+
+RevocationId student_id(const std::string& holder, std::string_view stream) {
+  return RevocationId{fingerprint("student of " + std::string(stream), holder)};
+}
+
+std::vector<RevocationId> ids_of(const Ticket& ticket) {
+  if (ticket.holder.empty()) return {ticket.link};
+  return {ticket.link, student_id(ticket.holder), student_id(ticket.holder, ticket.stream)};
+}
+
+bool is_revoked(const Ticket& ticket, const Revocations& revocations) {
+  return !revocations.words().empty() &&
+         std::ranges::any_of(ids_of(ticket), [&](RevocationId id) { return revocations.shuts_out(id); });
+}
+
+std::optional<Ticket> claimed_ticket(std::string_view text) try {
+  const std::optional<Jwt> jwt = text.size() > kMaxTicketBytes ? std::nullopt : Jwt::parse(text);
+  if (!jwt || !jwt->looks_whole()) return std::nullopt;
+  // Only a platform's tokens have an audience.
+  return ticket_of(*jwt, "", !jwt->claims().contains("aud"));
+} catch (const json::exception&) {
+  return std::nullopt;
+}
+
+std::string_view ticket_in(std::string_view link) {
+  for (const std::string_view mark : {"ticket=", "ticket%3D", "ticket%3d"}) {
+    if (const std::size_t at = link.find(mark); at != std::string_view::npos)
+      link.remove_prefix(at + mark.size());
+  }
+  return link.substr(0, link.find_first_of("& \r\n"));
 }
 
 Keyring::Keyring(AccessSettings settings, const std::string& fleet_secret) : settings_(std::move(settings)) {
@@ -127,6 +172,8 @@ Keyring::Keyring(AccessSettings settings, const std::string& fleet_secret) : set
   } else {
     derive_from({fleet_secret});
   }
+  for (const std::string& key : settings_.control_keys)
+    control_pass_keys_.push_back(platform_pass_key(fleet_secret + key));
   for (const std::string& file : settings_.platform_public_keys) {
     std::ranges::move(read_public_keys(file), std::back_inserter(public_keys_));
   }
@@ -140,9 +187,18 @@ tl::expected<VerifiedTicket, TicketFault> Keyring::verify(std::string_view text,
   if (!jwt) return tl::unexpected(TicketFault::kMalformed);
 
   const std::string* own_key = find_signer(*jwt, settings_.signing_keys);
-  if (own_key == nullptr) own_key = find_signer(*jwt, platform_pass_keys_);
+  // Every relay has the keys of passes, so they sign nothing else.
+  if (own_key == nullptr && jwt->claims().contains("pass") && jwt->claims()["pass"] == true) {
+    own_key = find_signer(*jwt, platform_pass_keys_);
+    if (own_key == nullptr) own_key = find_signer(*jwt, control_pass_keys_);
+  }
+  bool is_of_control = false;
+  for (std::size_t at = 0; own_key == nullptr && at < control_pass_keys_.size(); ++at) {
+    is_of_control = jwt->is_signed_by_control(settings_.control_keys[at]);
+    if (is_of_control) own_key = &control_pass_keys_[at];
+  }
   if (own_key == nullptr && find_signer(*jwt, settings_.platform_secrets) == nullptr &&
-      !has_public_signer(*jwt, public_keys_)) {
+      !jwt->is_signed_by_one_of(public_keys_)) {
     return tl::unexpected(jwt->looks_whole() ? TicketFault::kForged : TicketFault::kMalformed);
   }
 
@@ -151,11 +207,7 @@ tl::expected<VerifiedTicket, TicketFault> Keyring::verify(std::string_view text,
     return tl::unexpected(TicketFault::kWrongAudience);
   }
   // A platform's audience names the fleet, so its tokens may leave the stream out.
-  Ticket ticket{.stream = claims.value("stream", std::string(own_key == nullptr ? stream : "")),
-                .holder = holder_of(claims),
-                .starts = to_time(claims.value("nbf", json(0))),
-                .expires = to_time(claims.at("exp")),
-                .is_pass = own_key != nullptr && claims.value("pass", false)};
+  Ticket ticket = ticket_of(*jwt, own_key == nullptr ? stream : "", own_key != nullptr);
   if (ticket.stream != stream) return tl::unexpected(TicketFault::kWrongStream);
   // A pass of a release that knew no lectures is for the one that the fleet had then.
   if (ticket.is_pass) {
@@ -166,14 +218,15 @@ tl::expected<VerifiedTicket, TicketFault> Keyring::verify(std::string_view text,
   const json named = claims.value("lecture", json());
   if (const auto id = parse_hex_id(named.is_string() ? named.get<std::string>() : ""))
     ticket.lecture = LectureId{*id};
-  if (ticket.lecture != LectureId{} && ticket.lecture != lecture.id &&
+  if (ticket.lecture != LectureId{} && lecture.id != LectureId{} && ticket.lecture != lecture.id &&
       !lecture.is_awaited_by(ticket.lecture, ticket.given_at)) {
     if (!are_of_one_stream(ticket.lecture, lecture.id)) return tl::unexpected(TicketFault::kWrongStream);
     return tl::unexpected(ticket.lecture < lecture.id ? TicketFault::kEnded : TicketFault::kNotYetValid);
   }
   if (now > ticket.expires + kClockLeeway) return tl::unexpected(TicketFault::kExpired);
   if (now < ticket.starts - kClockLeeway) return tl::unexpected(TicketFault::kNotYetValid);
-  return VerifiedTicket{std::move(ticket), own_key != nullptr ? *own_key : platform_pass_keys_.at(0)};
+  return VerifiedTicket{std::move(ticket), own_key != nullptr ? *own_key : platform_pass_keys_.at(0),
+                        is_of_control};
 } catch (const json::exception&) {
   return tl::unexpected(TicketFault::kMalformed);
 }

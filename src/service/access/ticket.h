@@ -7,6 +7,8 @@
 #include <tl/expected.hpp>
 #include <vector>
 
+#include "control/bulletin/control_key.h"
+#include "control/bulletin/revocations.h"
 #include "core/base/ids.h"
 #include "service/access/public_keys.h"
 #include "service/settings/settings.h"
@@ -14,6 +16,7 @@
 namespace holdfast::inline service {
 
 inline constexpr std::size_t kMaxTicketBytes = 4096;
+inline constexpr std::size_t kMaxHolderBytes = 255;
 
 enum class TicketFault : std::uint8_t {
   kNone,
@@ -26,8 +29,9 @@ enum class TicketFault : std::uint8_t {
   kWrongAudience,
   kTooManyConnections,
   kEnded,
+  kRevoked,
 };
-inline constexpr std::size_t kTicketFaultCount = 10;
+inline constexpr std::size_t kTicketFaultCount = 11;
 
 // A short label for logs and metrics, such as "expired".
 const char* name(TicketFault fault);
@@ -37,7 +41,7 @@ int http_status(TicketFault fault);
 
 // The lecture that a stream has now.
 struct CurrentLecture {
-  LectureId id{};
+  LectureId id{};  // none if it has none, and a ticket may then name any
   std::chrono::sys_seconds last_end = std::chrono::sys_seconds::max();
 
   // Whoever came after the last lecture was on has been waiting for this one, whatever id it was told.
@@ -53,9 +57,22 @@ struct Ticket {
   bool is_pass = false;               // given out by a relay for one visit, and never extended
   LectureId lecture{};                // none if it is for any lecture of the stream, which no pass is
   std::chrono::sys_seconds given_at;  // of a pass
+  std::uint32_t serial = 0;  // tells it from a link that says the same, so that each is revoked alone
+  RevocationId link{};       // once it has been read: its own, or that of the link behind a pass
 };
 
+// With no stream, of all streams.
+RevocationId student_id(const std::string& holder, std::string_view stream = "");
+// To revoke any of these is to shut the ticket out.
+std::vector<RevocationId> ids_of(const Ticket& ticket);
+bool is_revoked(const Ticket& ticket, const Revocations& revocations);
+// What a whole ticket says, with nothing verified.
+std::optional<Ticket> claimed_ticket(std::string_view text);
+// The ticket in a link, or the text itself if it is no link.
+std::string_view ticket_in(std::string_view link);
+
 std::string sign_ticket(const Ticket& ticket, std::string_view signing_key);
+std::string sign_ticket(const Ticket& ticket, const ControlKey& key);
 
 // What a ticket claims, before anything is verified: empty if it names no stream, and nothing if it is no
 // ticket.
@@ -65,6 +82,7 @@ struct VerifiedTicket {
   Ticket ticket;
   // Signs this ticket's passes, so that retiring a key ends them along with its links, and no others.
   std::string_view pass_key;
+  bool is_of_control = false;
 };
 
 // All the keys whose tickets a relay honours.
@@ -83,6 +101,7 @@ class Keyring {
   AccessSettings settings_;
   std::vector<PublicKey> public_keys_;
   std::vector<std::string> platform_pass_keys_;  // the first signs
+  std::vector<std::string> control_pass_keys_;   // one for each of control's keys
 };
 
 }  // namespace holdfast::inline service

@@ -5,38 +5,70 @@
 #include <atomic>
 #include <map>
 #include <mutex>
+#include <random>
 
 #include "service/access/secrets.h"
 
 namespace holdfast::inline service {
 
-class TicketVerifier::State : public std::enable_shared_from_this<State> {
- public:
-  explicit State(std::string stream) : stream_(std::move(stream)) {}
-
-  void set_keys(std::shared_ptr<const Keyring> keys) {
-    const std::lock_guard lock(mutex_);
-    if (keys_ && keys_->settings().signing_keys.empty() != keys->settings().signing_keys.empty()) {
+// What the verifiers of one relay share.
+struct TicketVerifier::Common {
+  void set_keys(std::shared_ptr<const Keyring> newer) {
+    const std::lock_guard lock(mutex);
+    if (keys && keys->settings().asks_for_tickets() != newer->settings().asks_for_tickets()) {
       throw std::runtime_error("access.signing_keys: turning tickets on or off takes a restart");
     }
-    keys_ = std::move(keys);
+    keys = std::move(newer);
   }
 
-  JoinDecision join(WallTime now, CurrentLecture lecture, std::string_view text) {
+  std::shared_ptr<const Keyring> current_keys() {
+    const std::lock_guard lock(mutex);
+    return keys;
+  }
+
+  tl::expected<VerifiedTicket, TicketFault> verify(const Keyring& with, std::string_view text,
+                                                   std::string_view stream, CurrentLecture lecture,
+                                                   WallTime now) {
+    auto verified = with.verify(text, stream, lecture, std::chrono::floor<std::chrono::seconds>(now));
+    if (!verified) return tl::unexpected(refuse(verified.error()));
+    if (is_revoked(verified->ticket, *revocations.load()))
+      return tl::unexpected(refuse(TicketFault::kRevoked));
+    return verified;
+  }
+
+  TicketFault refuse(TicketFault fault) {
+    ++refusals.at(static_cast<std::size_t>(fault));
+    return fault;
+  }
+
+  std::array<std::atomic<std::uint64_t>, kTicketFaultCount> refusals{};
+  std::atomic<std::shared_ptr<const Revocations>> revocations{std::make_shared<Revocations>()};
+  std::mutex mutex;
+  std::shared_ptr<const Keyring> keys;
+};
+
+class TicketVerifier::State : public std::enable_shared_from_this<State> {
+ public:
+  State(std::string stream, std::shared_ptr<Common> common)
+      : stream_(std::move(stream)), common_(std::move(common)) {}
+
+  JoinDecision join(WallTime now, CurrentLecture lecture, std::string_view text, TabKey tab) {
     const auto keys = current_keys();
-    if (keys->settings().signing_keys.empty()) return {};
+    if (!keys->settings().asks_for_tickets()) return {};
     const auto second = std::chrono::floor<std::chrono::seconds>(now);
-    const auto verified = keys->verify(text, stream_, lecture, second);
-    if (!verified) return {refuse(verified.error())};
+    const auto verified = common_->verify(*keys, text, stream_, lecture, now);
+    if (!verified) return {verified.error()};
     // A browser is not told why a WebTransport session failed, so the cap is explained here.
-    if (const std::lock_guard lock(mutex_); is_at_cap(verified->ticket.holder)) {
+    if (const std::lock_guard lock(mutex_); is_at_cap(verified->ticket.holder, tab)) {
       return {refuse(TicketFault::kTooManyConnections)};
     }
     Ticket pass = verified->ticket;
     const auto visit_end = second + std::chrono::hours(keys->settings().visit_hours);
     // A longer pass for a platform's token would outlive the retiring of the platform's key.
-    if (pass.is_pass || pass.expires >= visit_end) return {.pass = std::string(text)};
-    pass.expires = visit_end;
+    // A link of control's always gets one, which is far quicker to verify.
+    if (pass.is_pass || (pass.expires >= visit_end && !verified->is_of_control))
+      return {.pass = std::string(text)};
+    pass.expires = std::max(pass.expires, visit_end);
     pass.is_pass = true;
     pass.starts = {};
     // A link for one lecture must not gain the next by way of its pass.
@@ -45,46 +77,42 @@ class TicketVerifier::State : public std::enable_shared_from_this<State> {
     return {.pass = sign_ticket(pass, verified->pass_key)};
   }
 
-  ConnectDecision connect(WallTime now, CurrentLecture lecture, std::string_view text) {
+  ConnectDecision connect(WallTime now, CurrentLecture lecture, std::string_view text, TabKey tab) {
     const auto keys = current_keys();
-    if (keys->settings().signing_keys.empty()) return {};
-    const auto verified = keys->verify(text, stream_, lecture, std::chrono::floor<std::chrono::seconds>(now));
-    if (!verified) return {refuse(verified.error())};
+    if (!keys->settings().asks_for_tickets()) return {};
+    const auto verified = common_->verify(*keys, text, stream_, lecture, now);
+    if (!verified) return {verified.error()};
     const std::string& holder = verified->ticket.holder;
-    if (holder.empty()) return {};
+    Bearer bearer{ids_of(verified->ticket), holder};
+    if (holder.empty()) return {.bearer = std::move(bearer)};
     const std::lock_guard lock(mutex_);
-    if (is_at_cap(holder)) return {refuse(TicketFault::kTooManyConnections)};
+    if (is_at_cap(holder, tab)) return {refuse(TicketFault::kTooManyConnections)};
     ++connections_[holder];
+    bearer.device = device_of(holder, tab == TabKey{} ? TabKey{++without_tab_} : tab);
     return {.hold = TicketHold(this, [self = shared_from_this(), holder](void*) { self->release(holder); }),
-            .holder = tag(holder)};
+            .bearer = std::move(bearer)};
   }
 
-  void bar(std::vector<HolderTag> holders) {
-    std::ranges::sort(holders);
+  void bar(HolderRoll::Barred holders) {
     const std::lock_guard lock(mutex_);
     barred_ = std::move(holders);
   }
 
-  std::uint32_t limit() { return limit_of(*current_keys()); }
-
-  std::uint64_t refusals(TicketFault fault) const { return refusals_.at(static_cast<std::size_t>(fault)); }
+  std::uint32_t max_devices() const { return current_keys()->settings().max_devices; }
 
  private:
-  std::shared_ptr<const Keyring> current_keys() {
-    const std::lock_guard lock(mutex_);
-    return keys_;
+  std::shared_ptr<const Keyring> current_keys() const { return common_->current_keys(); }
+
+  HoldersDevice device_of(const std::string& holder, TabKey tab) const {
+    return {HolderTag{fingerprint(stream_, holder)}, static_cast<DeviceTag>(raw(tab))};
   }
 
-  static std::uint32_t limit_of(const Keyring& keys) {
-    return keys.settings().max_devices * kConnectionsPerDevice;
-  }
-
-  HolderTag tag(const std::string& holder) const { return HolderTag{fingerprint(stream_, holder)}; }
-
-  bool is_at_cap(const std::string& holder) const {
+  bool is_at_cap(const std::string& holder, TabKey tab) const {
     const auto held = connections_.find(holder);
-    return (held != connections_.end() && held->second >= limit_of(*keys_)) ||
-           std::ranges::binary_search(barred_, tag(holder));
+    if (held != connections_.end() && held->second >= max_devices() * kConnectionsPerDevice) return true;
+    const HoldersDevice device = device_of(holder, tab);
+    const auto but_for = barred_.find(device.holder);
+    return but_for != barred_.end() && std::ranges::count(but_for->second, device.tag) == 0;
   }
 
   void release(const std::string& holder) {
@@ -92,48 +120,59 @@ class TicketVerifier::State : public std::enable_shared_from_this<State> {
     if (--connections_[holder] == 0) connections_.erase(holder);
   }
 
-  TicketFault refuse(TicketFault fault) {
-    ++refusals_.at(static_cast<std::size_t>(fault));
-    return fault;
-  }
+  TicketFault refuse(TicketFault fault) { return common_->refuse(fault); }
 
   const std::string stream_;
-  std::array<std::atomic<std::uint64_t>, kTicketFaultCount> refusals_{};
+  const std::shared_ptr<Common> common_;
   std::mutex mutex_;  // guards what follows, and is never held while a signature is checked
-  std::shared_ptr<const Keyring> keys_;
-  std::vector<HolderTag> barred_;
+  HolderRoll::Barred barred_;
+  std::uint64_t without_tab_ = std::random_device()();
   std::map<std::string, std::uint32_t> connections_;  // by holder; no larger than the relay's connections
 };
 
-TicketVerifier::TicketVerifier(const RelaySettings& settings)
-    : state_(std::make_shared<State>(settings.server.stream)) {
-  reload(Keyring(settings.access, settings.server.fleet_secret));
+TicketVerifier::TicketVerifier(const RelaySettings& settings, const TicketVerifier* sibling)
+    : common_(sibling == nullptr ? std::make_shared<Common>() : sibling->common_),
+      state_(std::make_shared<State>(settings.server.stream, common_)) {
+  if (sibling == nullptr) reload(Keyring(settings.access, settings.server.fleet_secret));
 }
 
 TicketVerifier::~TicketVerifier() = default;
 
 void TicketVerifier::reload(const Keyring& keys) {
-  state_->set_keys(std::make_shared<const Keyring>(keys));
+  common_->set_keys(std::make_shared<const Keyring>(keys));
 }
 
-JoinDecision TicketVerifier::join(WallTime now, CurrentLecture lecture, std::string_view ticket) const {
-  return state_->join(now, lecture, ticket);
+void TicketVerifier::refuse(std::shared_ptr<const Revocations> revocations) {
+  common_->revocations = std::move(revocations);
 }
 
-ConnectDecision TicketVerifier::connect(WallTime now, CurrentLecture lecture, std::string_view ticket) {
-  return state_->connect(now, lecture, ticket);
+JoinDecision TicketVerifier::join(WallTime now, CurrentLecture lecture, std::string_view ticket,
+                                  TabKey tab) const {
+  return state_->join(now, lecture, ticket, tab);
 }
 
-void TicketVerifier::bar(std::vector<HolderTag> holders) {
+ConnectDecision TicketVerifier::connect(WallTime now, CurrentLecture lecture, std::string_view ticket,
+                                        TabKey tab) {
+  return state_->connect(now, lecture, ticket, tab);
+}
+
+tl::expected<LectureId, TicketFault> TicketVerifier::lecture_of(WallTime now, std::string_view ticket) const {
+  const std::string stream = claimed_stream(ticket).value_or("");
+  const auto verified = common_->verify(*common_->current_keys(), ticket, stream, {}, now);
+  if (verified && !stream.empty()) return verified->ticket.lecture;
+  return tl::unexpected(verified ? common_->refuse(TicketFault::kWrongStream) : verified.error());
+}
+
+void TicketVerifier::bar(HolderRoll::Barred holders) {
   state_->bar(std::move(holders));
 }
 
-std::uint32_t TicketVerifier::limit() const {
-  return state_->limit();
+std::uint32_t TicketVerifier::max_devices() const {
+  return state_->max_devices();
 }
 
 std::uint64_t TicketVerifier::refusals(TicketFault fault) const {
-  return state_->refusals(fault);
+  return common_->refusals.at(static_cast<std::size_t>(fault));
 }
 
 }  // namespace holdfast::inline service

@@ -14,9 +14,6 @@
 
 namespace holdfast::inline service {
 
-// A viewer races handshakes and keeps a standby, so one device holds several connections.
-inline constexpr std::uint32_t kConnectionsPerDevice = 4;
-
 // Counts as one of a personal ticket's connections until its last copy is destroyed.
 using TicketHold = std::shared_ptr<void>;
 
@@ -26,37 +23,54 @@ struct JoinDecision {
       pass;  // a ticket to use from now on, good for this visit to this lecture; empty if none is needed
 };
 
+// Who has opened a connection.
+struct Bearer {
+  std::vector<RevocationId> ids;  // as ids_of()
+  // Of a personal ticket:
+  std::string holder;
+  HoldersDevice device;
+};
+
 struct ConnectDecision {
   TicketFault fault{};
   TicketHold hold;
-  std::optional<HolderTag> holder;  // of a personal ticket
+  Bearer bearer;
 };
 
 // Judges the tickets shown to one relay. With no keys configured it lets everyone in. Thread-safe.
 class TicketVerifier {
  public:
   // Reads the platform's public keys. Throws std::runtime_error that names a bad one.
-  explicit TicketVerifier(const RelaySettings& settings);
+  // With a `sibling`, which is of another stream, it shares that one's keys and counts instead.
+  explicit TicketVerifier(const RelaySettings& settings, const TicketVerifier* sibling = nullptr);
   ~TicketVerifier();
 
   // Takes new keys. Connections already made are kept, and stay counted.
   // Throws std::runtime_error if they would turn tickets on or off.
   void reload(const Keyring& keys);
+  // Its siblings refuse them too.
+  void refuse(std::shared_ptr<const Revocations> revocations);
 
   // For GET /join.
-  [[nodiscard]] JoinDecision join(WallTime now, CurrentLecture lecture, std::string_view ticket) const;
-  // For each WebTransport or WebSocket /watch.
-  [[nodiscard]] ConnectDecision connect(WallTime now, CurrentLecture lecture, std::string_view ticket);
+  [[nodiscard]] JoinDecision join(WallTime now, CurrentLecture lecture, std::string_view ticket,
+                                  TabKey tab = {}) const;
+  // For each WebTransport or WebSocket /watch. One with no `tab` is a device of its own.
+  [[nodiscard]] ConnectDecision connect(WallTime now, CurrentLecture lecture, std::string_view ticket,
+                                        TabKey tab = {});
+
+  // For a ticket of any stream: the one lecture that it is for, if it names one.
+  [[nodiscard]] tl::expected<LectureId, TicketFault> lecture_of(WallTime now, std::string_view ticket) const;
 
   // Refuses these holders, and no others, as having too many devices.
-  void bar(std::vector<HolderTag> holders);
-  // Of one holder: its connections here, and its seats in the fleet.
-  [[nodiscard]] std::uint32_t limit() const;
+  void bar(HolderRoll::Barred holders);
+  [[nodiscard]] std::uint32_t max_devices() const;
 
   [[nodiscard]] std::uint64_t refusals(TicketFault fault) const;
 
  private:
+  struct Common;
   class State;
+  std::shared_ptr<Common> common_;
   std::shared_ptr<State> state_;
 };
 

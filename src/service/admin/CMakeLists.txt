@@ -9,11 +9,13 @@ target_compile_definitions(holdfast_admin PRIVATE HOLDFAST_VERSION="${PROJECT_VE
 
 set(page ${PROJECT_SOURCE_DIR}/web/fleet)
 file(GLOB scripts CONFIGURE_DEPENDS ${page}/*.ts)
-add_custom_command(OUTPUT fleet.js
-  COMMAND ${ESBUILD} ${page}/main.ts --bundle --minify --target=es2020 --log-level=warning --outfile=fleet.js
+add_custom_command(OUTPUT fleet.js campus.js
+  COMMAND ${ESBUILD} fleet=${page}/main.ts campus=${page}/campus.ts --bundle --minify --target=es2020 --log-level=warning --outdir=.
   DEPENDS ${scripts}
   COMMENT "Bundling the fleet page"
   VERBATIM)
+holdfast_embed(holdfast_admin campus_script ${CMAKE_CURRENT_BINARY_DIR}/campus.js)
+holdfast_embed(holdfast_admin campus_page ${page}/campus.html)
 holdfast_embed(holdfast_admin fleet_script ${CMAKE_CURRENT_BINARY_DIR}/fleet.js)
 holdfast_embed(holdfast_admin fleet_page ${page}/index.html)
 holdfast_embed(holdfast_admin fleet_style ${page}/fleet.css)

@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "service/access/secrets.h"
+#include "service/admin/answers.h"
 #include "service/admin/guard.h"
 #include "service/admin/metrics.h"
 #include "service/admin/status_json.h"
@@ -14,24 +15,7 @@
 
 namespace holdfast::inline service {
 
-namespace embedded {
-std::string_view fleet_page();
-std::string_view fleet_script();
-std::string_view fleet_style();
-}  // namespace embedded
-
 namespace {
-
-constexpr const char* kJson = "application/json";
-constexpr const char* kMetrics = "text/plain; version=0.0.4; charset=utf-8";
-
-HttpResponse answer(const char* content_type, std::string_view body) {
-  return {.content_type = content_type, .body = std::string(body)};
-}
-
-HttpResponse plain(int status, const std::string& line) {
-  return {.status = status, .body = line + '\n'};
-}
 
 // Samples on a thread of its own, so that the page has a history to show to whoever opens it after a fault.
 class EncoderAdmin {
@@ -46,13 +30,11 @@ class EncoderAdmin {
 
   HttpResponse handle(const HttpRequest& request) {
     const std::string route = request.method + ' ' + std::string(request.path());
-    if (route == "GET /") return answer("text/html; charset=utf-8", embedded::fleet_page());
-    if (route == "GET /fleet.js") return answer("text/javascript", embedded::fleet_script());
-    if (route == "GET /fleet.css") return answer("text/css", embedded::fleet_style());
-    if (route == "GET /healthz") return plain(200, "ok");
+    if (auto file = fleet_page_file(route == "GET /" ? "GET /lecture" : route)) return *std::move(file);
+    if (route == "GET /healthz") return answer(200, "ok");
     if (route == "GET /readyz") {
-      return hooks_.status().source == SourceState::kLive ? plain(200, "ready")
-                                                          : plain(503, "the source is not live");
+      return hooks_.status().source == SourceState::kLive ? answer(200, "ready")
+                                                          : answer(503, "the source is not live");
     }
     const std::lock_guard lock(mutex_);
     observe_if_due();
@@ -60,28 +42,30 @@ class EncoderAdmin {
       return answer(kJson,
                     encoder_status_json(settings_.stream, watch_, hooks_, challenge_, monotonic_now()));
     }
+    if (route == "GET /summary")
+      return answer(kJson, lecture_summary_json(settings_.stream, watch_, monotonic_now()));
     if (route == "GET /metrics") return answer(kMetrics, encoder_metrics(settings_.stream, watch_, hooks_));
     if (route == "POST /declare-dead" && watch_.encoders().peer()) return declare_peer_dead(request);
-    return plain(404, "no such page");
+    return answer(404, "no such page");
   }
 
  private:
   HttpResponse declare_peer_dead(const HttpRequest& request) {
     if (!same_secret(request.header("x-holdfast-command"), death_proof(settings_.fleet_secret, challenge_)))
-      return plain(403, "this needs fleet.secret; use `holdfast declare-dead`");
+      return answer(403, "this needs fleet.secret; use `holdfast declare-dead`");
     challenge_ = make_secret();
     if (watch_.now() - std::max(watch_.watcher().started_at(), watch_.watcher().last_pause().ended_at) <
             kSettling ||
         watch_.watcher().is_hung())
-      return plain(409, "this encoder has not yet listened for the other for 5 s; try again");
+      return answer(409, "this encoder has not yet listened for the other for 5 s; try again");
     const bool do_relays_hear_it = std::ranges::any_of(watch_.hosts().relays(), [](const auto& entry) {
       return entry.second.is_present() && entry.second.heartbeat.hears_other;
     });
     if (watch_.encoders().peer()->is_present() || do_relays_hear_it || !hooks_.declare_peer_dead()) {
-      return plain(409, "encoder " + std::to_string(watch_.encoders().peer_id()) +
-                            " is still heard, or was a moment ago");
+      return answer(409, "encoder " + std::to_string(watch_.encoders().peer_id()) +
+                             " is still heard, or was a moment ago");
     }
-    return plain(200, "declared dead");
+    return answer(200, "declared dead");
   }
 
   // What was seen before a pause of the whole process is not told after it.
@@ -109,7 +93,7 @@ class EncoderAdmin {
 
 HttpResponse readiness(const RelayHooks& relay) {
   const std::string cause(why_unready(relay));
-  return cause.empty() ? plain(200, "ready") : plain(503, cause);
+  return cause.empty() ? answer(200, "ready") : answer(503, cause);
 }
 
 }  // namespace
@@ -121,19 +105,20 @@ HttpHandler encoder_admin(const ServerSettings& settings, EncoderHooks hooks) {
 }
 
 HttpHandler relay_admin(const ServerSettings& settings, RelayHooks hooks) {
+  hooks.is_of_campus = settings.is_of_campus();
   auto handle = [settings, relay = std::move(hooks), life = make_secret()](const HttpRequest& request) {
     const std::string route = request.method + ' ' + std::string(request.path());
-    if (route == "GET /healthz") return plain(200, "ok");
+    if (route == "GET /healthz") return answer(200, "ok");
     if (route == "GET /readyz") return readiness(relay);
     if (route == "GET /metrics") return answer(kMetrics, relay_metrics(settings.stream, relay));
     if (route == "GET /status") return answer(kJson, relay_status_json(settings.stream, relay, life));
     if (route != "POST /drain")
-      return plain(404, "no such page; the fleet page is at the encoder's admin address");
+      return answer(404, "no such page; the fleet page is at the encoder's admin address");
     if (!same_secret(request.header("x-holdfast-command"), drain_proof(settings.fleet_secret, life))) {
-      return plain(403, "a drain needs fleet.secret; use `holdfast drain`");
+      return answer(403, "a drain needs fleet.secret; use `holdfast drain`");
     }
     relay.drain();
-    return plain(200, "draining");
+    return answer(200, "draining");
   };
   return guarded(settings.admin_token, std::move(handle));
 }

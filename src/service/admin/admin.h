@@ -43,6 +43,7 @@ struct RelayHooks {
   const TicketVerifier* verifier = nullptr;                          // optional
   std::function<bool()> is_hung = [] { return false; };              // its status is then an old one
   std::function<bool()> has_lapsed_certificate = [] { return false; };
+  bool is_of_campus = false;  // then it may have no lecture, and control judges those that it has
 };
 
 // Each answers every request to a server's admin listener, which is apart from the one that students reach.

@@ -63,8 +63,11 @@ Finding diagnose_relays(const FleetWatch& watch, Verdicts relays) {
                                   [](const RelayVerdict& verdict) { return verdict.relay->is_present(); })) {
     if (!watch.watcher().has_listened()) return {"relays", kUnknown, "Waiting for the relays."};
     add(finding, kBad,
-        "No relay is heard. Check that they run, their fleet.encoder and fleet.secret, and the encoder's "
-        "link.");
+        watch.hosts().is_of_campus()
+            ? "No relay is heard. Check that they run, and that UDP passes between them and the pool."
+            : "No relay is heard. Check that they run, their fleet.encoder and fleet.secret, and the "
+              "encoder's "
+              "link.");
   }
   const auto missing =
       static_cast<std::size_t>(std::ranges::count(troubled, true, &RelayVerdict::is_missing));
@@ -278,7 +281,8 @@ Finding diagnose_capacity(const FleetWatch& watch, Verdicts relays) {
       });
   const bool is_tight = has_no_seat ? std::ranges::none_of(relays, is_out) : watch.latest().are_seats_tight;
   Finding finding{"capacity", is_tight ? kWarning : kGood,
-                  count_of(watch.latest().free_seats, "free seat") + '.'};
+                  count_of(watch.latest().free_seats, "free seat") +
+                      (watch.hosts().is_of_campus() ? ", which other lectures share." : ".")};
   if (has_no_seat) add(finding, kBad, "No relay can seat anybody.");
   if (watch.encoders().are_keys_blocked())
     add(finding, kBad, "Nobody can take one until the encoder can make key frames.");
@@ -332,9 +336,9 @@ Diagnosis diagnose(const FleetWatch& watch) {
                       .findings = {judge_source(watch), encoders.finding, diagnose_relays(watch, relays),
                                    diagnose_links(watch, relays), diagnose_capacity(watch, relays)}};
   own_up(watch, diagnosis);
-  diagnosis.is_well = encoders.can_fail_over && watch.hosts().totals().attached > 0 &&
-                      !old_common_frame(watch).is_fault && diagnosis.students.level != kBad &&
-                      std::ranges::none_of(relays, is_ailing) &&
+  diagnosis.are_servers_well = encoders.can_fail_over && watch.hosts().totals().attached > 0 &&
+                               !old_common_frame(watch).is_fault && std::ranges::none_of(relays, is_ailing);
+  diagnosis.is_well = diagnosis.are_servers_well && diagnosis.students.level != kBad &&
                       std::ranges::count(diagnosis.findings, kBad, &Finding::level) == 0;
   diagnosis.relays = std::move(relays);
   return diagnosis;

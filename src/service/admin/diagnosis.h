@@ -12,7 +12,8 @@ struct Diagnosis {
   Finding students;                  // the outcome, of which the five areas are the causes
   std::array<Finding, 5> findings;   // source, encoder, relays, links, capacity
   std::vector<RelayVerdict> relays;  // faults that go on first, then the worst, then the newest
-  bool is_well = false;              // no area is bad, and every server that it should have is sound
+  bool are_servers_well = false;     // every one that it should have is sound
+  bool is_well = false;              // and no card is bad
 };
 
 // A fault makes everything downstream of it look bad, so an area is blamed only on evidence of its own.

@@ -81,6 +81,13 @@ bool judge_pair(const FleetWatch& watch, Finding& finding) {
             watch.encoders().peer_id(), watch.encoders().id(), watch.encoders().peer_id()));
     return false;
   }
+  if (const bool is_own = watch.encoders().status().has_other_recording;
+      is_own || (peer.is_present() && peer.heartbeat.has_other_recording)) {
+    add(finding, kWarning,
+        fmt::format("Encoder {} has another recording than the lecture's, and will not play it. Restart it "
+                    "with the same file.",
+                    is_own ? watch.encoders().id() : watch.encoders().peer_id()));
+  }
   if (!peer.is_present()) {
     add(finding, watch.watcher().has_listened() ? kWarning : kUnknown,
         peer.heard_at
@@ -114,7 +121,8 @@ void judge_keys(const FleetWatch& watch, Finding& finding) {
     const bool hears_peer =
         watch.encoders().peer() && watch.encoders().peer()->heard_at > watch.now() - kWatchPeriod;
     const auto is_heard = [](const auto& entry) { return entry.second.is_present(); };
-    if (!hears_peer && std::ranges::any_of(watch.hosts().relays(), is_heard)) {
+    if (!hears_peer && !watch.hosts().is_of_campus() &&
+        std::ranges::any_of(watch.hosts().relays(), is_heard)) {
       add(finding, kBad,
           fmt::format("If encoder {0} is off for good, run `holdfast declare-dead {0}`.", other));
     }

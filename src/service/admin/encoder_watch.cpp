@@ -93,7 +93,11 @@ void EncoderWatch::observe_peer(const EncoderStatus& status, const HeartbeatNews
     takeover_at_ = has_had_leader_ && !has_slept ? now : kLongAgo;
   }
   if (news.peer) {
+    const bool is_handover =
+        peer_->is_present() && news.peer->heartbeat.generation != peer_->heartbeat.generation;
+    const Outage last_restart = peer_->restart;
     peer_->take(*news.peer);
+    if (is_handover) peer_->restart = last_restart;
     peer_spoke_after_ = news.peer->sent_after;
   }
   has_had_leader_ = has_had_leader_ || status.leads || peer_->heartbeat.leads;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <string>
 #include <string_view>
@@ -10,6 +11,7 @@ namespace holdfast::inline service {
 
 // Good is a claim, and needs evidence as a fault does.
 enum class Level : std::uint8_t { kGood, kUnknown, kWarning, kBad };
+inline constexpr std::array<std::string_view, 4> kLevelNames{"good", "unknown", "warning", "bad"};
 
 struct Finding {
   std::string_view area;  // "students", "source", "encoder", "relays", "links" or "capacity"

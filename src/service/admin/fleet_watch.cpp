@@ -14,6 +14,8 @@ constexpr std::uint32_t kSmallestClass = 5;
 constexpr Duration kLostClassMemory = 5min;
 // A percentage of the frames that a leader owes.
 constexpr int kFairDelivery = 50;
+// Relays report at different moments, so for this long one who moves can be at two of them, or at none.
+constexpr std::size_t kSamplesOfAMove = 3;
 
 // Loss that all share crosses the limit at a different moment for each.
 bool is_loss_shared(const HostWatch& hosts) {
@@ -51,6 +53,7 @@ void FleetWatch::observe(Instant now, EncoderStatus status, HeartbeatNews news) 
       .relays = hosts_.totals()};
   for (auto missed = std::min(span, Duration{5min}) / kWatchPeriod; missed > 1; --missed) timeline_.add({});
   sample.pace = pace_with(sample);
+  sample.audience = audience_with(sample.relays.census);
   add_relays(sample);
   timeline_.add(sample);
   totals_.freezes += sample.relays.freezes;
@@ -76,6 +79,20 @@ std::optional<LectureSample::Pace> FleetWatch::pace_with(const LectureSample& ne
     pace.skipped += sample.output.made.skipped;
   }
   return pace;
+}
+
+// So the count changes only as far as more samples agree than a move can upset.
+Census FleetWatch::audience_with(const Census& newest) const {
+  if (timeline_.samples().empty() || latest().audience.viewers == 0 || !latest().knows_viewers) return newest;
+  const auto change = [&](const Census& census) {
+    return std::abs(std::int64_t{census.viewers} - latest().audience.viewers);
+  };
+  Census nearest = newest;
+  for (const LectureSample& sample : timeline_.last(kSamplesOfAMove)) {
+    if (sample.knows_viewers && change(sample.relays.census) < change(nearest))
+      nearest = sample.relays.census;
+  }
+  return nearest;
 }
 
 void FleetWatch::add_relays(LectureSample& sample) const {

@@ -27,6 +27,7 @@ struct LectureSample {
   std::optional<int> best_delivery;  // the best relay's percentage, while frames are made
   bool knows_viewers = false;        // the relays have had time to be heard, and one is
   RelayTotals relays;
+  Census audience;  // the census to show, in which those who change their relay count once
   std::uint64_t free_seats = 0;
   bool are_seats_tight = false;  // under a tenth are free for a joiner
 };
@@ -77,6 +78,7 @@ class FleetWatch {
 
  private:
   [[nodiscard]] std::optional<LectureSample::Pace> pace_with(const LectureSample& newest) const;
+  [[nodiscard]] Census audience_with(const Census& newest) const;
   void add_relays(LectureSample& sample) const;
   void observe_start();
   void observe_class();

@@ -4,10 +4,8 @@
 #include <cmath>
 #include <utility>
 
-#include "core/base/fleet_datagram.h"
 #include "core/fleet/envelope.h"
 #include "core/fleet/timing.h"
-#include "core/fleet/upward.h"
 #include "core/wire/lecture_id.h"
 
 namespace holdfast::inline service {
@@ -60,10 +58,9 @@ bool ReplyMemory::take(const wire::HeartbeatReply& reply, const wire::HeartbeatS
 
 HeartbeatSender::HeartbeatSender(Instant now, std::uint64_t life, std::string_view stream, RelayId relay,
                                  std::string site, const std::string& contact, ServerPort& port,
-                                 SendUpward send_upward, Recorder& recorder)
+                                 SendUpward send_upward)
     : port_(port),
       send_upward_(std::move(send_upward)),
-      recorder_(recorder),
       began_at_(now),
       due_at_(now),
       heartbeat_{
@@ -91,9 +88,10 @@ Instant HeartbeatSender::on_wake(Instant now) {
 
 void HeartbeatSender::on_trial(Instant now, const wire::LinkTrial& trial) {
   for (Route& route : routes_) {
-    if (trial.train.life == route.reply.echo().encoder.life) route.judge.on_trial(now, trial);
+    if (trial.train.life != route.reply.echo().encoder.life) continue;
+    if (const auto verdict = route.judge.on_trial(now, trial))
+      send_upward_(route.encoder, wire::write(*verdict).view());
   }
-  judge_trains(now);
 }
 
 void HeartbeatSender::judge_trains(Instant now) {
@@ -161,11 +159,7 @@ void HeartbeatSender::beat(Instant now, const RelayStatus& status, std::span<con
                              heartbeat_.stamp.uptime - others.heard_at < 2 * heartbeat_.interval + kRollTick;
     ++route.unanswered;
     if (route.is_broken() && has_relay_as_parent(status)) route.detour.hold(now, {}, heartbeat_);
-    const wire::Writer message = wire::write(heartbeat_);
-    recorder_.record({.kind = EventKind::kSentUpward,
-                      .bytes = static_cast<std::uint32_t>(kFleetIdsBytes + message.view().size()),
-                      .peer = peer_label(encoders[place])});
-    send_in_session(port_, encoders[place], SessionId{}, message.view());
+    send_upward_(encoders[place], wire::write(heartbeat_).view());
   }
 }
 
@@ -256,6 +250,7 @@ bool HeartbeatCollector::on_datagram(Instant now, const Address& from, ByteView 
     }
     if (!answer(now, from, peer_, heartbeat, {})) return;
     prover_.note_peers_peak(heartbeat.peak_kbps);
+    leaders_recording_ = heartbeat.leads ? heartbeat.recording : RecordingMark{};
     const std::scoped_lock lock(mutex_);
     const wire::HeartbeatStamp& echoed = heartbeat.echo.encoder;
     news_.peer = {.heartbeat = heartbeat,
@@ -264,8 +259,8 @@ bool HeartbeatCollector::on_datagram(Instant now, const Address& from, ByteView 
   };
   const auto on_reply = [&](const wire::HeartbeatReply& reply) { peers_reply_.take(reply, stamp(now)); };
   return wire::dispatch<wire::RelayHeartbeat>(*message, on_relay) ||
-         wire::dispatch<wire::LinkVerdict>(*message,
-                                           [&](const auto& verdict) { prover_.on_verdict(verdict); }) ||
+         wire::dispatch<wire::LinkVerdict>(
+             *message, [&](const auto& verdict) { prover_.on_verdict(stamp(now).uptime, verdict); }) ||
          wire::dispatch<wire::EncoderHeartbeat>(*message, on_peer) ||
          wire::dispatch<wire::HeartbeatReply>(*message, on_reply);
 }
@@ -340,7 +335,10 @@ void HeartbeatCollector::on_turn(Instant now, const EncoderStatus& status, const
                                            .common_age = status.common_age,
                                            .made = made_by(status),
                                            .peak_kbps = prover_.own_peak_kbps(),
-                                           .admin = admin_address_};
+                                           .admin = admin_address_,
+                                           .recording = status.recording,
+                                           .has_other_recording = status.has_other_recording,
+                                           .generation = generation_};
     send_message(port_, *peer, SessionId{}, heartbeat);
   }
   if (peer) prepare_trial(now, status);
@@ -355,6 +353,11 @@ void HeartbeatCollector::on_turn(Instant now, const EncoderStatus& status, const
 
 void HeartbeatCollector::set_admin_address(const std::string& address) {
   if (address.size() <= wire::EncoderHeartbeat::kMaxAdminBytes) admin_address_ = address;
+}
+
+void HeartbeatCollector::set_planned(const std::vector<PlannedRelay>& relays) {
+  const std::scoped_lock lock(mutex_);
+  news_.planned = relays;
 }
 
 HeartbeatNews HeartbeatCollector::take_news() {

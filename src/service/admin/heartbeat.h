@@ -10,6 +10,7 @@
 #include "core/encoder/encoder.h"
 #include "core/relay/relay.h"
 #include "core/wire/heartbeat.h"
+#include "core/wire/lecture_plan.h"
 #include "service/admin/heartbeat_detour.h"
 #include "service/admin/link_trial.h"
 #include "service/admin/queue_gauge.h"
@@ -60,7 +61,7 @@ class HeartbeatSender {
   using SendUpward = std::function<void(const Address& to, ByteView message)>;
 
   HeartbeatSender(Instant now, std::uint64_t life, std::string_view stream, RelayId relay, std::string site,
-                  const std::string& contact, ServerPort& port, SendUpward send_upward, Recorder& recorder);
+                  const std::string& contact, ServerPort& port, SendUpward send_upward);
 
   void set_listed(bool is_listed) { heartbeat_.is_listed = is_listed; }
   void set_copies_source(bool does) { heartbeat_.copies_source = does; }
@@ -90,7 +91,6 @@ class HeartbeatSender {
 
   ServerPort& port_;
   SendUpward send_upward_;
-  Recorder& recorder_;
   Instant began_at_;
   Instant due_at_;
   wire::RelayHeartbeat heartbeat_;
@@ -128,6 +128,7 @@ struct HeartbeatNews {
   Instant heard_itself_at = kLongAgo;  // at the address that it has for the other encoder
   Duration link_queue{};               // what it sends waits this long on the way to most relays
   SoundReading sound;
+  std::optional<std::vector<PlannedRelay>> planned;  // on a campus, the relays that it should have now
   std::map<Address, OtherVersion> other_versions;
   std::optional<Heard<wire::EncoderHeartbeat>> peer;
   std::map<RelayId, Heard<wire::RelayHeartbeat>> relays;
@@ -147,7 +148,11 @@ class HeartbeatCollector {
   // At every wake of the loop. Returns the latest that the next may come.
   Instant try_link(Instant now);
   void set_admin_address(const std::string& address);
+  void set_generation(std::uint32_t generation) { generation_ = generation; }
+  void set_planned(const std::vector<PlannedRelay>& relays);
   HeartbeatNews take_news();
+  // For the loop: what the other encoder last said that it plays, if it led then.
+  [[nodiscard]] const RecordingMark& leaders_recording() const { return leaders_recording_; }
 
  private:
   struct Sender {
@@ -176,10 +181,12 @@ class HeartbeatCollector {
   std::uint64_t life_;
   std::uint32_t stream_;
   std::string admin_address_;
+  std::uint32_t generation_ = 0;
   PauseGauge pauses_;
   Instant ready_at_ = kLongAgo;
   LinkProver prover_;
   ReplyMemory peers_reply_;
+  RecordingMark leaders_recording_;
   Sender peer_;
   std::map<RelayId, Sender> relays_;
   std::mutex mutex_;

@@ -129,6 +129,8 @@ RelayVerdict judge_absence(const HostWatch& hosts, const WatchedRelay& relay) {
   if (!relay.heard_at) {
     if (!hosts.watcher().has_listened())
       return missing(fault("awaited", kUnknown, started_at, "The encoder has just started."));
+    if (relay.planned_at > hosts.watcher().now() - kSettling)
+      return missing(fault("awaited", kUnknown, relay.planned_at, "It has just been given the lecture."));
     return missing(
         fault("unheard", kWarning, started_at,
               fmt::format("Not heard since the encoder started, {} ago. It may be drained, down or "

@@ -46,6 +46,21 @@ void HostWatch::observe(const HeartbeatNews& news, std::vector<Outage> stops, bo
     return !relay.is_listed && relay.heartbeat.draining && now - *relay.heard_at > kForgetDrainedAfter;
   });
   judge_starvations(std::move(stops));
+  if (news.planned) follow(*news.planned);
+}
+
+// One that the plan has dropped is shown for as long as it is heard.
+void HostWatch::follow(const std::vector<PlannedRelay>& planned) {
+  is_of_campus_ = true;
+  for (auto& [id, relay] : relays_) relay.is_listed = false;
+  for (const PlannedRelay& each : planned) {
+    const auto [entry, is_new] = relays_.try_emplace(each.id);
+    entry->second.heartbeat.relay = each.id;
+    entry->second.is_listed = true;
+    if (is_new) entry->second.planned_at = watcher_.now();
+  }
+  std::erase_if(relays_,
+                [](const auto& entry) { return !entry.second.is_listed && !entry.second.is_present(); });
 }
 
 void HostWatch::hear(const Heard<wire::RelayHeartbeat>& heard, std::map<RelayId, std::uint32_t>& freezes) {

@@ -33,6 +33,7 @@ struct RelaySample {
 // Before its first heartbeat, `heartbeat` holds what the config says of it.
 struct WatchedRelay : WatchedServer<wire::RelayHeartbeat> {
   bool is_listed = false;
+  Instant planned_at = kLongAgo;  // when a plan added it
   Timeline<RelaySample> timeline{(kFaultMemory + 30s) / kWatchPeriod};
   PathQueues queues;
   Jam outward_jam;
@@ -72,6 +73,7 @@ class HostWatch {
   [[nodiscard]] const Watcher& watcher() const { return watcher_; }
   [[nodiscard]] const std::map<RelayId, WatchedRelay>& relays() const { return relays_; }
   [[nodiscard]] const RelayTotals& totals() const { return totals_; }
+  [[nodiscard]] bool is_of_campus() const { return is_of_campus_; }
   // Those that were heard lately.
   [[nodiscard]] const std::map<Address, OtherVersion>& other_versions() const { return other_versions_; }
   // The last time that most relays were starved at once, and no server had stopped.
@@ -80,6 +82,7 @@ class HostWatch {
   [[nodiscard]] Instant disturbed_at() const { return disturbed_at_; }
 
  private:
+  void follow(const std::vector<PlannedRelay>& planned);
   void hear(const Heard<wire::RelayHeartbeat>& heard, std::map<RelayId, std::uint32_t>& freezes);
   void review(WatchedRelay& relay, std::uint32_t freezes, bool is_feed_full);
   void judge_starvations(std::vector<Outage> stops);
@@ -87,6 +90,7 @@ class HostWatch {
   const Watcher& watcher_;
   std::map<RelayId, WatchedRelay> relays_;
   std::map<Address, OtherVersion> other_versions_;
+  bool is_of_campus_ = false;
   RelayTotals totals_;
   Outage general_starvation_;
   Instant disturbed_at_ = kLongAgo;

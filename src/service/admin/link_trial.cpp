@@ -17,9 +17,6 @@ constexpr double kLongestTrain = 64;
 constexpr Duration kLongestArrival = 200ms;
 constexpr Duration kLongestAnswer = 1s;
 constexpr int kTrainsInTrial = 16;
-// Far from the relays, a trial has fewer trains.
-constexpr int kFewestTrains = 4;
-constexpr Duration kLongestTrial = 1s;
 // One slow train may have met a busy relay, and one failed trial a relay that has just died.
 constexpr int kTellingFailures = 2;
 constexpr Duration kRestAfterFailure = 700ms;
@@ -71,28 +68,22 @@ void LinkProver::forget() {
 std::optional<Duration> LinkProver::poll(const wire::HeartbeatStamp& own, ServerPort& port) {
   if (trial_) {
     if (const std::optional<Duration> due = send_train(own.uptime, port)) return due;
-    const auto judges = std::ssize(trial_->judges);
-    const bool is_fast = 2 * std::ranges::count(trial_->was_fast, true) > judges;
-    const bool is_slow = 2 * std::ranges::count(trial_->was_fast, false) >= judges;
-    const Duration due =
-        trial_->datagram.train.uptime + (is_fast || is_slow ? kTrainSpacing : kLongestAnswer);
-    if (own.uptime < due) return due;
-    count_train(own.uptime, is_fast);
+    if (const std::optional<Duration> due = await_trains(own.uptime)) return due;
   }
   if (!trial_) {
     const bool is_proven = proven_kbps_ && needed_kbps() <= kGrowthWorthATrial * *proven_kbps_;
     if (is_proven) rests_until_ = std::max(rests_until_, own.uptime + kRestAfterGrowth);
     if (is_proven || relays_.empty()) return std::nullopt;
     if (own.uptime < rests_until_) return rests_until_;
-    begin(own.uptime);
+    begin();
   }
   plan_train(own);
   return send_train(own.uptime, port).value_or(own.uptime + kTrainSpacing);
 }
 
 // Other relays judge each new attempt, so that no few with thin links of their own decide.
-void LinkProver::begin(Duration uptime) {
-  trial_ = Trial{.began_at = uptime, .kbps = needed_kbps()};
+void LinkProver::begin() {
+  trial_ = Trial{.kbps = needed_kbps()};
   const std::size_t first = static_cast<std::size_t>(failed_trials_) * kMostJudges;
   for (std::size_t place = 0; place < std::min(relays_.size(), kMostJudges); ++place)
     trial_->judges.push_back(relays_[(first + place) % relays_.size()]);
@@ -101,7 +92,7 @@ void LinkProver::begin(Duration uptime) {
 void LinkProver::plan_train(const wire::HeartbeatStamp& own) {
   const std::size_t judges = trial_->judges.size();
   trial_->sent = 0;
-  trial_->was_fast.assign(judges, std::nullopt);
+  trial_->unjudged.push_back({own, std::vector<std::optional<bool>>(judges)});
   const double kbps = needed_kbps() / static_cast<double>(judges);
   const double longest = is_probing(failed_trials_, trial_->fast_trains) ? kShortestTrain : kLongestTrain;
   const double length =
@@ -128,12 +119,34 @@ std::optional<Duration> LinkProver::send_train(Duration uptime, ServerPort& port
   return std::nullopt;
 }
 
+std::optional<bool> LinkProver::Train::outcome() const {
+  if (2 * std::ranges::count(was_fast, true) > std::ssize(was_fast)) return true;
+  if (2 * std::ranges::count(was_fast, false) >= std::ssize(was_fast)) return false;
+  return std::nullopt;
+}
+
+std::optional<Duration> LinkProver::await_trains(Duration uptime) {
+  const Duration next_at = trial_->datagram.train.uptime + kTrainSpacing;
+  if (uptime < next_at) return next_at;
+  while (trial_ && !trial_->unjudged.empty()) {
+    const Duration left_at = trial_->unjudged.front().stamp.uptime;
+    const std::optional<bool> outcome = trial_->unjudged.front().outcome();
+    if (!outcome && uptime < left_at + kLongestAnswer) {
+      // If each waited for a far relay's answer, a policer's bucket would fill again meanwhile.
+      const bool is_on_its_way =
+          trial_->fast_trains > 0 &&
+          uptime - left_at < trial_->round_trip.value_or(Duration{}) + kTrainSpacing / 2;
+      return is_on_its_way ? std::nullopt : std::optional(left_at + kLongestAnswer);
+    }
+    trial_->unjudged.pop_front();
+    count_train(uptime, outcome.value_or(false));
+  }
+  return std::nullopt;
+}
+
 void LinkProver::count_train(Duration uptime, bool was_fast) {
   ++(was_fast ? trial_->fast_trains : trial_->slow_trains);
-  // A bucket fills again during the wait for a slow train, so that time proves nothing.
-  const bool is_far = uptime - trial_->began_at >= kLongestTrial && trial_->slow_trains == 0;
-  const int needed = is_far ? kFewestTrains : kTrainsInTrial;
-  if (was_fast && trial_->fast_trains >= needed) {
+  if (was_fast && trial_->fast_trains >= kTrainsInTrial) {
     proven_kbps_ = trial_->kbps;
     failed_trials_ = 0;
   } else if (trial_->slow_trains < kTellingFailures && !is_probing(failed_trials_, trial_->fast_trains)) {
@@ -145,23 +158,33 @@ void LinkProver::count_train(Duration uptime, bool was_fast) {
   rests_until_ = uptime + (was_fast ? kRestAfterPass : kRestAfterFailure);
 }
 
-void LinkProver::on_verdict(const wire::LinkVerdict& verdict) {
-  if (trial_ && verdict.train == trial_->datagram.train && verdict.judge < trial_->was_fast.size())
-    trial_->was_fast[verdict.judge] = verdict.was_fast;
+void LinkProver::on_verdict(Duration uptime, const wire::LinkVerdict& verdict) {
+  if (!trial_) return;
+  const auto train = std::ranges::find(trial_->unjudged, verdict.train, &Train::stamp);
+  if (train == trial_->unjudged.end() || verdict.judge >= train->was_fast.size()) return;
+  train->was_fast[verdict.judge] = verdict.was_fast;
+  trial_->round_trip = std::min(uptime - train->stamp.uptime, trial_->round_trip.value_or(Duration::max()));
 }
 
-void LinkJudge::on_trial(Instant now, const wire::LinkTrial& trial) {
-  if (trial.train.life != newest_.train.life || trial.train.uptime > newest_.train.uptime) {
-    newest_ = trial;
-    arrivals_ = {now};
-  } else if (trial.train == newest_.train && !arrivals_.empty()) {
-    arrivals_.push_back(now);
+std::optional<wire::LinkVerdict> LinkJudge::on_trial(Instant now, const wire::LinkTrial& trial) {
+  if (trial.train.life == newest_.train.life && trial.train.uptime <= newest_.train.uptime) {
+    if (trial.train == newest_.train && !arrivals_.empty()) arrivals_.push_back(now);
+    return take_verdict(now);
   }
+  const std::optional<wire::LinkVerdict> verdict = close_train();
+  newest_ = trial;
+  arrivals_ = {now};
+  return verdict;
 }
 
 std::optional<wire::LinkVerdict> LinkJudge::take_verdict(Instant now) {
-  if (arrivals_.empty() || (arrivals_.size() < newest_.length && now - arrivals_.front() < kLongestArrival))
-    return std::nullopt;
+  const bool is_arriving =
+      !arrivals_.empty() && arrivals_.size() < newest_.length && now - arrivals_.front() < kLongestArrival;
+  return is_arriving ? std::nullopt : close_train();
+}
+
+std::optional<wire::LinkVerdict> LinkJudge::close_train() {
+  if (arrivals_.empty()) return std::nullopt;
   const std::vector<Instant> arrivals = std::exchange(arrivals_, {});
   // A shaper lets the first few through at once, so only the second half is timed.
   const std::size_t timed = arrivals.size() / 2;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <deque>
 #include <optional>
 #include <vector>
 
@@ -14,9 +15,9 @@ namespace holdfast::inline service {
 //
 // A trial is a run of short trains of full datagrams, each shared among a few relays, which time it. Timing
 // a burst gives the link's width even while the leader shares that link, and the whole run empties a
-// shaper's bucket. No train leaves until the last has arrived, so the leader never waits behind more than
-// one. A policer drops the end of each burst, but so does a wide link with a short queue. So every other
-// attempt spreads its trains out, and only the policer drops those too.
+// shaper's bucket. No train leaves while an earlier one is overdue, so the leader waits behind no more
+// than a round trip's worth. A policer drops the end of each burst, but so does a wide link with a short
+// queue. So every other attempt spreads its trains out, and only the policer drops those too.
 class LinkProver {
  public:
   // `stream_bytes` is the running count of the frames that this encoder has made, and `copies` is how many
@@ -29,27 +30,37 @@ class LinkProver {
   void forget();
   // `own` is this process's stamp now. Returns the uptime at which to call it again, if no answer comes.
   std::optional<Duration> poll(const wire::HeartbeatStamp& own, ServerPort& port);
-  void on_verdict(const wire::LinkVerdict& verdict);
+  void on_verdict(Duration uptime, const wire::LinkVerdict& verdict);
   [[nodiscard]] bool is_in_doubt() const { return !proven_kbps_; }
 
  private:
+  struct Train {
+    wire::HeartbeatStamp stamp;
+    std::vector<std::optional<bool>> was_fast;  // by each judge's word
+
+    // Once enough of them have spoken.
+    [[nodiscard]] std::optional<bool> outcome() const;
+  };
+
   struct Trial {
-    Duration began_at{};
     double kbps = 0;  // the need as it began
     std::vector<Address> judges;
-    wire::LinkTrial datagram;                   // the newest train is copies of it
-    std::size_t sent = 0;                       // of those copies
-    Duration spread{};                          // over which they leave
-    std::vector<std::optional<bool>> was_fast;  // the newest train, by each judge's word
+    wire::LinkTrial datagram;  // the newest train is copies of it
+    std::size_t sent = 0;      // of those copies
+    Duration spread{};         // over which they leave
+    std::deque<Train> unjudged;
+    std::optional<Duration> round_trip;  // of its quickest answer
     int fast_trains = 0;
     int slow_trains = 0;
   };
 
   [[nodiscard]] double needed_kbps() const;
-  void begin(Duration uptime);
+  void begin();
   void plan_train(const wire::HeartbeatStamp& own);
   // Returns the uptime at which more of the train is due, or nothing once it has left.
   std::optional<Duration> send_train(Duration uptime, ServerPort& port);
+  // Returns the uptime until which the next train must wait, if it must.
+  std::optional<Duration> await_trains(Duration uptime);
   void count_train(Duration uptime, bool was_fast);
 
   std::vector<Address> relays_;
@@ -69,11 +80,13 @@ class LinkProver {
 // A relay's side, for one encoder.
 class LinkJudge {
  public:
-  void on_trial(Instant now, const wire::LinkTrial& trial);
-  // Once for each train, when it is whole or overdue.
+  // Each train has one verdict, when it is whole or overdue, or when the next begins.
+  std::optional<wire::LinkVerdict> on_trial(Instant now, const wire::LinkTrial& trial);
   std::optional<wire::LinkVerdict> take_verdict(Instant now);
 
  private:
+  std::optional<wire::LinkVerdict> close_train();
+
   wire::LinkTrial newest_;
   std::vector<Instant> arrivals_;
 };

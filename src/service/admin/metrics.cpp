@@ -1,51 +1,23 @@
 #include "service/admin/metrics.h"
 
-#include <prometheus/metric_family.h>
-#include <prometheus/text_serializer.h>
-
-#include <algorithm>
-#include <limits>
-#include <nlohmann/json.hpp>
-
 #include "service/admin/diagnosis.h"
+#include "service/admin/metric_sheet.h"
 
 namespace holdfast::inline service {
 namespace {
 
-using Labels = std::vector<prometheus::ClientMetric::Label>;
+using Labels = MetricSheet::Labels;
 
-// One byte that is not UTF-8 in one label would make Prometheus drop the whole scrape.
-std::string as_utf8(const std::string& text) {
-  using nlohmann::json;
-  return json::parse(json(text).dump(-1, ' ', false, json::error_handler_t::replace)).get<std::string>();
-}
-
-class Sheet {
+class Sheet : public MetricSheet {
  public:
   Sheet(const std::string& role, const std::string& stream,
-        const std::function<std::vector<Figure>()>& figures) {
-    add("build_info", "The server's role and versions", 1,
-        {{"role", role},
-         {"stream", stream},
-         {"version", HOLDFAST_VERSION},
-         {"protocol", std::to_string(kFleetProtocolVersion)}});
+        const std::function<std::vector<Figure>()>& figures)
+      : MetricSheet(role, stream) {
     if (!figures) return;
     for (const Figure& figure : figures()) {
       add(figure.name, figure.help, figure.value,
           figure.label.empty() ? Labels{} : Labels{{figure.label, figure.label_value}});
     }
-  }
-
-  template <typename Number>
-  void add(const std::string& name, const std::string& help, Number value, Labels labels = {}) {
-    const std::string full_name = "holdfast_" + name;
-    auto family = std::ranges::find(families_, full_name, &prometheus::MetricFamily::name);
-    if (family == families_.end()) {
-      using enum prometheus::MetricType;
-      family = families_.insert(family, {full_name, help, name.ends_with("_total") ? Counter : Gauge});
-    }
-    const auto number = static_cast<double>(value);
-    family->metric.push_back({.label = std::move(labels), .counter = {number}, .gauge = {number}});
   }
 
   void add_load(const std::string& prefix, const Load& load, const Labels& labels = {}) {
@@ -65,11 +37,6 @@ class Sheet {
     labels.push_back({"limit", std::string(limit_name(capacity.limit))});
     add(name, "How many viewers the relay can carry, and the limit in force", capacity.seats, labels);
   }
-
-  [[nodiscard]] std::string text() const { return prometheus::TextSerializer().Serialize(families_); }
-
- private:
-  std::vector<prometheus::MetricFamily> families_;
 };
 
 void add_encoders(Sheet& sheet, const FleetWatch& watch) {
@@ -102,16 +69,10 @@ void add_sound(Sheet& sheet, const SoundReading& sound) {
             sound.state == SoundState::kAbsent);
 }
 
-void add_verdict(Sheet& sheet, const Finding& finding) {
-  constexpr std::array kValues{0.0, std::numeric_limits<double>::quiet_NaN(), 1.0, 2.0};
-  sheet.add("trouble", "The fleet page's verdict: 0 good, 1 warning, 2 bad, NaN unknown",
-            kValues.at(raw(finding.level)), {{"area", std::string(finding.area)}});
-}
-
 void add_relays(Sheet& sheet, const Diagnosis& diagnosis) {
   for (const RelayVerdict& verdict : diagnosis.relays) {
     const wire::RelayHeartbeat& heartbeat = verdict.relay->heartbeat;
-    const Labels labels{{"relay", std::to_string(raw(heartbeat.relay))}, {"site", as_utf8(heartbeat.site)}};
+    const Labels labels{{"relay", std::to_string(raw(heartbeat.relay))}, {"site", heartbeat.site}};
     sheet.add("fleet_relay_missing", "1 if the fleet should have the relay, and it does not serve",
               verdict.is_missing, labels);
     if (!verdict.relay->is_present()) continue;
@@ -138,7 +99,7 @@ std::string encoder_metrics(const std::string& stream, const FleetWatch& watch, 
   sheet.add("key_frames_total", "Key frames made, shared and join keys alike", status.keys);
   sheet.add("reports_total", "Reports heard from relays", status.reports);
   sheet.add("fleet_relays", "Relays attached", watch.hosts().totals().attached);
-  const Census& census = watch.census();
+  const Census& census = watch.latest().audience;
   sheet.add_load("fleet", {.members = census.members,
                            .guests = census.guests(),
                            .free_seats = static_cast<std::uint32_t>(watch.latest().free_seats),
@@ -150,8 +111,8 @@ std::string encoder_metrics(const std::string& stream, const FleetWatch& watch, 
   add_encoders(sheet, watch);
   add_sound(sheet, watch.encoders().sound());
   add_relays(sheet, diagnosis);
-  add_verdict(sheet, diagnosis.students);
-  for (const Finding& finding : diagnosis.findings) add_verdict(sheet, finding);
+  sheet.add_verdict(diagnosis.students);
+  for (const Finding& finding : diagnosis.findings) sheet.add_verdict(finding);
   // The session of a relay that has restarted outlives it for a while.
   std::map<RelayId, ChildStatus> branches;
   for (const ChildStatus& child : status.children) {
@@ -159,7 +120,7 @@ std::string encoder_metrics(const std::string& stream, const FleetWatch& watch, 
     if (child.counted || !kept.counted) kept = child;
   }
   for (const auto& [id, child] : branches) {
-    const Labels labels{{"relay", std::to_string(raw(child.relay))}, {"site", as_utf8(child.site)}};
+    const Labels labels{{"relay", std::to_string(raw(child.relay))}, {"site", child.site}};
     sheet.add_load("branch", child.load, labels);
     sheet.add("branch_round_trip_seconds", "From the encoder to the relay", to_seconds(child.round_trip),
               labels);
@@ -171,7 +132,7 @@ std::string encoder_metrics(const std::string& stream, const FleetWatch& watch, 
 std::string relay_metrics(const std::string& stream, const RelayHooks& hooks) {
   const RelayStatus status = hooks.status();
   Sheet sheet("relay", stream, hooks.figures);
-  sheet.add("relay_attached", "1 while it hears its parent", status.attached);
+  if (!hooks.is_of_campus) sheet.add("relay_attached", "1 while it hears its parent", status.attached);
   sheet.add("relay_draining", "1 once it has been told to drain", status.draining);
   sheet.add("relay_children", "Relays that it feeds", status.children);
   sheet.add("relay_connections", "Viewers' connections, standbys included", status.connections);

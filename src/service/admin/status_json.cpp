@@ -14,7 +14,6 @@ using nlohmann::json;
 
 constexpr std::array kSourceNames{"not_started", "live", "disconnected", "ended"};
 constexpr std::array kSoundNames{"unknown", "heard", "silent", "absent"};
-constexpr std::array kLevelNames{"good", "unknown", "warning", "bad"};
 
 double to_tenths(double value) {
   return std::round(value * 10) / 10;
@@ -132,9 +131,9 @@ json describe(const std::deque<LectureSample>& history) {
                       {"common_age_ms", sample.output.common_age / 1ms},
                       {"anchors", sample.output.made.anchors},
                       {"keys", sample.output.made.keys}};
-    const json viewers{{"members", sample.relays.census.members},
-                       {"guests", sample.relays.census.guests()},
-                       {"lossy", sample.relays.census.on_poor_links},
+    const json viewers{{"members", sample.audience.members},
+                       {"guests", sample.audience.guests()},
+                       {"lossy", sample.audience.on_poor_links},
                        {"freezes", sample.relays.freezes},
                        {"refusals", sample.relays.refusals}};
     for (const auto& [name, value] : stream.items())
@@ -167,7 +166,8 @@ std::string encoder_status_json(const std::string& stream, const FleetWatch& wat
            {"encoder", describe_encoders(watch, hooks)},
            {"challenge", challenge},
            {"sound", describe(watch.encoders().sound())},
-           {"fleet", describe(watch.census(), watch.hosts().totals().attached, watch.latest().free_seats)},
+           {"fleet",
+            describe(watch.latest().audience, watch.hosts().totals().attached, watch.latest().free_seats)},
            {"anchors", watch.totals().anchors},
            {"keys", watch.totals().keys},
            {"freezes", watch.totals().freezes},
@@ -184,12 +184,36 @@ std::string encoder_status_json(const std::string& stream, const FleetWatch& wat
   return finish(std::move(all), stream, status.source, watch.latest().output.common_age);
 }
 
+std::string lecture_summary_json(const std::string& stream, const FleetWatch& watch, Instant now) {
+  const EncoderStatus& status = watch.encoders().status();
+  const Diagnosis diagnosis = diagnose(watch);
+  json all{
+      {"leads", watch.encoders().leads()},
+      {"term", raw(status.term)},
+      {"servers_well", diagnosis.are_servers_well},
+      {"has_begun", status.has_begun || watch.latest().source > SourceState::kNotStarted},
+      {"oldest_news_ms", (std::max(now, watch.now()) - watch.all_heard_since()) / 1ms},
+      {"viewers", why_viewers_are_unknown(watch).empty() ? json(watch.latest().audience.viewers) : json()},
+      {"freezes", watch.totals().freezes},
+      {"refusals", watch.totals().refusals},
+      {"findings", json::array({describe(diagnosis.students)})},
+      {"ailing_relays", json::array()}};
+  for (const Finding& finding : diagnosis.findings) all["findings"].push_back(describe(finding));
+  for (const RelayVerdict& verdict : diagnosis.relays) {
+    if (!verdict.goes_on() || verdict.finding.level < Level::kWarning) continue;
+    all["ailing_relays"].push_back({{"id", raw(verdict.relay->heartbeat.relay)},
+                                    {"state", verdict.state},
+                                    {"finding", describe(verdict.finding)}});
+  }
+  return finish(std::move(all), stream, status.source, watch.latest().output.common_age);
+}
+
 std::string_view why_unready(const RelayHooks& relay) {
   if (relay.is_hung()) return "its main thread is stuck";
   const RelayStatus status = relay.status();
   if (status.draining) return "draining";
   if (relay.has_lapsed_certificate()) return "its certificate has expired, or has not begun";
-  if (status.attached) return "";
+  if (status.attached || relay.is_of_campus) return "";
   if (status.rejection == RefusalReason::kVersion)
     return "refused by the encoder, which speaks another protocol version";
   if (status.rejection == RefusalReason::kUnknownStream)
@@ -202,6 +226,7 @@ std::string relay_status_json(const std::string& stream, const RelayHooks& relay
   return finish({{"role", "relay"},
                  {"id", raw(relay.id)},
                  {"life", life},
+                 {"of_campus", relay.is_of_campus},
                  {"why_unready", why_unready(relay)},
                  {"attached", status.attached},
                  {"draining", status.draining},

@@ -11,6 +11,8 @@ namespace holdfast::inline service {
 std::string encoder_status_json(const std::string& stream, const FleetWatch& watch, const EncoderHooks& hooks,
                                 const std::string& challenge, Instant now = kLongAgo);
 std::string relay_status_json(const std::string& stream, const RelayHooks& relay, const std::string& life);
+// What GET /summary gives: the little that a campus's page needs of each lecture.
+std::string lecture_summary_json(const std::string& stream, const FleetWatch& watch, Instant now = kLongAgo);
 
 // Why a relay should get no viewers now, in a few words. Empty if it is ready.
 std::string_view why_unready(const RelayHooks& relay);

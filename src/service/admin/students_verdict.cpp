@@ -64,7 +64,7 @@ std::string_view why_viewers_are_unknown(const FleetWatch& watch) {
 }
 
 Finding judge_students(const FleetWatch& watch) {
-  const std::uint32_t viewers = watch.census().viewers;
+  const std::uint32_t viewers = watch.latest().audience.viewers;
   Finding finding{"students", kGood,
                   viewers == 0 ? "Nobody is watching." : count_of(viewers, "viewer") + '.'};
   if (const std::string_view cause = why_viewers_are_unknown(watch); !cause.empty()) {

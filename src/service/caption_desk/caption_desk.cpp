@@ -41,7 +41,7 @@ CaptionDesk::CaptionDesk(const AccessSettings& access, std::function<void()> wak
 void CaptionDesk::reload(const AccessSettings& access) {
   const std::scoped_lock lock(mutex_);
   token_ = access.caption_token;
-  asks_for_tickets_ = !access.signing_keys.empty();
+  asks_for_tickets_ = access.asks_for_tickets();
 }
 
 CaptionDesk::Answer CaptionDesk::answer(Instant now, const HttpRequest& request) {
@@ -68,7 +68,9 @@ CaptionDesk::Answer CaptionDesk::counted(Answer answer) {
 std::optional<CaptionDesk::Answer> CaptionDesk::check_credential(const HttpRequest& request) const {
   if (!token_.empty()) {
     if (same_secret(request.credential("Bearer"), token_)) return std::nullopt;
-    return Answer{401, "Captions need access.caption_token, as a bearer token."};
+    return Answer{401,
+                  "Captions need access.caption_token, or on a campus the token of an open lecture, as a "
+                  "bearer token."};
   }
   if (!asks_for_tickets_ && request.header("origin").empty()) return std::nullopt;
   return Answer{403, "This relay takes no captions until the operator sets access.caption_token."};
@@ -143,6 +145,11 @@ std::vector<wire::CaptionLine> CaptionDesk::take_lines(Instant now, const IsOver
 void CaptionDesk::on_came_back(std::uint64_t line) {
   const std::scoped_lock lock(mutex_);
   if (const auto post = posts_.find(line); post != posts_.end()) post->second.came_back = true;
+}
+
+bool CaptionDesk::is_opened_by(const HttpRequest& request) const {
+  const std::scoped_lock lock(mutex_);
+  return !check_credential(request);
 }
 
 std::uint64_t CaptionDesk::refusals() const {

@@ -35,6 +35,7 @@ class CaptionDesk {
   // that has not come back and whose last line is overtaken.
   std::vector<wire::CaptionLine> take_lines(Instant now, const IsOvertaken& is_overtaken = {});
   void on_came_back(std::uint64_t line);
+  [[nodiscard]] bool is_opened_by(const HttpRequest& request) const;
   [[nodiscard]] std::uint64_t refusals() const;
 
  private:

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "service/settings/control_settings.h"
+#include "service/settings/pool_settings.h"
 #include "service/settings/settings.h"
 
 namespace holdfast::inline service {
@@ -10,6 +11,9 @@ namespace holdfast::inline service {
 void require_fit(const EncoderSettings& settings);
 void require_fit(const RelaySettings& settings);
 void require_fit(const ControlSettings& settings);
+void require_fit(const AgentSettings& settings);
+void require_fit(const IngestSettings& settings);
+void require_fit(const RecorderSettings& settings);
 
 // Those with no [relays.N] section.
 std::vector<std::uint32_t> unlisted_voters(const EncoderSettings& settings);

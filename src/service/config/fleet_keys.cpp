@@ -27,12 +27,23 @@ std::vector<Key> bind_fleet_keys(Settings& settings) {
       {"access", "platform_audience", &access.platform_audience},
       {"access", "max_devices", &access.max_devices, kAny, "", 1, 1000},
       {"access", "visit_hours", &access.visit_hours, kAny, "", 1, 168},
+      {"access", "revoked", &access.revoked, kId},
       {"access", "caption_token", &access.caption_token, kSecret},
 
-      {"control", "address", &settings.control.server.admin_listen, kListen,
-       "HOST:PORT of the control service"},
+      {"control", "address", &relay.server.control, kPeer, "HOST:PORT of each control host, with commas"},
+      {"control", "public_keys", &relay.server.control_keys, kPublicKey},
+      {"control", "listen", &settings.control.server.admin_listen, kListen,
+       "HOST:PORT for hosts and operators; by default the first address"},
+      {"control", "signing_keys", &settings.control.signing_keys, kSecret},
       {"control", "token", &settings.control.token, kSecret},
-      {"control", "database", &settings.control.database, kPath, "The SQLite file of the timetable"},
+      {"control", "database", &settings.control.database, kPath},
+      {"control", "attendance_days", &settings.control.attendance_days, kAny, "", 0, 3660},
+
+      {"lti", "issuer", &settings.control.lti.issuer},
+      {"lti", "client_id", &settings.control.lti.client_id},
+      {"lti", "deployments", &settings.control.lti.deployments},
+      {"lti", "auth_url", &settings.control.lti.auth_url, kSecureUrl},
+      {"lti", "keys_url", &settings.control.lti.keys_url, kSecureUrl},
   };
 }
 

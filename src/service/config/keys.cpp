@@ -16,6 +16,7 @@ namespace {
 
 constexpr std::size_t kLongestLabel = 63;
 constexpr std::size_t kMostVoters = 9;
+constexpr std::size_t kMostControlHosts = 5;
 
 void require(bool holds, const std::string& cause) {
   if (!holds) throw std::invalid_argument(cause);
@@ -30,6 +31,13 @@ void check_address(Form form, std::string_view text) {
   if (form == Form::kListen) return;
   require(place->port != 0, "needs a port other than 0");
   require(!is_wildcard(*place), "needs an address that others can reach, and not a wildcard");
+}
+
+void check_secure_url(std::string_view text) {
+  const auto site = parse_page_url(text.substr(0, text.find('/', std::string_view("https://").size())));
+  require(site && (text.starts_with("https:") || is_loopback(*site)) &&
+              text.find_first_of(" #") == std::string_view::npos,
+          "must be a whole https:// address");
 }
 
 // A phrase may be a secret too, and so may random punctuation, so only whole keys in hex or base64 count.
@@ -68,6 +76,14 @@ void check_form(Form form, std::string_view text) {
       require(!has_two_secrets(text),
               R"(has two secrets in one pair of quotes; a list is written ["one", "two"])");
       break;
+    case Form::kPublicKey:
+      require(text.size() == 64 && std::ranges::all_of(text, [](unsigned char c) { return isxdigit(c); }),
+              "must be 64 hexadecimal digits, as `holdfast secret --pair` prints them");
+      break;
+    case Form::kId:
+      require(text.size() == 16 && std::ranges::all_of(text, [](unsigned char c) { return isxdigit(c); }),
+              "must be 16 hexadecimal digits, as `holdfast revoke` prints them");
+      break;
     case Form::kListen:
     case Form::kPeer:
     case Form::kAdvertised:
@@ -75,6 +91,9 @@ void check_form(Form form, std::string_view text) {
       break;
     case Form::kUrl:
       if (const auto url = parse_page_url(text); !url) throw std::invalid_argument(url.error());
+      break;
+    case Form::kSecureUrl:
+      check_secure_url(text);
       break;
     case Form::kLevel:
       require(text == "debug" || text == "info" || text == "warn" || text == "error" || text == "off",
@@ -100,6 +119,8 @@ std::vector<Key> bind_keys(Settings& settings) {
   std::vector<Key> keys = bind_fleet_keys(settings);
   std::ranges::copy(bind_encoder_keys(settings.encoder), std::back_inserter(keys));
   std::ranges::copy(bind_relay_keys(settings.relay), std::back_inserter(keys));
+  std::ranges::copy(bind_pool_keys(settings.agent, settings.ingest), std::back_inserter(keys));
+  std::ranges::copy(bind_recorder_keys(settings.recorder), std::back_inserter(keys));
   return keys;
 }
 
@@ -183,7 +204,10 @@ void Key::set_ids(const std::vector<double>& numbers) const {
 
 void Key::set_list(const std::vector<std::string>& texts) const {
   for (const std::string& text : texts) check_form(form, text);
-  if (form == Form::kPeer) {
+  if (form == Form::kPeer && section == "control") {
+    require(!texts.empty() && texts.size() <= kMostControlHosts,
+            fmt::format("must name 1 to {} hosts", kMostControlHosts));
+  } else if (form == Form::kPeer) {
     require(texts.size() == 1 || texts.size() == 2, "must name one encoder or two");
     require(texts.size() == 1 || parse_host_port(texts.front()) != parse_host_port(texts.back()),
             "names one encoder twice");

@@ -6,6 +6,8 @@
 #include <vector>
 
 #include "service/settings/control_settings.h"
+#include "service/settings/pool_settings.h"
+#include "service/settings/recorder_settings.h"
 #include "service/settings/settings.h"
 
 namespace holdfast::inline service {
@@ -16,6 +18,9 @@ struct Settings {
   EncoderSettings encoder;
   RelaySettings relay;
   ControlSettings control;
+  AgentSettings agent;
+  IngestSettings ingest;
+  RecorderSettings recorder;
 };
 
 // What a value must look like, beyond its type.
@@ -24,12 +29,15 @@ enum class Form : std::uint8_t {
   kName,
   kLabel,
   kSecret,
+  kPublicKey,
+  kId,
   kPath,
   kInput,  // a path, a URL or a device
   kListen,
   kPeer,
   kAdvertised,
   kUrl,
+  kSecureUrl,  // with any path
   kLevel
 };
 
@@ -62,12 +70,11 @@ struct Key {
 // Every key, bound to its field of `settings`. Those of [fleet] that both servers read are bound to the
 // relay's copy.
 std::vector<Key> bind_keys(Settings& settings);
-// Its parts: [fleet], [access] and [control], [encoder], and [relay].
+// Its parts: [fleet], [access] and [control], [encoder], [relay], [agent] and [ingest], and [recorder].
 std::vector<Key> bind_fleet_keys(Settings& settings);
 std::vector<Key> bind_encoder_keys(EncoderSettings& encoder);
 std::vector<Key> bind_relay_keys(RelaySettings& relay);
-// Those of [streams.NAME]. Its stream shares nothing that clear_stream() takes out.
-std::vector<Key> bind_stream_keys(Settings& settings);
-void clear_stream(Settings& settings);
+std::vector<Key> bind_pool_keys(AgentSettings& agent, IngestSettings& ingest);
+std::vector<Key> bind_recorder_keys(RecorderSettings& recorder);
 
 }  // namespace holdfast::inline service

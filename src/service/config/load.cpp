@@ -9,6 +9,7 @@
 #include <charconv>
 #include <fstream>
 
+#include "core/base/tight_booking.h"
 #include "service/config/dotted_keys.h"
 #include "service/config/neighbours.h"
 #include "service/config/sizing.h"
@@ -20,7 +21,6 @@ namespace holdfast::inline service {
 namespace {
 
 constexpr std::size_t kMaxFileBytes = std::size_t{1} << 20;
-constexpr std::size_t kMaxStreams = 256;
 
 // Puts `where` in front of what `apply` throws.
 template <typename Apply>
@@ -78,6 +78,9 @@ std::string explain(const toml::parse_error& error, std::string_view text) {
 struct Reader {
   std::optional<std::uint32_t> relay;
   std::optional<std::uint32_t> encoder;
+  std::optional<std::uint32_t> agent;
+  std::optional<std::uint32_t> ingest;
+  std::optional<std::uint32_t> recorder;
 };
 
 class ConfigFile {
@@ -98,16 +101,18 @@ class ConfigFile {
     }
     relays_ = list_servers(root_, "relay", 0, UINT32_MAX - 1);
     encoders_ = list_servers(root_, "encoder", 1, 2);
-    list_streams();
+    agents_ = list_servers(root_, "agent", 1, kMaxPoolHostId);
+    ingests_ = list_servers(root_, "ingest", 1, kMaxPoolHostId);
+    recorders_ = list_servers(root_, "recorder", 1, kMaxPoolHostId);
   }
 
   [[nodiscard]] const Servers& relays() const { return relays_; }
-  [[nodiscard]] const std::map<std::string, const toml::table*>& streams() const { return streams_; }
+  [[nodiscard]] const Servers& recorders() const { return recorders_; }
 
   void apply(const std::vector<Key>& keys, const Reader& reader) const {
     for (const std::string_view section : kSections) {
       const toml::table* table = root_[section].as_table();
-      if (table != nullptr && section != "relays" && section != "encoders" && section != "streams")
+      if (table != nullptr && (section == "access" || !section.ends_with('s')))
         apply(keys, *table, section, section);
     }
     if (reader.relay && relays_.contains(*reader.relay)) {
@@ -116,33 +121,35 @@ class ConfigFile {
     if (const auto own = encoders_.find(reader.encoder.value_or(1)); own != encoders_.end()) {
       apply(keys, *own->second, "encoder", fmt::format("encoders.{}", own->first));
     }
+    if (const auto own = agents_.find(reader.agent.value_or(0)); own != agents_.end())
+      apply(keys, *own->second, "agent", fmt::format("agents.{}", own->first));
+    if (const auto own = ingests_.find(reader.ingest.value_or(1)); own != ingests_.end())
+      apply(keys, *own->second, "ingest", fmt::format("ingests.{}", own->first));
+    if (const auto own = recorders_.find(reader.recorder.value_or(0)); own != recorders_.end())
+      apply(keys, *own->second, "recorder", fmt::format("recorders.{}", own->first));
   }
 
-  // In place of all that the rest of the file says of a stream and its encoders.
-  void apply_stream(Settings& settings, const std::string& name, const Reader& reader) const {
-    clear_stream(settings);
-    const toml::table& table = *streams_.at(name);
-    const std::string title = "streams." + name;
-    apply(bind_stream_keys(settings), table, "streams", title);
-    const Servers encoders = list_servers(table, "encoder", 1, 2);
-    if (const auto own = encoders.find(reader.encoder.value_or(1)); own != encoders.end())
-      apply(bind_keys(settings), *own->second, "encoder", fmt::format("{}.encoders.{}", title, own->first));
-    if (settings.relay.encoders.empty()) {
-      throw std::invalid_argument(
-          fmt::format("{}: [{}] needs encoder, where relays reach its encoders", path_.string(), title));
+  void check_pool_hosts() const {
+    Settings unused;
+    for (const auto& [id, table] : agents_) apply(bind_keys(unused), {.agent = id});
+    for (const auto& [id, table] : ingests_) apply(bind_keys(unused), {.ingest = id});
+  }
+
+  [[nodiscard]] std::vector<std::string> hosts() const {
+    std::vector<std::string> names;
+    for (const auto& [kind, servers] : {std::pair{"relay", &relays_},
+                                        {"agent", &agents_},
+                                        {"ingest", &ingests_},
+                                        {"recorder", &recorders_}}) {
+      for (const auto& [id, table] : *servers) names.push_back(fmt::format("{}-{}", kind, id));
     }
-    for (const std::uint32_t relay : settings.relay.carriers) {
-      if (!relays_.contains(relay)) {
-        throw std::invalid_argument(
-            fmt::format("{0}: {1}.relays names relay {2}, which has no [relays.{2}] section", path_.string(),
-                        title, relay));
-      }
-    }
+    return names;
   }
 
  private:
-  static constexpr std::array<std::string_view, 8> kSections{"fleet",    "access", "control", "encoder",
-                                                             "encoders", "relay",  "relays",  "streams"};
+  static constexpr std::array<std::string_view, 14> kSections{
+      "fleet",  "access", "lti",    "control", "encoder", "encoders", "relay",
+      "relays", "agent",  "agents", "ingest",  "ingests", "recorder", "recorders"};
 
   [[nodiscard]] std::string read() const {
     std::ifstream stream(path_, std::ios::binary);
@@ -170,21 +177,6 @@ class ConfigFile {
         may_be_secret(key.str()) ? "this name (not shown, since it may be a secret)" : one_line(name));
   }
 
-  void list_streams() {
-    const toml::table* sections = root_["streams"].as_table();
-    if (sections == nullptr) return;
-    for (const auto& [name, node] : *sections) {
-      at(where(name, fmt::format("streams.{}", name.str())), [&, text = name.str(), table = node.as_table()] {
-        if (table == nullptr) throw std::invalid_argument("must be a section, as in [streams.algebra]");
-        if (streams_.size() == kMaxStreams)
-          throw std::invalid_argument(fmt::format("is more than {} streams", kMaxStreams));
-        std::string checked;
-        Key{.field = &checked, .form = Form::kName}.set(text);
-        streams_[checked] = table;
-      });
-    }
-  }
-
   [[nodiscard]] Servers list_servers(const toml::table& parent, std::string_view role, std::uint32_t least,
                                      std::uint32_t most) const {
     Servers servers;
@@ -206,7 +198,6 @@ class ConfigFile {
   void apply(const std::vector<Key>& keys, const toml::table& table, std::string_view section,
              std::string_view title) const {
     for (const auto& [name, node] : table) {
-      if (section == "streams" && name.str() == "encoders" && node.is_table()) continue;
       at(where(name, fmt::format("{}.{}", title, name.str())),
          [&, key = name.str(), &value = node] { assign(find_key(keys, section, key), value); });
     }
@@ -250,7 +241,8 @@ class ConfigFile {
   [[nodiscard]] std::string text_of(const Key& key, const toml::node& value) const {
     if (!value.is_string()) throw std::invalid_argument("must be text in quotes");
     const std::string& text = value.as_string()->get();
-    const bool is_path = key.form == Form::kPath || (key.form == Form::kInput && names_a_file(text));
+    const bool is_path = (key.form == Form::kPath && text.find("://") == std::string::npos) ||
+                         (key.form == Form::kInput && names_a_file(text));
     return is_path && !text.empty() ? (path_.parent_path() / text).string() : text;
   }
 
@@ -265,7 +257,9 @@ class ConfigFile {
   toml::table root_;
   Servers relays_;
   Servers encoders_;
-  std::map<std::string, const toml::table*> streams_;
+  Servers agents_;
+  Servers ingests_;
+  Servers recorders_;
 };
 
 void apply_overrides(const std::vector<Key>& keys, const Sources& sources) {
@@ -295,52 +289,41 @@ std::string default_state_dir(const Sources& sources) {
   return is_on_no_disk ? "" : file + ".state";
 }
 
+// With no certificate beyond loopback, a proxy ends TLS.
+std::string url_of(const RecorderSettings& recorder) {
+  const std::string& named = recorder.advertise.empty() ? recorder.listen : recorder.advertise;
+  const HostPort listen = parse_host_port(recorder.listen).value();
+  const HostPort place = parse_advertised(named, listen.port).value_or(listen);
+  return (recorder.certificate.empty() && is_loopback(place) ? "http://" : "https://") +
+         format_host_port(place);
+}
+
 Settings merge(const ConfigFile& file, const Sources& sources, const Reader& reader) {
   Settings settings;
   const std::vector<Key> keys = bind_keys(settings);
   settings.encoder.max_mbps = 0;  // until it is set, or chosen to suit the fleet
   file.apply(keys, reader);
   apply_overrides(keys, sources);
-  if (const std::string stream = settings.relay.server.stream; file.streams().contains(stream)) {
-    file.apply_stream(settings, stream, reader);
-    apply_overrides(keys, sources);
-  }
   settings.relay.class_size = settings.class_size;
   if (settings.relay.server.state_dir.empty()) settings.relay.server.state_dir = default_state_dir(sources);
   settings.relay.id = reader.relay;
-  settings.relay.page_url = settings.url;
+  settings.relay.access.control_keys = settings.relay.server.control_keys;
+  settings.relay.page_url = settings.control.page_url = settings.url;
   settings.encoder.id = reader.encoder;
   settings.encoder.encoders = settings.relay.encoders;
   ServerSettings shared = settings.relay.server;
   shared.admin_listen = settings.encoder.server.admin_listen;
   settings.encoder.server = shared;
   shared.admin_listen = settings.control.server.admin_listen;
+  if (shared.admin_listen.empty() && shared.is_of_campus()) shared.admin_listen = shared.control.front();
   settings.control.server = shared;
+  shared.admin_listen.clear();
+  settings.agent.server = settings.ingest.server = settings.recorder.server = shared;
+  settings.recorder.access = settings.relay.access;
+  settings.recorder.url = url_of(settings.recorder);
+  if (settings.recorder.dir.empty() && !shared.state_dir.empty())
+    settings.recorder.dir = fmt::format("{}/recorder-{}", shared.state_dir, reader.recorder.value_or(1));
   return settings;
-}
-
-std::vector<StreamSettings> read_streams(const ConfigFile& file) {
-  std::vector<StreamSettings> streams;
-  for (const auto& [name, table] : file.streams()) {
-    Settings settings;
-    for (const std::uint32_t encoder : {1, 2}) file.apply_stream(settings, name, {.encoder = encoder});
-    const RelaySettings& relay = settings.relay;
-    streams.push_back(
-        {name, relay.encoders, relay.carriers, settings.class_size, relay.access.caption_token});
-  }
-  return streams;
-}
-
-// Zero if any class's size is not known.
-std::uint32_t students_in_all(const RelaySettings& relay) {
-  std::uint64_t students = relay.class_size;
-  for (const StreamSettings& other : relay.other_streams)
-    students = students == 0 || other.class_size == 0 ? 0 : students + other.class_size;
-  return static_cast<std::uint32_t>(std::min<std::uint64_t>(students, UINT32_MAX));
-}
-
-bool carries(const RelaySettings& stream, const RelaySettings& relay) {
-  return stream.carriers.empty() || std::ranges::count(stream.carriers, relay.id) > 0;
 }
 
 std::vector<RelaySettings> merge_relays(const ConfigFile& file, const Sources& sources) {
@@ -348,6 +331,21 @@ std::vector<RelaySettings> merge_relays(const ConfigFile& file, const Sources& s
   for (const auto& listed : file.relays())
     relays.push_back(merge(file, sources, {.relay = listed.first}).relay);
   return relays;
+}
+
+void list_recorders(const ConfigFile& file, Settings& settings) {
+  const auto host_in = [](const std::string& place) {
+    return parse_advertised(place, 1).value_or(HostPort()).host;
+  };
+  RelaySettings& relay = settings.relay;
+  const std::string own = host_in(relay.advertise.empty() ? relay.listen : relay.advertise);
+  for (const auto& [id, table] : file.recorders()) {
+    const RecorderSettings recorder = merge(file, {}, {.recorder = id}).recorder;
+    relay.recorders.push_back({id, recorder.address, recorder.url});
+    if (!own.empty() && (own == host_in(recorder.address) || own == host_in(recorder.advertise)))
+      relay.recorders_mbps += recorder.egress_mbps;
+  }
+  settings.recorder.listed = relay.recorders;
 }
 
 }  // namespace
@@ -367,43 +365,37 @@ Settings load_settings(const Sources& sources) {
   const ConfigFile file(sources.file);
   const std::vector<RelaySettings> relays = merge_relays(file, {});
   for (const std::uint32_t encoder : {1, 2}) merge(file, {}, {.encoder = encoder});
+  file.check_pool_hosts();
   Settings overrides;
   apply_overrides(bind_keys(overrides), sources);
-  Settings settings = merge(file, sources, {overrides.relay.id, overrides.encoder.id});
+  Settings settings = merge(file, sources,
+                            {overrides.relay.id, overrides.encoder.id, overrides.agent.id,
+                             overrides.ingest.id, overrides.recorder.id});
+  list_recorders(file, settings);
   for (std::uint32_t id = 1; id <= settings.relay.encoders.size(); ++id) {
     const EncoderSettings encoder = merge(file, sources, {.encoder = id}).encoder;
     settings.relay.encoder_inputs.push_back({encoder.input, encoder.input_passphrase});
   }
   for (const RelaySettings& relay : relays) {
     if (relay.id == settings.relay.id) settings.relay.is_listed = true;
-    if (carries(settings.relay, relay)) {
-      settings.encoder.relays.push_back(
-          {relay.id.value_or(0), relay.site, relay.advertise, !relay.input.empty()});
-    }
+    settings.encoder.relays.push_back(
+        {relay.id.value_or(0), relay.site, relay.advertise, !relay.input.empty()});
     // No file has the pins of a relay's own certificate, but WebSocket needs none.
     if (relay.advertise.empty() || relay.max_viewers == 0) continue;
     const HostPort place =
         parse_advertised(relay.advertise, parse_host_port(relay.listen).value().port).value();
     settings.relay.reachable.push_back({relay.id.value_or(0), relay.site, format_host_port(place)});
   }
-  settings.relay.other_streams = read_streams(file);
-  std::erase_if(settings.relay.other_streams,
-                [&](const StreamSettings& each) { return each.name == settings.relay.server.stream; });
   if (settings.encoder.max_mbps == 0) {
-    settings.encoder.max_mbps = default_cap_mbps(students_in_all(settings.relay),
-                                                 relays.empty() ? std::vector{settings.relay} : relays);
+    const std::vector<RelaySettings> fleet = relays.empty() ? std::vector{settings.relay} : relays;
+    settings.encoder.max_mbps = default_cap_mbps(settings.class_size, fleet);
+    if (!settings.encoder.playout_ms && is_tightly_booked(settings.class_size, fleet))
+      settings.encoder.playout_ms = kTightPlayout / 1ms;
   }
   settings.relay.neighbours = neighbours_of(settings.relay, relays);
+  settings.encoder.witnesses = neighbours_of({}, relays);
   if (settings.encoder.voters.empty()) settings.encoder.voters = spread_voters(settings.encoder.relays);
   return settings;
-}
-
-ControlSettings load_control_settings(const Sources& sources) {
-  Settings settings = load_settings(sources);
-  settings.control.encoders[settings.relay.server.stream] = settings.relay.encoders;
-  for (const StreamSettings& other : settings.relay.other_streams)
-    settings.control.encoders[other.name] = other.encoders;
-  return settings.control;
 }
 
 std::vector<EncoderSettings> load_listed_encoders(const Sources& sources) {
@@ -416,10 +408,12 @@ std::vector<EncoderSettings> load_listed_encoders(const Sources& sources) {
   return encoders;
 }
 
+std::vector<std::string> listed_hosts(const Sources& sources) {
+  return ConfigFile(sources.file).hosts();
+}
+
 std::vector<RelaySettings> load_listed_relays(const Sources& sources) {
-  std::vector<RelaySettings> relays = merge_relays(ConfigFile(sources.file), sources);
-  std::erase_if(relays, [](const RelaySettings& relay) { return !carries(relay, relay); });
-  return relays;
+  return merge_relays(ConfigFile(sources.file), sources);
 }
 
 }  // namespace holdfast::inline service

@@ -23,9 +23,10 @@ std::map<std::string, std::string> read_environment();
 // All throw std::invalid_argument with one line that names the key, where it was set, and the cause.
 // The whole file is checked, whichever relay reads it.
 Settings load_settings(const Sources& sources);
-ControlSettings load_control_settings(const Sources& sources);
 // The settings of each relay that the file lists, by rising id.
 std::vector<RelaySettings> load_listed_relays(const Sources& sources);
+// Each host of a campus that has a section in the file, as "relay-3".
+std::vector<std::string> listed_hosts(const Sources& sources);
 // The settings of each encoder that `fleet.encoder` names.
 std::vector<EncoderSettings> load_listed_encoders(const Sources& sources);
 

@@ -19,7 +19,8 @@ std::vector<Key> bind_relay_keys(RelaySettings& relay) {
       {"relay", "egress_mbps", &relay.egress_mbps, kAny, "What its link can send; without it, at most 1000",
        0.1, 1e6},
       {"relay", "input", &relay.input, kAny, "An SRT listener; what it is sent is copied to each encoder"},
-      {"relay", "threads", &relay.threads, kAny, "Threads that serve viewers", 1, 64},
+      {"relay", "threads", &relay.threads, kAny,
+       "Threads that may serve viewers; default: by its link and its cores", 1, 64},
       {"relay", "drain_timeout_s", &relay.drain_timeout_s, kAny, "The longest that a drain takes", 0, 3600},
   };
 }

@@ -5,48 +5,26 @@
 #include <algorithm>
 #include <cmath>
 
-#include "core/relay/admission/capacity.h"
+#include "control/placement/seats.h"
 #include "transport/net/link_speed.h"
 
 namespace holdfast::inline service {
 namespace {
 
-// Each relay has a parent and a spare one, so on average it feeds two.
-constexpr std::size_t kChildren = 2;
-// Of a campus's viewers, those who lose over 5%.
-constexpr double kLossyShare = 0.2;
-// A player whose spare relays are both full must look for a third.
-constexpr double kSeatsPerStudent = 1.15;
-
-struct Seats {
-  [[nodiscard]] std::uint64_t with_a_relay_lost() const { return total - largest.seats; }
-
-  std::uint64_t total = 0;
-  Capacity largest;
-};
-
 double egress_mbps(const RelaySettings& relay) {
   return relay.egress_mbps > 0 ? relay.egress_mbps : kDefaultEgressMbps;
 }
 
-Seats count_seats(const std::vector<RelaySettings>& relays, double max_mbps) {
-  Seats seats;
-  for (const RelaySettings& relay : relays) {
-    const Capacity own =
-        capacity_of({.max_viewers = relay.max_viewers.value_or(UINT32_MAX),
-                     .cpu_seats = cpu_seats(relay.threads, max_mbps),
-                     .egress_mbps = egress_mbps(relay) / (1 + kLossyShare / kLossyViewersPerEmptySeat),
-                     .stream_cap_mbps = max_mbps,
-                     .children = relays.size() > 1 ? kChildren : 0});
-    seats.total += own.seats;
-    if (seats.total == own.seats || own.seats > seats.largest.seats) seats.largest = own;
-  }
-  return seats;
+FleetSeats count_seats(const std::vector<RelaySettings>& relays, double max_mbps) {
+  std::vector<RelayLimits> limits;
+  for (const RelaySettings& relay : relays)
+    limits.push_back({relay.max_viewers.value_or(UINT32_MAX), egress_mbps(relay), relay.threads.value_or(1)});
+  return control::count_seats(limits, max_mbps);
 }
 
 // The largest relay stands for any that is added, and for the limit in force.
 std::string advise(std::uint32_t class_size, double max_mbps, const std::vector<RelaySettings>& relays) {
-  const Seats seats = count_seats(relays, max_mbps);
+  const FleetSeats seats = count_seats(relays, max_mbps);
   std::vector<std::string> cures;
   for (int tenths = static_cast<int>(max_mbps * 10); tenths / 10.0 >= kLeastDefaultMbps && cures.empty();
        --tenths) {
@@ -70,23 +48,30 @@ std::string advise(std::uint32_t class_size, double max_mbps, const std::vector<
   return fmt::to_string(fmt::join(cures, ", or "));
 }
 
+bool fits_booking(std::uint32_t class_size, const std::vector<RelaySettings>& relays, double mbps) {
+  if (class_size > 0) {
+    return static_cast<double>(count_seats(relays, mbps).with_a_relay_lost()) >=
+           kSeatsPerStudent * class_size;
+  }
+  return std::ranges::all_of(relays, [&](const RelaySettings& relay) {
+    return relay.max_viewers && link_seats(egress_mbps(relay), mbps, *relay.max_viewers);
+  });
+}
+
 }  // namespace
 
 double default_cap_mbps(std::uint32_t class_size, const std::vector<RelaySettings>& relays) {
-  return core::default_cap_mbps([&](double mbps) {
-    if (class_size > 0) {
-      return static_cast<double>(count_seats(relays, mbps).with_a_relay_lost()) >=
-             kSeatsPerStudent * class_size;
-    }
-    return std::ranges::all_of(relays, [&](const RelaySettings& relay) {
-      return relay.max_viewers && link_seats(egress_mbps(relay), mbps, *relay.max_viewers);
-    });
-  });
+  return core::default_cap_mbps([&](double mbps) { return fits_booking(class_size, relays, mbps); });
+}
+
+bool is_tightly_booked(std::uint32_t class_size, const std::vector<RelaySettings>& relays) {
+  return class_size > 0 && !fits_booking(class_size, relays, kLeastDefaultMbps) &&
+         count_seats(relays, kDefaultMaxMbps).total < class_size;
 }
 
 Sizing size_fleet(std::uint32_t class_size, double max_mbps, const std::vector<RelaySettings>& relays) {
   using enum Sizing::Fit;
-  const Seats seats = count_seats(relays, max_mbps);
+  const FleetSeats seats = count_seats(relays, max_mbps);
   const std::string count =
       fmt::format("the fleet seats {} at {:g} Mbit/s, and {} with its largest relay lost", seats.total,
                   max_mbps, seats.with_a_relay_lost());

@@ -19,6 +19,8 @@ struct Sizing {
 // The cap for an encoder that is given none: the highest at which the class fits with the largest relay lost
 // and some seats to spare, or with no class size, at which each relay's link carries its `max_viewers`.
 double default_cap_mbps(std::uint32_t class_size, const std::vector<RelaySettings>& relays);
+// The class does not fit so at any cap, and is large enough to crowd the links.
+bool is_tightly_booked(std::uint32_t class_size, const std::vector<RelaySettings>& relays);
 
 Sizing size_fleet(std::uint32_t class_size, double max_mbps, const std::vector<RelaySettings>& relays);
 Sizing size_fleet(const Sources& sources);

@@ -8,8 +8,10 @@
 
 #include <algorithm>
 #include <functional>
+#include <ranges>
 #include <sstream>
 
+#include "control/bulletin/control_key.h"
 #include "core/base/terms.h"
 #include "service/access/secrets.h"
 #include "service/config/load.h"
@@ -74,6 +76,50 @@ admin_listen = "127.0.0.1:7402"
 # Its link is taken to carry 1000 Mbit/s, which is up to 250 viewers. Say so if it carries more.
 # egress_mbps = 10000
 # max_viewers = 500
+)";
+
+constexpr std::string_view kControlHead =
+    "# A Holdfast campus, for its control hosts alone: whoever has this file can sign students' links.\n";
+constexpr std::string_view kHostsHead =
+    "# A Holdfast campus, for every host but the control hosts. It holds secrets, so keep it from "
+    "students.\n";
+
+constexpr std::string_view kCampusTemplate =
+    R"(# HOLDFAST_SECTION_KEY variables and flags override it. A relative path starts from this file's folder.
+
+[fleet]
+# The one address that students open. Any relay, or a name for several, will do.
+url = {url}
+# Servers take nothing from a server that lacks this.
+secret = "{secret}"
+# Opens the fleet page (as the password, with any user name), the metrics and `holdfast status`.
+admin_token = "{admin_token}"
+
+# What all agents have in common. Each key may be set again under [agents.ID].
+[agent]
+# How many lectures a host can encode at once. By default it is one for two cores.
+# max_leaders = 8
+
+# What all relays have in common. Each key may be set again under [relays.ID].
+[relay]
+admin_listen = "127.0.0.1:7402"
+{transport}
+# A relay's link is taken to carry 1000 Mbit/s, which is up to 250 viewers. Say so if it carries more.
+# egress_mbps = 10000
+{hosts}
+[control]
+address = [{addresses}]
+# Hosts follow the plans, and relays take the links, that one of these keys has signed.
+public_keys = ["{public_key}"]
+)";
+
+constexpr std::string_view kControlKeys = R"(listen = {listen}
+# The first signs.
+signing_keys = ["{signing_key}"]
+# Lets its holder change the timetable and make links.
+token = "{token}"
+# Without it the timetable is a SQLite file in fleet.state_dir.
+{database}
 )";
 
 constexpr std::string_view kWithCertificate = R"(# Servers reach each other here, on UDP.
@@ -145,6 +191,107 @@ std::string voters_lines(std::size_t relay_count) {
       fmt::join(spread_voters(relays), ", "));
 }
 
+std::vector<HostPort> places_of(std::string_view flag, const std::vector<std::string>& texts,
+                                std::uint16_t default_port) {
+  std::vector<HostPort> places;
+  for (const std::string& text : texts) {
+    const HostPort place = place_of(flag, text, default_port);
+    if (std::ranges::count(places, place) > 0)
+      throw std::invalid_argument(fmt::format("{}: {} is given twice", flag, text));
+    places.push_back(place);
+  }
+  return places;
+}
+
+std::string url_of(const FleetPlan& plan, const HostPort& relay) {
+  std::string url = (is_loopback(relay) ? "http://" : "https://") + format_host_port(relay);
+  if (!is_loopback(relay) && url.ends_with(":443")) url.resize(url.rfind(':'));
+  if (!plan.url.empty()) url = plan.url;
+  load_settings({.flags = {{"fleet.stream", plan.stream}, {"fleet.url", url}}});
+  return url;
+}
+
+// A relay's socket must reach `peer`.
+std::string relay_transport(const HostPort& relay, const HostPort& peer) {
+  return is_loopback(relay) ? std::string(kOnLoopback)
+                            : fmt::format(kWithCertificate, listen_everywhere(peer, 7403));
+}
+
+std::string_view certificate_for(const HostPort& host) {
+  return is_loopback(host) ? "" : "certificate = \"fullchain.pem\"\nprivate_key = \"privkey.pem\"\n";
+}
+
+std::string relay_sections(const std::vector<HostPort>& relays, const HostPort& peer,
+                           std::size_t first_port = 7402) {
+  std::string text;
+  for (std::size_t i = 0; i < relays.size(); ++i) {
+    text += fmt::format("\n[relays.{}]\nlisten = {}\nadvertise = {}\n# site = \"north\"\n", i + 1,
+                        listen_for(relays[i], relays[i]), quote(format_host_port(relays[i])));
+    if (std::ranges::count_if(relays, std::bind_front(is_same_host, relays[i])) == 1) continue;
+    text += fmt::format("admin_listen = \"127.0.0.1:{}\"\n", first_port + 2 * i);
+    if (!is_loopback(relays.front()))
+      text += fmt::format("fleet_listen = {}\n", listen_everywhere(peer, first_port + 1 + 2 * i));
+  }
+  return text;
+}
+
+std::string recorder_sections(const FleetPlan& plan) {
+  const std::vector<HostPort> recorders = places_of("--recorder", plan.recorders, 8443);
+  std::string text;
+  for (auto each = recorders.begin(); each != recorders.end(); ++each) {
+    if (std::any_of(recorders.begin(), each, [&](const HostPort& other) { return other.host == each->host; }))
+      throw std::invalid_argument("--recorder: two on one host would be lost together");
+    text += fmt::format("\n[recorders.{}]\naddress = {}\nlisten = {}\nadvertise = {}\n{}# keep_days = 180\n",
+                        each - recorders.begin() + 1, quote(format_host_port({each->host, 7405})),
+                        listen_for(*each, *each), quote(format_host_port(*each)), certificate_for(*each));
+  }
+  return text;
+}
+
+// What every host needs, and what only control hosts add to it.
+std::pair<std::string, std::string> campus_texts(const FleetPlan& plan) {
+  if (plan.relays.empty() || plan.agents.empty())
+    throw std::invalid_argument("--control needs --relay and --agent too");
+  if (plan.controls.size() > 1 && !plan.database.starts_with("postgres"))
+    throw std::invalid_argument("several control hosts need --database, with a postgresql:// URL");
+  const std::vector<HostPort> controls = places_of("--control", plan.controls, 7404);
+  const std::vector<HostPort> relays = places_of("--relay", plan.relays, 443);
+  const std::vector<HostPort> agents = places_of("--agent", plan.agents, 7500);
+  std::vector<HostPort> ingests = places_of("--ingest", plan.ingests, 9000);
+  std::vector<std::string> addresses;
+  for (const HostPort& control : controls) {
+    addresses.push_back(quote(format_host_port(control)));
+    if (plan.ingests.empty()) ingests.push_back({control.host, 9000});
+  }
+  load_settings(
+      {.flags = {{"control.address",
+                  fmt::format("{}", fmt::join(controls | std::views::transform(format_host_port), ","))}}});
+  // Relays that share a host leave control's port free.
+  std::string hosts = relay_sections(relays, agents.front(), 7410);
+  for (std::size_t i = 0; i < agents.size(); ++i) {
+    hosts += fmt::format("\n[agents.{}]\naddress = {}\n# site = \"north\"\n", i + 1,
+                         quote(format_host_port(agents[i])));
+  }
+  for (std::size_t i = 0; i < ingests.size(); ++i) {
+    hosts += fmt::format("\n[ingests.{}]\nlisten = {}\nadvertise = {}\n", i + 1,
+                         listen_for(ingests[i], ingests[i]), quote(format_host_port(ingests[i])));
+    hosts += certificate_for(ingests[i]);
+  }
+  hosts += recorder_sections(plan);
+  const std::string signing_key = make_secret();
+  return {
+      fmt::format(kCampusTemplate, fmt::arg("url", quote(url_of(plan, relays.front()))),
+                  fmt::arg("secret", make_secret()), fmt::arg("admin_token", make_secret()),
+                  fmt::arg("transport", relay_transport(relays.front(), agents.front())),
+                  fmt::arg("hosts", hosts), fmt::arg("addresses", fmt::to_string(fmt::join(addresses, ", "))),
+                  fmt::arg("public_key", ControlKey(signing_key).public_key())),
+      fmt::format(kControlKeys, fmt::arg("listen", listen_for(controls.front(), controls.front())),
+                  fmt::arg("signing_key", signing_key), fmt::arg("token", make_secret()),
+                  fmt::arg("database", plan.database.empty()
+                                           ? R"(# database = "postgresql://holdfast@db.example.edu/holdfast")"
+                                           : "database = " + quote(plan.database)))};
+}
+
 std::string starter_text(const FleetPlan& plan) {
   if (plan.encoder.empty() != plan.relays.empty()) {
     throw std::invalid_argument("--encoder and --relay go together");
@@ -160,50 +307,28 @@ std::string starter_text(const FleetPlan& plan) {
   }
   // A relay's socket must reach both.
   const HostPort widest = standby && may_be_ipv6(*standby) ? *standby : encoder;
-  std::vector<HostPort> relays;
-  relays.reserve(plan.relays.size());
-  for (const std::string& relay : plan.relays) {
-    const HostPort place = place_of("--relay", relay, 443);
-    if (std::ranges::count(relays, place) > 0)
-      throw std::invalid_argument("--relay: " + relay + " is given twice");
-    relays.push_back(place);
-  }
+  std::vector<HostPort> relays = places_of("--relay", plan.relays, 443);
   if (relays.empty()) relays.push_back({"127.0.0.1", 4433});
 
-  const bool is_local = is_loopback(relays.front());
-  std::string url = (is_local ? "http://" : "https://") + format_host_port(relays.front());
-  if (!is_local && url.ends_with(":443")) url.resize(url.rfind(':'));
-  if (!plan.url.empty()) url = plan.url;
-  load_settings({.flags = {{"fleet.stream", plan.stream}, {"fleet.url", url}}});
+  const std::string url = url_of(plan, relays.front());
 
-  std::string text = fmt::format(
-      kTemplate, fmt::arg("stream", quote(plan.stream)), fmt::arg("url", quote(url)),
-      fmt::arg("encoder", standby ? fmt::format("[{}, {}]", quote(format_host_port(encoder)),
-                                                quote(format_host_port(*standby)))
-                                  : quote(format_host_port(encoder))),
-      fmt::arg("voters", standby ? voters_lines(relays.size()) : ""),
-      fmt::arg("encoder_listen", listen_for(encoder, widest)), fmt::arg("secret", make_secret()),
-      fmt::arg("admin_token", make_secret()), fmt::arg("signing_key", make_secret()),
-      fmt::arg("caption_token", make_secret()),
-      fmt::arg("class_size",
-               plan.class_size > 0 ? fmt::format("class_size = {}", plan.class_size) : "# class_size = 300"),
-      fmt::arg("transport", is_local ? std::string(kOnLoopback)
-                                     : fmt::format(kWithCertificate, listen_everywhere(widest, 7403))));
+  std::string text =
+      fmt::format(kTemplate, fmt::arg("stream", quote(plan.stream)), fmt::arg("url", quote(url)),
+                  fmt::arg("encoder", standby ? fmt::format("[{}, {}]", quote(format_host_port(encoder)),
+                                                            quote(format_host_port(*standby)))
+                                              : quote(format_host_port(encoder))),
+                  fmt::arg("voters", standby ? voters_lines(relays.size()) : ""),
+                  fmt::arg("encoder_listen", listen_for(encoder, widest)), fmt::arg("secret", make_secret()),
+                  fmt::arg("admin_token", make_secret()), fmt::arg("signing_key", make_secret()),
+                  fmt::arg("caption_token", make_secret()),
+                  fmt::arg("class_size", plan.class_size > 0 ? fmt::format("class_size = {}", plan.class_size)
+                                                             : "# class_size = 300"),
+                  fmt::arg("transport", relay_transport(relays.front(), widest)));
   if (standby) text += standby_section(encoder, *standby);
-  for (std::size_t i = 0; i < relays.size(); ++i) {
-    text += fmt::format("\n[relays.{}]\nlisten = {}\nadvertise = {}\n# site = \"north\"\n", i + 1,
-                        listen_for(relays[i], relays[i]), quote(format_host_port(relays[i])));
-    if (std::ranges::count_if(relays, std::bind_front(is_same_host, relays[i])) == 1) continue;
-    text += fmt::format("admin_listen = \"127.0.0.1:{}\"\n", 7402 + 2 * i);
-    if (!is_local) text += fmt::format("fleet_listen = {}\n", listen_everywhere(widest, 7403 + 2 * i));
-  }
-  return text;
+  return text + relay_sections(relays, widest) + recorder_sections(plan);
 }
 
-}  // namespace
-
-void write_starter_config(const std::filesystem::path& file, const FleetPlan& plan) {
-  const std::string text = starter_text(plan);
+void write_new_file(const std::filesystem::path& file, const std::string& text) {
   if (file.has_parent_path()) std::filesystem::create_directories(file.parent_path());
   const Descriptor out(check_system(::open(file.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, kMode),
                                     "cannot create " + file.string()));
@@ -214,6 +339,28 @@ void write_starter_config(const std::filesystem::path& file, const FleetPlan& pl
     std::filesystem::remove(file);
     throw std::system_error(error, std::generic_category(), file.string());
   }
+}
+
+}  // namespace
+
+void write_starter_config(const std::filesystem::path& file, const FleetPlan& plan) {
+  if (plan.controls.empty()) {
+    if (!plan.agents.empty() || !plan.ingests.empty() || !plan.database.empty())
+      throw std::invalid_argument("--agent, --ingest and --database need --control");
+    return write_new_file(file, starter_text(plan));
+  }
+  const auto [shared, of_control] = campus_texts(plan);
+  write_new_file(file, std::string(kControlHead) + shared + of_control);
+  try {
+    write_new_file(hosts_file_beside(file), std::string(kHostsHead) + shared);
+  } catch (const std::system_error&) {
+    std::filesystem::remove(file);
+    throw;
+  }
+}
+
+std::filesystem::path hosts_file_beside(const std::filesystem::path& file) {
+  return file.parent_path() / "hosts.toml";
 }
 
 }  // namespace holdfast::inline service

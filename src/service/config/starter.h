@@ -15,9 +15,17 @@ struct FleetPlan {
   std::vector<std::string> relays;  // HOST[:PORT] of each, numbered from 1
   std::string url;                  // by default, the first relay
   std::uint32_t class_size = 0;
+  // With a control host it is a campus, which has these in place of encoders and a stream.
+  std::vector<std::string> controls;  // HOST[:PORT] of each
+  std::vector<std::string> agents;    // the same
+  std::vector<std::string> ingests;   // the same; by default the control hosts
+  std::string database;
+  std::vector<std::string> recorders;  // HOST[:PORT] of each, as students reach it
 };
 
 // Writes a commented config with fresh credentials, which others cannot read. It never replaces a file.
 void write_starter_config(const std::filesystem::path& file, const FleetPlan& plan);
+// A campus has this second file, with nothing that signs, for all but its control hosts.
+std::filesystem::path hosts_file_beside(const std::filesystem::path& file);
 
 }  // namespace holdfast::inline service

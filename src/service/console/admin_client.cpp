@@ -5,7 +5,7 @@
 #include <nlohmann/json.hpp>
 
 #include "service/access/secrets.h"
-#include "service/console/http_client.h"
+#include "service/fetch/http_client.h"
 #include "transport/http/derived_certificate.h"
 #include "transport/net/places.h"
 

@@ -4,142 +4,182 @@
 
 #include <fstream>
 #include <nlohmann/json.hpp>
-#include <thread>
 
+#include "control/bulletin/host_report.h"
 #include "control/timetable/times.h"
 #include "control/timetable/timetable_file.h"
 #include "core/wire/lecture_id.h"
-#include "service/console/admin_client.h"
+#include "service/console/control_client.h"
 
 namespace holdfast::inline service {
 namespace {
 
 using nlohmann::json;
 
-constexpr int kMostPolls = 25;
-
-class ControlClient {
- public:
-  explicit ControlClient(const Sources& sources)
-      : settings_(load(sources)), client_(sources, settings_, "") {}
-
-  [[nodiscard]] const std::string& stream() const { return settings_.control.server.stream; }
-  [[nodiscard]] json get(const std::string& path) const { return read(client_.call(path, "")); }
-  [[nodiscard]] json post(const std::string& path, const std::string& body = "") const {
-    return read(client_.call(path, settings_.control.token.empty() ? "none" : settings_.control.token, body));
-  }
-
- private:
-  static Settings load(const Sources& sources) {
-    Settings settings = load_settings(sources);
-    if (settings.control.server.admin_listen.empty())
-      throw std::invalid_argument("a timetable needs control.address, and `holdfast control` running there");
-    settings.relay.id.reset();
-    settings.encoder.server = settings.control.server;
-    return settings;
-  }
-
-  [[nodiscard]] json read(const std::string& answer) const {
-    json body = json::parse(answer, nullptr, /*allow_exceptions=*/false);
-    if (!body.is_object()) throw ServerError(client_.address() + " is not a Holdfast control service");
-    return body;
-  }
-
-  Settings settings_;
-  AdminClient client_;
-};
-
-void print(const json& lecture, std::ostream& out) {
+void print_lecture(const json& lecture, std::ostream& out) {
   const auto text = [&](const char* name) { return lecture.value(name, ""); };
   out << fmt::format("{}  {}  {}  {:7}  {}{}{}\n", text("lecture"), text("from"), text("until"),
                      text("state"), text("stream"), text("title").empty() ? "" : "  ", text("title"));
+  if (lecture.contains("fault")) out << "  " << text("fault") << '\n';
 }
 
-std::string body_of(const BookedLecture& booking, const std::string& where) try {
-  return json{{"stream", booking.stream},
-              {"title", booking.title},
-              {"from", format_time(booking.from)},
-              {"until", format_time(booking.until)},
-              {"always_on", booking.is_always_on}}
-      .dump();
-} catch (const json::exception&) {
-  throw std::invalid_argument(where + "the title or the stream is not UTF-8 text");
+void print_host(const json& host, std::ostream& out) {
+  out << fmt::format("{:10}  {:8}  {:4} lectures  {:6} viewers  {}{}\n", host.value("host", ""),
+                     host.value("state", ""), host.value("lectures", 0), host.value("viewers", 0),
+                     host.value("site", ""), host.value("retired", false) ? "  retired" : "");
+  if (host.contains("fault")) out << "  " << host.value("fault", "") << '\n';
 }
 
-std::vector<TimetableRow> read_timetable(const std::string& path) try {
+// It is parsed here too, so that a bad file is named with no service.
+std::string read_timetable(const std::string& path) try {
   std::ifstream file(path, std::ios::binary);
   std::string text(kMaxTimetableBytes + 1, '\0');
   file.read(text.data(), std::ssize(text));
   if (!file.is_open() || file.bad()) throw std::invalid_argument(std::generic_category().message(errno));
   text.resize(static_cast<std::size_t>(file.gcount()));
-  return parse_timetable(text);
+  parse_timetable(text);
+  return text;
 } catch (const std::invalid_argument& error) {
   throw std::invalid_argument(path + ": " + error.what());
+}
+
+std::string lecture_path(const std::string& id) {
+  if (!parse_hex_id(id))
+    throw std::invalid_argument("give the lecture's id, as `holdfast lecture list` shows it");
+  return "/lectures/" + id;
+}
+
+// Of the stream's lecture that is open, or else of its next one. An id stands for itself.
+std::string lecture_path(ControlClient& control, const std::string& id_or_stream) {
+  if (id_or_stream.empty() || parse_hex_id(id_or_stream)) return lecture_path(id_or_stream);
+  require_stream_name(id_or_stream);
+  const json page = control.get("/lectures?stream=" + id_or_stream);
+  for (const json& lecture : page.at("lectures")) {
+    if (!lecture.value("state", "").starts_with("end")) return lecture_path(lecture.value("lecture", ""));
+  }
+  throw std::invalid_argument(id_or_stream + " is no lecture's id, and no stream that has one booked");
+}
+
+std::string host_path(const std::string& host) {
+  if (!parse_host_id(host))
+    throw std::invalid_argument("name the host as `holdfast host list` does, such as relay-3");
+  return "/hosts/" + host;
 }
 
 }  // namespace
 
 bool has_control(const Sources& sources) {
-  return !load_settings(sources).control.server.admin_listen.empty();
+  return load_settings(sources).control.server.is_of_campus();
 }
 
-bool add_bookings(const Sources& sources, const BookingOrder& order, std::ostream& out,
-                  std::ostream& errors) {
-  const ControlClient control(sources);
-  if (order.file.empty()) {
-    const BookedLecture booking{.stream = control.stream(),
-                                .title = order.title,
-                                .from = parse_time("--from", order.from),
-                                .until = parse_time("--until", order.until),
-                                .is_always_on = order.is_always_on};
-    require_sound(booking);
-    print(control.post("/lectures", body_of(booking, "")), out);
-    return true;
-  }
-  std::vector<std::pair<std::string, std::string>> posts;
-  for (const auto& [line, booking] : read_timetable(order.file)) {
-    const std::string where = fmt::format("{}: line {}: ", order.file, line);
-    posts.emplace_back(where, body_of(booking, where));
-  }
-  // A service that is down is named once, and not for each row.
-  std::ignore = control.get("/lectures?stream=" + control.stream());
-  bool is_well = true;
-  for (const auto& [where, body] : posts) {
-    try {
-      print(control.post("/lectures", body), out);
-    } catch (const ServerError& error) {
-      errors << "holdfast: " << where << error.what() << '\n';
-      is_well = false;
-    }
-  }
-  return is_well;
+void add_booking(const Sources& sources, std::map<std::string, std::string> fields, std::ostream& out) {
+  const Settings settings = load_settings(sources);
+  fields["stream"] = settings.control.server.stream;
+  read_booking([&](std::string_view name) { return fields[std::string(name)]; });
+  print_lecture(ControlClient(settings).post("/lectures", json(fields).dump()), out);
+}
+
+bool add_timetable(const Sources& sources, const std::string& file, std::ostream& out, std::ostream& errors) {
+  const std::string text = read_timetable(file);
+  const json answer = ControlClient(load_settings(sources)).post("/timetable", text);
+  const json& refused = answer.at("refused");
+  std::string lines;
+  for (const json& row : refused)
+    lines += fmt::format("holdfast: {}: line {}: {}\n", file, row.value("line", 0), row.value("reason", ""));
+  errors << lines;
+  out << fmt::format("{} booked, {} unchanged, {} refused\n", answer.value("booked", 0),
+                     answer.value("unchanged", 0), refused.size());
+  return refused.empty();
 }
 
 void list_bookings(const Sources& sources, std::ostream& out) {
-  const ControlClient control(sources);
-  const json answer = control.get(
-      sources.flags.contains("fleet.stream") ? "/lectures?stream=" + control.stream() : "/lectures");
-  for (const json& lecture : answer.at("lectures")) print(lecture, out);
-  if (answer.at("lectures").empty()) out << "No lecture is booked.\n";
+  const Settings settings = load_settings(sources);
+  ControlClient control(settings);
+  const std::string stream = sources.flags.contains("fleet.stream") ? settings.control.server.stream : "";
+  std::string after;
+  do {
+    const json page = control.get(fmt::format("/lectures?stream={}&after={}", stream, after));
+    for (const json& lecture : page.at("lectures")) print_lecture(lecture, out);
+    if (after.empty() && page.at("lectures").empty()) out << "No lecture is booked.\n";
+    after = page.value("after", "");
+  } while (!after.empty());
 }
 
 bool close_booking(const Sources& sources, const std::string& verb, const std::string& id,
                    std::ostream& out) {
-  if (!parse_hex_id(id))
-    throw std::invalid_argument("the lecture must be an id, as `holdfast lecture list` shows it");
-  const ControlClient control(sources);
-  json lecture = control.post(fmt::format("/lectures/{}/{}", id, verb));
-  const auto is_confirmed = [&] {
-    return lecture.value("state", "") != "ending" && lecture.value("encoder_answers", false);
-  };
-  for (int polls = 0; polls < kMostPolls && !is_confirmed(); ++polls) {
-    std::this_thread::sleep_for(AdminClient::kPollPeriod);
-    lecture = control.get("/lectures/" + id);
+  const std::string path = lecture_path(id);
+  ControlClient control(load_settings(sources));
+  json lecture = control.post(path + '/' + verb);
+  const bool is_over = comes_true(10s, [&] {
+    lecture = control.get(path);
+    return lecture.value("state", "") != "ending";
+  });
+  print_lecture(lecture, out);
+  if (!is_over) out << "That is stored, but has not reached every relay yet.\n";
+  return is_over;
+}
+
+LectureId find_booking(const Sources& sources, const std::string& which) {
+  if (const auto id = parse_hex_id(which)) return LectureId{*id};
+  if (which != "current" && which != "next") {
+    throw std::invalid_argument(
+        "the lecture must be current, next or an id, as `holdfast lecture list` shows it");
   }
-  print(lecture, out);
-  if (!is_confirmed())
-    out << "That is stored, but no encoder of the stream answers. One that has it on ends it once it does.\n";
-  return is_confirmed();
+  const Settings settings = load_settings(sources);
+  const std::string& stream = settings.control.server.stream;
+  const std::string now =
+      format_time(std::chrono::floor<std::chrono::seconds>(std::chrono::system_clock::now()));
+  const json page = ControlClient(settings).get(fmt::format("/lectures?stream={}&since={}", stream, now));
+  for (const json& lecture : page.at("lectures")) {
+    if (!lecture.value("state", "").starts_with("end") &&
+        (which == "current" || lecture.value("from", "") > now))
+      return LectureId{parse_hex_id(lecture.value("lecture", "")).value()};
+  }
+  throw std::invalid_argument(stream + " has no such lecture booked");
+}
+
+void show_lecture_keys(const Sources& sources, const std::string& id, std::ostream& out) {
+  ControlClient control(load_settings(sources));
+  const json keys = control.post(lecture_path(control, id) + "/keys");
+  out << "page       " << keys.value("presenter_page", "") << '\n';
+  for (const auto& [list, label] :
+       {std::pair{"presenter_urls", "presenter  "}, {"backup_urls", "backup     "}}) {
+    for (const std::string& url : keys.value(list, std::vector<std::string>{})) {
+      out << label << url
+          << (url.ends_with("/whip") ? " with the bearer token " + keys.value("presenter_key", "") : "")
+          << '\n';
+    }
+  }
+  if (keys.at("presenter_urls").empty())
+    out << "presenter  has no address until a host runs `holdfast ingest`\n";
+  out << "captions   " << keys.value("caption_token", "") << '\n';
+}
+
+void list_hosts(const Sources& sources, std::ostream& out) {
+  const json answer = ControlClient(load_settings(sources)).get("/hosts");
+  for (const json& host : answer.at("hosts")) print_host(host, out);
+  if (answer.at("hosts").empty()) out << "No host has reported yet.\n";
+}
+
+bool retire_host(const Sources& sources, const std::string& host, std::ostream& out) {
+  ControlClient control(load_settings(sources));
+  json own = control.post(host_path(host) + "/retire");
+  const bool is_free = comes_true(60s, [&] {
+    const json all = control.get("/hosts").at("hosts");
+    const auto found = std::ranges::find_if(all, [&](const json& each) { return each.at("host") == host; });
+    if (found == all.end()) return true;
+    own = *found;
+    return own.value("lectures", 0) == 0 &&
+           (own.value("viewers", 0) == 0 || own.value("state", "") == "lost");
+  });
+  print_host(own, out);
+  out << (is_free ? "It can be stopped now.\n"
+                  : "It is retired, but keeps its lectures until other hosts can take them over.\n");
+  return is_free;
+}
+
+void admit_host(const Sources& sources, const std::string& host, std::ostream& out) {
+  print_host(ControlClient(load_settings(sources)).post(host_path(host) + "/admit"), out);
 }
 
 }  // namespace holdfast::inline service

@@ -4,23 +4,25 @@
 
 #include "service/config/load.h"
 
-// The part of `holdfast lecture` that asks the control service. Each throws ServerError if that does not
-// answer, or refuses.
+// The commands that ask the control service. Each throws ServerError if that does not answer, or refuses.
 namespace holdfast::inline service {
 
-struct BookingOrder {
-  std::string from;
-  std::string until;
-  std::string title;
-  bool is_always_on = false;
-  std::string file;  // a timetable, in place of all those
-};
-
 bool has_control(const Sources& sources);
-// A row of a file that is refused is named in `errors`, and the rest are still booked. False if there is one.
-bool add_bookings(const Sources& sources, const BookingOrder& order, std::ostream& out, std::ostream& errors);
+
+// `fields` are by the names that a timetable's columns have.
+void add_booking(const Sources& sources, std::map<std::string, std::string> fields, std::ostream& out);
+// A row that is refused is named in `errors`, and the rest are still booked. False if there is one.
+bool add_timetable(const Sources& sources, const std::string& file, std::ostream& out, std::ostream& errors);
 void list_bookings(const Sources& sources, std::ostream& out);
-// `verb` is "end" or "remove". False if no encoder has confirmed that the lecture is not on.
+// `verb` is "end" or "remove". False if a relay still carries the lecture after a few seconds.
 bool close_booking(const Sources& sources, const std::string& verb, const std::string& id, std::ostream& out);
+// `which` is an id, or of the stream "current" or "next".
+LectureId find_booking(const Sources& sources, const std::string& which);
+void show_lecture_keys(const Sources& sources, const std::string& id, std::ostream& out);
+
+void list_hosts(const Sources& sources, std::ostream& out);
+// False if it still has lectures after a minute.
+bool retire_host(const Sources& sources, const std::string& host, std::ostream& out);
+void admit_host(const Sources& sources, const std::string& host, std::ostream& out);
 
 }  // namespace holdfast::inline service

@@ -3,7 +3,7 @@
 #include <string>
 #include <vector>
 
-#include "service/console/http_client.h"
+#include "service/fetch/http_client.h"
 
 namespace holdfast::inline service {
 

@@ -15,7 +15,8 @@ namespace holdfast::inline service {
 struct StatusOptions {
   std::string admin;
   bool as_json = false;
-  double wait_s = 0;  // for the server to answer and be well
+  bool is_whole = false;  // a campus's lists are, however long
+  double wait_s = 0;      // for the server to answer and be well
 };
 
 // Of the relay that the settings select, or else of the whole fleet as its leading encoder sees it.

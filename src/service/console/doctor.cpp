@@ -11,6 +11,7 @@
 #include "service/config/fitness.h"
 #include "service/config/sizing.h"
 #include "service/console/admin_client.h"
+#include "service/console/campus_checks.h"
 #include "service/console/checkup.h"
 #include "service/console/console.h"
 #include "service/console/layout.h"
@@ -169,16 +170,18 @@ Checkup check_file(const Sources& sources, const Settings& settings) {
   } else {
     checkup.ok("file", sources.file.string());
   }
-  if (const auto warning = layout_warning(load_listed_encoders(sources))) checkup.warn("layout", *warning);
-  const Sizing sizing = size_fleet(sources);
-  sizing.fit == Sizing::Fit::kOnlyWithEveryRelay
-      ? checkup.warn("seats", sizing.text)
-      : checkup.judge(sizing.fit != Sizing::Fit::kNot, "seats", sizing.text);
   try {
     const Keyring keys(settings.relay.access);
   } catch (const std::runtime_error& error) {
     checkup.fail("tickets", error.what());
   }
+  // There the timetable decides on these.
+  if (settings.control.server.is_of_campus()) return checkup;
+  if (const auto warning = layout_warning(load_listed_encoders(sources))) checkup.warn("layout", *warning);
+  const Sizing sizing = size_fleet(sources);
+  sizing.fit == Sizing::Fit::kOnlyWithEveryRelay
+      ? checkup.warn("seats", sizing.text)
+      : checkup.judge(sizing.fit != Sizing::Fit::kNot, "seats", sizing.text);
   return checkup;
 }
 
@@ -187,7 +190,8 @@ Checkup check_file(const Sources& sources, const Settings& settings) {
 bool run_doctor(const Sources& sources, const std::string& ca_file, std::ostream& out) {
   const Settings settings = load_settings(sources);
   std::vector<RelaySettings> relays = load_listed_relays(sources);
-  if (settings.relay.id || relays.empty()) relays = {settings.relay};
+  if (settings.relay.id || (relays.empty() && !settings.control.server.is_of_campus()))
+    relays = {settings.relay};
   for (RelaySettings& relay : relays) relay.encoder_inputs = settings.relay.encoder_inputs;
 
   // A server that does not answer takes seconds, so they are checked side by side.
@@ -204,15 +208,23 @@ bool run_doctor(const Sources& sources, const std::string& ca_file, std::ostream
     }
   };
   running.push_back(std::async(std::launch::async, check_file, sources, settings));
-  for (const EncoderSettings& encoder : load_listed_encoders(sources)) {
-    running.push_back(std::async(std::launch::async, check_encoder, sources, settings, encoder, relays));
+  if (settings.control.server.is_of_campus()) {
+    for (std::size_t place = 0; place < settings.control.server.control.size(); ++place)
+      running.push_back(std::async(std::launch::async, check_control_host, settings, place));
+    running.push_back(std::async(std::launch::async, check_campus, sources, settings));
+  } else {
+    for (const EncoderSettings& encoder : load_listed_encoders(sources))
+      running.push_back(std::async(std::launch::async, check_encoder, sources, settings, encoder, relays));
   }
   running.push_back(std::async(std::launch::async, check_students_address, settings, ca_file));
   for (const RelaySettings& relay : relays) {
-    running.push_back(
-        std::async(std::launch::async, check_relay, sources, relay, settings.relay.id.has_value(), ca_file));
+    running.push_back(std::async(std::launch::async, check_relay, sources, relay, settings, ca_file));
     print_down_to(at_once);
     std::this_thread::sleep_for(kCheckSpacing);
+  }
+  for (const ListedRecorder& recorder : settings.recorder.listed) {
+    if (!settings.relay.id)
+      running.push_back(std::async(std::launch::async, check_recorder, recorder, settings, ca_file));
   }
   print_down_to(0);
   Checkup students("students");

@@ -6,15 +6,15 @@
 #include <nlohmann/json.hpp>
 
 #include "control/timetable/times.h"
+#include "core/wire/lecture_id.h"
 #include "service/access/ticket.h"
+#include "service/console/control_client.h"
 #include "transport/net/places.h"
 
 namespace holdfast::inline service {
 namespace {
 
 using namespace std::chrono;
-
-constexpr std::size_t kMaxHolderBytes = 255;
 
 seconds parse_span(std::string_view text) {
   const std::map<std::string_view, seconds> units{{"s", 1s}, {"m", 1min}, {"h", 1h}, {"d", days(1)}};
@@ -26,8 +26,15 @@ seconds parse_span(std::string_view text) {
   return count * unit->second;
 }
 
-std::string sign(const Ticket& ticket, const std::string& key) try {
-  return sign_ticket(ticket, key);
+// On a campus only the control service can sign. Unless it is told, a lecture's link lasts as long as the
+// lecture.
+std::string sign(const Ticket& ticket, const LinkOrder& order, const Settings& settings,
+                 std::optional<ControlClient>& control) try {
+  if (!control) return sign_ticket(ticket, settings.relay.access.signing_keys.front());
+  nlohmann::json fields{{"stream", ticket.stream}, {"for", ticket.holder}, {"from", order.from}};
+  if (ticket.lecture != LectureId{}) fields["lecture"] = format_lecture_id(ticket.lecture);
+  if (ticket.lecture == LectureId{} || order.is_valid_given) fields["until"] = format_time(ticket.expires);
+  return control->post("/tickets", fields.dump()).value("ticket", "");
 } catch (const nlohmann::json::exception&) {
   throw std::invalid_argument("--for: is not UTF-8 text");
 }
@@ -42,7 +49,10 @@ sys_seconds expiry_of(const LinkOrder& order, system_clock::time_point now) {
 std::vector<std::string> make_links(const Settings& settings, const LinkOrder& order,
                                     system_clock::time_point now) {
   const std::vector<std::string>& keys = settings.relay.access.signing_keys;
-  if (keys.empty()) throw std::invalid_argument("access.signing_keys is not set; `holdfast init` makes one");
+  std::optional<ControlClient> control;
+  if (settings.relay.server.is_of_campus()) control.emplace(settings);
+  if (keys.empty() && !control)
+    throw std::invalid_argument("access.signing_keys is not set; `holdfast init` makes one");
   if (settings.url.empty() && !order.bare) throw std::invalid_argument("fleet.url is not set");
   if (!order.bare && !settings.url.starts_with("https:") &&
       !is_loopback(parse_page_url(settings.url).value())) {
@@ -57,13 +67,16 @@ std::vector<std::string> make_links(const Settings& settings, const LinkOrder& o
   Ticket ticket{.stream = settings.relay.server.stream, .lecture = order.lecture};
   if (!order.from.empty()) ticket.starts = parse_time("--from", order.from);
   ticket.expires = expiry_of(order, now);
+  // It then opens no recording of an earlier class.
+  if (!settings.recorder.listed.empty() && order.lecture == LectureId{})
+    ticket.given_at = floor<seconds>(now);
   // A fragment is never sent, so the ticket stays out of proxies' logs and Referer headers.
   const std::string page =
       order.bare ? "" : settings.url + (settings.url.ends_with('/') ? "" : "/") + "#ticket=";
   std::vector<std::string> links;
   for (const std::string& holder : order.holders.empty() ? std::vector<std::string>(1) : order.holders) {
     ticket.holder = holder;
-    links.push_back(page + sign(ticket, keys.front()));
+    links.push_back(page + sign(ticket, order, settings, control));
   }
   return links;
 }

@@ -15,6 +15,7 @@ struct LinkOrder {
   std::string from;
   bool bare = false;
   LectureId lecture{};  // none: every lecture while it is valid
+  bool is_valid_given = false;
 };
 
 std::chrono::sys_seconds expiry_of(const LinkOrder& order, std::chrono::system_clock::time_point now);

@@ -51,8 +51,8 @@ class Exchange {
 
 class SessionProbe final : public WebTransportClientHost {
  public:
-  SessionProbe(const Address& peer, const WebTransportTarget& target)
-      : exchange_(peer), client_(monotonic_now(), target, *this) {}
+  SessionProbe(const Address& peer, const WebTransportTarget& target, bool takes_refusal)
+      : takes_refusal_(takes_refusal), exchange_(peer), client_(monotonic_now(), target, *this) {}
 
   ProbeResult run() {
     return exchange_.run([this](ByteView packet) { client_.on_packet(monotonic_now(), packet); },
@@ -62,26 +62,30 @@ class SessionProbe final : public WebTransportClientHost {
  private:
   void send_packet(ByteView packet) override { exchange_.send(packet); }
   void on_message(Instant /*now*/, ByteView /*message*/) override {}
-  void on_closed(Instant /*now*/) override { exchange_.finish("the session failed: " + client_.failure()); }
+  void on_closed(Instant /*now*/) override {
+    const bool is_answer = takes_refusal_ && client_.failure().starts_with("HTTP status 40");
+    exchange_.finish(is_answer ? "" : "the session failed: " + client_.failure());
+  }
   void on_opened(Instant now) override {
     exchange_.finish();
     client_.close(now);
   }
 
+  bool takes_refusal_;
   Exchange exchange_;
   WebTransportClient client_;
 };
 
 }  // namespace
 
-ProbeResult probe_webtransport(const WebTransportTarget& target) {
+ProbeResult probe_webtransport(const WebTransportTarget& target, bool takes_refusal) {
   return resolve_address(target.contact.place).and_then([&](const Address& peer) {
-    return probe_webtransport(target, peer);
+    return probe_webtransport(target, peer, takes_refusal);
   });
 }
 
-ProbeResult probe_webtransport(const WebTransportTarget& target, const Address& peer) {
-  return SessionProbe(peer, target).run();
+ProbeResult probe_webtransport(const WebTransportTarget& target, const Address& peer, bool takes_refusal) {
+  return SessionProbe(peer, target, takes_refusal).run();
 }
 
 ProbeResult probe_fleet_port(const HostPort& place, const std::string& fleet_secret) {

@@ -12,10 +12,12 @@ namespace holdfast::inline service {
 
 using ProbeResult = tl::expected<Duration, std::string>;
 
-// Opens a WebTransport session as a browser would, and closes it without asking for a seat.
-ProbeResult probe_webtransport(const WebTransportTarget& target);
+// Opens a WebTransport session as a browser would, and closes it without asking for a seat. With
+// `takes_refusal`, the refusal of its ticket is as good an answer.
+ProbeResult probe_webtransport(const WebTransportTarget& target, bool takes_refusal = false);
 // At one address of the target's name.
-ProbeResult probe_webtransport(const WebTransportTarget& target, const Address& peer);
+ProbeResult probe_webtransport(const WebTransportTarget& target, const Address& peer,
+                               bool takes_refusal = false);
 
 // Asks a server's fleet port for an answer sealed with the same secret.
 ProbeResult probe_fleet_port(const HostPort& place, const std::string& fleet_secret);

@@ -8,8 +8,9 @@
 #include "service/access/ticket.h"
 #include "service/config/fitness.h"
 #include "service/console/admin_client.h"
-#include "service/console/http_client.h"
+#include "service/fetch/admin_call.h"
 #include "transport/http/identity.h"
+#include "transport/net/link_speed.h"
 #include "transport/net/places.h"
 #include "transport/net/quoting.h"
 #include "transport/net/renewal.h"
@@ -31,6 +32,7 @@ struct Door {
   std::string origin;
   HostPort place;
   std::string ca_file;
+  std::string ticket;
   std::optional<std::uint32_t> relay;
   std::optional<CertificateHash> certificate;
 };
@@ -42,10 +44,15 @@ bool check_public_name(Checkup& checkup, const HostPort& place) {
   return true;
 }
 
-// A pass, since the pins of a relay may be false, and any other ticket can be swapped for a whole visit.
-std::string short_ticket(const RelaySettings& relay) {
-  if (relay.access.signing_keys.empty()) return "";
+// A pass, since the pins of a relay may be false, and any other ticket can be swapped for a whole visit. On a
+// campus it is for a stream that cannot be booked.
+std::string short_ticket(const RelaySettings& relay, const ControlSettings& control) {
   const auto expires = std::chrono::floor<std::chrono::seconds>(system_clock::now() + 1min);
+  if (!control.signing_keys.empty()) {
+    return sign_ticket({.stream = "the doctor", .expires = expires},
+                       ControlKey(control.signing_keys.front()));
+  }
+  if (relay.access.signing_keys.empty() || relay.server.is_of_campus()) return "";
   return sign_ticket({.stream = relay.server.stream, .expires = expires, .is_pass = true},
                      relay.access.signing_keys.front());
 }
@@ -67,13 +74,15 @@ std::optional<Contact> check_join_at(Checkup& checkup, const Door& door,
     return fetch({.url = door.origin + "/join" + query, .ca_file = door.ca_file, .address = address});
   };
   const bool is_in_the_clear = door.origin.starts_with("http:") && !is_loopback(door.place);
-  const auto reply = ask(is_in_the_clear ? "" : "?ticket=" + short_ticket(relay));
+  const auto reply = ask(is_in_the_clear ? "" : "?ticket=" + door.ticket);
   if (!reply) {
     checkup.fail("page", name + ": " + reply.error());
     return std::nullopt;
   }
   const json body = json::parse(reply->body, nullptr, /*allow_exceptions=*/false);
-  if (body.contains("code") && !is_in_the_clear) {
+  const bool is_of_campus = relay.server.is_of_campus();
+  const char* good_refusal = !is_of_campus ? "" : door.ticket.empty() ? "missing" : "not_yet_valid";
+  if (body.contains("code") && body["code"] != good_refusal && !is_in_the_clear) {
     checkup.fail("tickets", fmt::format("a fresh ticket is refused as {} by {}; compare its config and its "
                                         "clock with this machine's",
                                         body["code"].dump(), name));
@@ -81,7 +90,8 @@ std::optional<Contact> check_join_at(Checkup& checkup, const Door& door,
   }
   const bool is_holdfast = body.contains("version") && body.contains("/contacts/0"_json_pointer) &&
                            body["contacts"][0].is_string();
-  if (!is_holdfast) {
+  const bool tells_nothing = is_of_campus && !is_holdfast && body.contains("code");
+  if (!is_holdfast && !tells_nothing) {
     checkup.fail("page", name + " is not a Holdfast relay");
     return std::nullopt;
   }
@@ -101,10 +111,14 @@ std::optional<Contact> check_join_at(Checkup& checkup, const Door& door,
                                relay.certificate));
     }
   }
+  if (tells_nothing) {
+    checkup.skip("tickets", "only a control host's file can sign one");
+    return reply->certificate ? std::optional(Contact{door.place}) : std::nullopt;
+  }
   const auto protocol = body.value("fleet_protocol", body["version"]);
   checkup.judge(protocol == kFleetProtocolVersion, "version",
                 fmt::format("protocol {} there, {} here", protocol.dump(), kFleetProtocolVersion));
-  if (!relay.access.signing_keys.empty()) {
+  if (relay.access.asks_for_tickets()) {
     const auto bare = ask("");
     const bool refuses = bare && bare->status == http_status(TicketFault::kMissing);
     const char* well = is_in_the_clear ? "it refuses a join with no ticket"
@@ -200,13 +214,13 @@ void check_webtransport(Checkup& checkup, const RelaySettings& relay, const WebT
   const HostPort& place = target.contact.place;
   const auto addresses = resolve_addresses(place);
   if (!addresses || addresses->size() == 1 || is_loopback(place)) {
-    return check_udp(checkup, "WebTransport", place, probe_webtransport(target));
+    return check_udp(checkup, "WebTransport", place, probe_webtransport(target, relay.server.is_of_campus()));
   }
   const auto listen = parse_address(relay.listen);
   for (const Address& address : *addresses) {
     if (has_route_to(address)) {
       check_udp(checkup, "WebTransport", {format_ip(address), address.port},
-                probe_webtransport(target, address));
+                probe_webtransport(target, address, relay.server.is_of_campus()));
     } else if (!is_ipv4(address) && listen && is_ipv4(*listen)) {
       checkup.fail("WebTransport",
                    fmt::format("{} is also {}, where it does not listen; set listen = \"[::]:{}\"",
@@ -219,8 +233,19 @@ void check_webtransport(Checkup& checkup, const RelaySettings& relay, const WebT
 
 }  // namespace
 
-Checkup check_relay(const Sources& sources, const RelaySettings& relay, bool is_selected,
+void check_card(Checkup& checkup, const std::string& interface, std::optional<BatchOffload> offload) {
+  if (!offload) return checkup.skip("card", "it cannot tell whether the network card splits UDP batches");
+  if (offload == BatchOffload::kOn) return checkup.ok("card", interface + " splits UDP batches");
+  checkup.warn("card", fmt::format("{} does not split UDP batches, so a viewer takes up to twice the CPU; {}",
+                                   interface,
+                                   offload == BatchOffload::kOff
+                                       ? fmt::format("run ethtool -K {} {} on", interface, kBatchOffload)
+                                       : fmt::format("a card with {} would seat more", kBatchOffload)));
+}
+
+Checkup check_relay(const Sources& sources, const RelaySettings& relay, const Settings& own,
                     const std::string& ca_file) {
+  const bool is_selected = own.relay.id.has_value();
   Checkup checkup(relay.id ? fmt::format("relay {}", *relay.id) : "relay");
   if (!check_settings(checkup, [&] { require_fit(relay); })) return checkup;
   check_input(checkup, relay);
@@ -231,6 +256,10 @@ Checkup check_relay(const Sources& sources, const RelaySettings& relay, bool is_
     return checkup;
   }
   const HostPort listen = parse_host_port(relay.listen).value();
+  if (is_selected && !is_loopback(listen)) {
+    const std::string interface = interface_of_default_route();
+    check_card(checkup, interface, batch_offload_of(interface));
+  }
   const HostPort place =
       relay.advertise.empty() ? listen : parse_advertised(relay.advertise, listen.port).value();
   if (!check_public_name(checkup, place)) return checkup;
@@ -241,10 +270,26 @@ Checkup check_relay(const Sources& sources, const RelaySettings& relay, bool is_
   const Door door{.origin = (relay.certificate.empty() ? "http://" : "https://") + format_host_port(place),
                   .place = place,
                   .ca_file = ca_file,
+                  .ticket = short_ticket(relay, own.control),
                   .relay = relay.id,
                   .certificate = is_selected ? in_files : std::nullopt};
   if (const auto contact = check_join(checkup, door, relay)) {
-    check_webtransport(checkup, relay, {*contact, "/watch?ticket=" + short_ticket(relay), ca_file});
+    check_webtransport(checkup, relay, {*contact, "/watch?ticket=" + door.ticket, ca_file});
+  }
+  return checkup;
+}
+
+Checkup check_recorder(const ListedRecorder& recorder, const Settings& settings, const std::string& ca_file) {
+  Checkup checkup(fmt::format("recorder {}", recorder.id));
+  const std::string ticket = short_ticket(settings.relay, settings.control);
+  const auto reply = fetch({.url = recorder.url + "/recordings?ticket=" + ticket, .ca_file = ca_file});
+  const bool is_well =
+      reply && reply->status == (ticket.empty() && settings.relay.access.asks_for_tickets() ? 401 : 200);
+  const std::string cause = reply ? first_line_of(*reply) : reply.error();
+  checkup.judge(is_well, "replay", recorder.url + (is_well ? " answers" : ": " + cause));
+  if (reply && reply->certificate) {
+    check_expiry(checkup, "the one served by " + recorder.url, reply->certificate->starts,
+                 reply->certificate->expires);
   }
   return checkup;
 }
@@ -260,8 +305,14 @@ Checkup check_students_address(const Settings& settings, const std::string& ca_f
     checkup.fail("page", "fleet.url must be https://, since browsers give other pages no video decoder");
   }
   const std::string origin = settings.url.substr(0, settings.url.find_last_not_of('/') + 1);
-  if (check_public_name(checkup, place))
-    check_join(checkup, {.origin = origin, .place = place, .ca_file = ca_file}, settings.relay);
+  if (check_public_name(checkup, place)) {
+    check_join(checkup,
+               {.origin = origin,
+                .place = place,
+                .ca_file = ca_file,
+                .ticket = short_ticket(settings.relay, settings.control)},
+               settings.relay);
+  }
   return checkup;
 }
 

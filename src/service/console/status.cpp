@@ -1,4 +1,3 @@
-#include <fmt/args.h>
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -9,32 +8,14 @@
 
 #include "service/console/admin_client.h"
 #include "service/console/console.h"
+#include "service/console/control_client.h"
+#include "service/console/status_text.h"
 #include "transport/net/clock.h"
 
 namespace holdfast::inline service {
 namespace {
 
 using nlohmann::json;
-
-// A control character in a server's text must not reach the terminal.
-std::string text(const json& value) {
-  std::string shown = value.is_string() ? value.get<std::string>() : value.is_null() ? "-" : value.dump();
-  std::ranges::replace_if(shown, [](unsigned char c) { return c < ' ' || c == 0x7f; }, '?');
-  return shown;
-}
-
-// Fills each {name} with that field of `object`. Nested fields are joined by underscores.
-std::string fill(std::string_view pattern, const json& object) {
-  fmt::dynamic_format_arg_store<fmt::format_context> fields;
-  const json flat = object.flatten();
-  for (const auto& [pointer, value] : flat.items()) {
-    std::string name = pointer.substr(1);
-    std::ranges::replace(name, '/', '_');
-    if (!name.starts_with("history") && !name.starts_with("relays"))
-      fields.push_back(fmt::arg(name.c_str(), text(value)));
-  }
-  return fmt::vformat(pattern, fields);
-}
 
 bool is_well(const json& status) {
   if (status.at("role") == "relay") return status.value("why_unready", "").empty();
@@ -81,14 +62,19 @@ void print_fleet(const json& status, std::ostream& out) {
                     : "Encoder {id} is at {host}.\n\n",
                 other);
   }
-  constexpr std::string_view kVerdict = "{area:<9} {level:<8} {text}\n";
-  out << fill(kVerdict, status.at("students"));
-  for (const json& finding : status.at("findings")) out << fill(kVerdict, finding);
+  print_verdicts(status, out);
   if (!status.at("relays").empty()) print_relay_table(status.at("relays"), out);
 }
 
 void print_relay(json status, std::ostream& out) {
   status["state"] = is_well(status) ? json("ready") : status.at("why_unready");
+  if (status.value("of_campus", false)) {
+    out << fill(
+        "Relay {id}, version {version}: {state}\n{watching_viewers} viewers. Since it started: {freezes} "
+        "freezes, {refusals} refusals.\n",
+        status);
+    return;
+  }
   out << fill(
       "Relay {id} of stream {stream}, version {version}: {state}\n"
       "{watching_members} members, {watching_guests} guests, {watching_lossy} on poor links, "
@@ -174,21 +160,33 @@ json await_status(const std::function<json()>& ask, Duration patience) {
   }
 }
 
+std::function<json()> choose_question(const Sources& sources, const std::string& admin) {
+  Settings settings = load_settings(sources);
+  if (settings.control.server.is_of_campus() && !settings.relay.id) {
+    if (!admin.empty()) settings.control.server.control = {AdminClient(sources, settings, admin).address()};
+    const std::string stream = sources.flags.contains("fleet.stream") ? settings.control.server.stream : "";
+    return [control = std::make_shared<ControlClient>(settings), stream] {
+      return control->get("/status?stream=" + stream);
+    };
+  }
+  return [servers = choose_servers(sources, admin), listed = load_listed_relays(sources),
+          lists_standby = settings.encoder.encoders.size() == 2] {
+    return miss_unknown_servers(ask_leader(servers), listed, lists_standby);
+  };
+}
+
 }  // namespace
 
 bool show_status(const Sources& sources, const StatusOptions& options, std::ostream& out) {
-  const std::vector<AdminClient> servers = choose_servers(sources, options.admin);
-  const std::vector<RelaySettings> listed = load_listed_relays(sources);
-  const bool lists_standby = load_settings(sources).encoder.encoders.size() == 2;
-  const json status =
-      await_status([&] { return miss_unknown_servers(ask_leader(servers), listed, lists_standby); },
-                   from_seconds(options.wait_s));
+  const json status = await_status(choose_question(sources, options.admin), from_seconds(options.wait_s));
   if (options.as_json) {
     out << status << '\n';
   } else if (status.value("protocol", 0) != kFleetProtocolVersion) {
     // Its figures have other names.
     out << (status.value("/encoder/leads"_json_pointer, false) ? "The encoder that leads" : "That server")
         << fill(" runs version {version}; use its own `holdfast status`, or --json.\n", status);
+  } else if (status.at("role") == "control") {
+    print_campus(status, options.is_whole, out);
   } else if (status.at("role") == "relay") {
     print_relay(status, out);
   } else {

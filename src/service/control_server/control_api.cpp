@@ -1,133 +1,94 @@
 #include "service/control_server/control_api.h"
 
-#include <nlohmann/json.hpp>
+#include <atomic>
+#include <boost/asio/post.hpp>
+#include <boost/asio/thread_pool.hpp>
 
-#include "control/timetable/times.h"
-#include "core/wire/lecture_id.h"
 #include "service/access/secrets.h"
-#include "service/admin/guard.h"
-#include "service/server/log.h"
+#include "service/control_server/routes.h"
+#include "service/control_server/student_routes.h"
+#include "service/server/once_ready.h"
 
 namespace holdfast::inline service {
 namespace {
 
-using nlohmann::ordered_json;
+constexpr int kMostWaiting = 64;
+constexpr std::string_view kLectures = "/lectures/";
+constexpr std::size_t kIdDigits = 16;
 
-constexpr std::string_view kLectures = "/lectures";
-constexpr std::chrono::hours kListedAfterItsEnd{24};
-
-HttpResponse plain(int status, const std::string& line) {
-  return {.status = status, .body = line + '\n'};
+bool is_from_host(const HttpRequest& request) {
+  return request.path() == "/reports" || request.path() == "/bulletin" || request.path() == "/launches" ||
+         request.path() == "/stays";
 }
-
-HttpResponse json_response(const ordered_json& body) {
-  return {.content_type = "application/json",
-          .body = body.dump(-1, ' ', false, ordered_json::error_handler_t::replace)};
-}
-
-const char* state_of(sys_seconds now, const BookedLecture& booking, const LecturePlan& plan) {
-  if (plan.id == booking.id) {
-    if (booking.is_over(now)) return "ending";
-    return plan.phase == LecturePhase::kAwaited ? "open" : "begun";
-  }
-  if (booking.state == BookedLecture::State::kRemoved) return "removed";
-  return booking.is_over(now) || plan.id > booking.id ? "ended" : "planned";
-}
-
-BookedLecture read_booking(const std::string& body) try {
-  // Nothing of a booking is nested, and the parser's values must not be so without a bound.
-  const auto json =
-      ordered_json::parse(body, [](int depth, auto /*event*/, auto& /*value*/) { return depth < 2; });
-  return {.stream = json.at("stream"),
-          .title = json.value("title", ""),
-          .from = parse_time("from", json.at("from").get<std::string>()),
-          .until = parse_time("until", json.at("until").get<std::string>()),
-          .is_always_on = json.value("always_on", false)};
-} catch (const ordered_json::exception&) {
-  throw std::invalid_argument(
-      "the body must be a JSON object with the texts stream, from and until, and perhaps title and "
-      "always_on");
-}
-
-// One request, with the time and the streams as they were when it came.
-class Exchange {
- public:
-  Exchange(Catalogue& catalogue, StreamViews views) : catalogue_(catalogue), views_(std::move(views)) {}
-
-  HttpResponse answer(const HttpRequest& request) {
-    const bool is_post = request.method == "POST";
-    std::string_view path = request.path();
-    if (path == "/healthz") return plain(200, "ok");
-    if (!path.starts_with(kLectures) || (!is_post && request.method != "GET"))
-      return plain(404, "no such page");
-    path.remove_prefix(kLectures.size());
-    if (path.empty()) return is_post ? add(read_booking(request.body)) : list(request);
-    const std::size_t id_end = std::min(path.find('/', 1), path.size());
-    const LectureId id{parse_hex_id(path.substr(1, id_end - 1)).value_or(0)};
-    const std::string_view verb = path.substr(id_end);
-    if (path.front() != '/' || (is_post ? verb != "/end" && verb != "/remove" : !verb.empty()))
-      return plain(404, "no such page");
-    const std::optional<BookedLecture> booking =
-        is_post ? catalogue_.advance(
-                      id, verb == "/end" ? BookedLecture::State::kEnded : BookedLecture::State::kRemoved)
-                : catalogue_.find(id);
-    return booking ? json_response(describe(*booking)) : plain(404, "no such lecture was booked");
-  }
-
- private:
-  HttpResponse add(const BookedLecture& booking) {
-    const auto view = views_.find(booking.stream);
-    if (view == views_.end())
-      throw std::invalid_argument("stream: the fleet's config file has none of that name");
-    return json_response(describe(catalogue_.add(now_, booking, view->second.plan.id)));
-  }
-
-  HttpResponse list(const HttpRequest& request) {
-    const std::string since = request.query("since");
-    ordered_json lectures = ordered_json::array();
-    for (const BookedLecture& booking : catalogue_.list(
-             request.query("stream"), since.empty() ? now_ - kListedAfterItsEnd : parse_time("since", since)))
-      lectures.push_back(describe(booking));
-    return json_response({{"lectures", lectures}});
-  }
-
-  ordered_json describe(const BookedLecture& booking) {
-    const StreamView& view = views_[booking.stream];
-    return {{"lecture", format_lecture_id(booking.id)},
-            {"stream", booking.stream},
-            {"title", booking.title},
-            {"from", format_time(booking.from)},
-            {"until", format_time(booking.until)},
-            {"always_on", booking.is_always_on},
-            {"state", state_of(now_, booking, view.plan)},
-            {"encoder_answers", view.is_fresh}};
-  }
-
-  Catalogue& catalogue_;
-  StreamViews views_;
-  sys_seconds now_ = std::chrono::floor<std::chrono::seconds>(std::chrono::system_clock::now());
-};
 
 }  // namespace
 
-HttpHandler control_api(const ControlSettings& settings, Catalogue& catalogue,
-                        std::function<StreamViews()> views) {
-  auto handle = [token = settings.token, &catalogue, views = std::move(views)](const HttpRequest& request) {
-    if (request.method != "GET" && !token.empty() &&
-        !same_secret(request.header("x-holdfast-command"), token))
-      return plain(403, "a change needs control.token, in the header X-Holdfast-Command");
-    try {
-      return Exchange(catalogue, views()).answer(request);
-    } catch (const std::invalid_argument& error) {
-      return plain(400, error.what());
-    } catch (const BookingConflict& error) {
-      return plain(409, error.what());
-    } catch (const std::runtime_error& error) {
-      log_event(LogLevel::kError, "catalogue failed", {{"cause", error.what()}});
-      return plain(503, error.what());
-    }
-  };
-  return guarded(settings.server.admin_token, std::move(handle));
+struct ControlApi::Clerk {
+  explicit Clerk(const std::string& database) : catalogue(database) {}
+
+  Catalogue catalogue;
+  std::atomic<int> waiting = 0;
+  boost::asio::thread_pool thread{1};
+};
+
+ControlApi::ControlApi(ControlSettings settings, const std::string& database, Board& board,
+                       std::function<void()> on_change, HttpHandler sign_in)
+    : settings_(std::move(settings)),
+      board_(board),
+      on_change_(std::move(on_change)),
+      sign_in_(std::move(sign_in)),
+      clerk_(std::make_unique<Clerk>(database)) {}
+
+ControlApi::~ControlApi() = default;
+
+bool ControlApi::may_post(const HttpRequest& request) const {
+  const std::string_view shown = request.header("x-holdfast-command");
+  if (is_from_host(request)) return same_secret(shown, host_proof(settings_.server.fleet_secret));
+  // An ingest host ends a lecture for its presenter's page.
+  const std::string id = request.target.substr(std::min(request.target.size(), kLectures.size()), kIdDigits);
+  if (request.target == std::string(kLectures) + id + "/end" &&
+      same_secret(shown, lecture_proof(settings_.server.fleet_secret, "end", id)))
+    return true;
+  return settings_.token.empty() || same_secret(shown, settings_.token);
+}
+
+HttpResponse ControlApi::hear(const HttpRequest& request) try {
+  HostReport report = read_report(request.body);
+  const std::uint64_t theirs = report.revision;
+  const std::uint64_t revoked = report.revoked;
+  const std::optional<Board::Posted> posted = board_.hear(std::move(report));
+  if (!posted) return plain(429, "the campus has 1000 hosts already");
+  if (posted->revision < theirs) return plain(409, "this host has the newer bulletin");
+  if (posted->revision == theirs && posted->revoked != revoked)
+    return plain(409, "this host has another bulletin of the same revision");
+  if (posted->revision == theirs) return {.status = 204};
+  return {.body = *posted->signed_bulletin};
+} catch (const std::invalid_argument& error) {
+  return plain(400, error.what());
+}
+
+HttpResponse ControlApi::operator()(const HttpRequest& request) {
+  if (request.path() == "/healthz") return plain(200, "ok");
+  if (request.path() == "/readyz")
+    return board_.view().database_fault.empty() ? plain(200, "ok") : plain(503, "its database fails");
+  if ((request.method != "GET" || is_about_students(request)) && !may_post(request)) {
+    return plain(403, is_from_host(request) ? "this host has another fleet.secret"
+                                            : "this needs control.token, in the header X-Holdfast-Command");
+  }
+  if (request.method == "POST" && request.path() == "/reports") return hear(request);
+  if (request.method == "POST" && request.path() == "/launches") return sign_in_(request);
+  if (clerk_->waiting >= kMostWaiting) return plain(503, "64 requests wait for the database already");
+  ++clerk_->waiting;
+  std::packaged_task<HttpResponse()> task([this, request] {
+    --clerk_->waiting;
+    HttpResponse response = route(settings_, clerk_->catalogue, board_.view(), request);
+    if (request.method == "POST") on_change_();
+    return response;
+  });
+  const std::shared_future<HttpResponse> answer = task.get_future();
+  boost::asio::post(clerk_->thread, [own = std::move(task)]() mutable { own(); });
+  answer.wait_for(2ms);
+  return once_ready(answer);
 }
 
 }  // namespace holdfast::inline service

@@ -1,20 +1,34 @@
 #pragma once
 
-#include "control/store/catalogue.h"
+#include "service/control_server/board.h"
 #include "service/settings/control_settings.h"
 #include "transport/http/message.h"
 
 namespace holdfast::inline service {
 
-// One stream, as its encoders last told of it.
-struct StreamView {
-  LecturePlan plan;
-  bool is_fresh = false;  // one of them has answered in the last few seconds
-};
-using StreamViews = std::map<std::string, StreamView>;
+// The HTTP API of docs/control-api.md, behind the admin token. Hosts' reports are answered at once. Whatever
+// needs the database waits its turn on another thread.
+class ControlApi {
+ public:
+  // `on_change` is called on that thread, after a change has been stored.
+  ControlApi(ControlSettings settings, const std::string& database, Board& board,
+             std::function<void()> on_change, HttpHandler sign_in);
+  ~ControlApi();
 
-// The HTTP API of docs/timetable.md. `views` is called on the listener's thread, and has every stream.
-HttpHandler control_api(const ControlSettings& settings, Catalogue& catalogue,
-                        std::function<StreamViews()> views);
+  // Whether it shows the credential that a POST to its path needs.
+  [[nodiscard]] bool may_post(const HttpRequest& request) const;
+  HttpResponse operator()(const HttpRequest& request);
+
+ private:
+  struct Clerk;
+
+  HttpResponse hear(const HttpRequest& request);
+
+  ControlSettings settings_;
+  Board& board_;
+  std::function<void()> on_change_;
+  HttpHandler sign_in_;
+  std::unique_ptr<Clerk> clerk_;
+};
 
 }  // namespace holdfast::inline service

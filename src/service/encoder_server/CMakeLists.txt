@@ -1,1 +1,1 @@
-holdfast_library(holdfast_captions holdfast_encoder holdfast_input holdfast_server holdfast_srt)
+holdfast_library(holdfast_agent holdfast_captions holdfast_encoder holdfast_input holdfast_server holdfast_srt)

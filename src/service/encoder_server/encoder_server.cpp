@@ -78,6 +78,8 @@ EncoderServer::EncoderServer(const EncoderSettings& settings, ServerClock& clock
                 [this] { encoder_.set_replaced(replaced_.addresses().front()); }),
       own_name_(basics_.loop(), {settings.encoders.at(settings.index())}, AddressBook::Start::kOnlyOnce,
                 [this] { encoder_.set_namesake(own_name_.addresses().front()); }),
+      witnesses_(basics_.loop(), settings.witnesses, AddressBook::Start::kOnlyOnce,
+                 [this] { encoder_.set_witnesses(witnesses_.addresses()); }),
       encoder_(basics_.clock().now(), core_config(settings, peer_, replaced_), *source_, lecture_,
                basics_.recorder_following([this] { return lecture_.plan().id; })),
       heartbeats_(monotonic_now(), draw_seed(), settings.server.stream, settings.encoders.size() > 1,
@@ -89,6 +91,9 @@ EncoderServer::EncoderServer(const EncoderSettings& settings, ServerClock& clock
   peer_.follow(fleet_.local_address());
   replaced_.follow(fleet_.local_address());
   own_name_.follow(fleet_.local_address());
+  witnesses_.follow(fleet_.local_address());
+  encoder_.set_witnesses(witnesses_.addresses());
+  heartbeats_.set_generation(settings.generation);
   if (const auto admin = parse_host_port(settings.server.admin_listen))
     heartbeats_.set_admin_address(format_host_port({admin->host, admin_port()}));
 }
@@ -184,7 +189,13 @@ bool EncoderServer::take_holder_seats(const Address& from, ByteView datagram) {
          });
 }
 
-void EncoderServer::run() {
+void EncoderServer::follow(const LecturePlan& plan, std::uint32_t slot) {
+  heartbeats_.set_planned(plan.relays);
+  encoder_.set_peer(plan.encoders.at(1 - slot).address);
+  encoder_.set_voters(plan.round());
+}
+
+void EncoderServer::run(const std::function<void()>& on_status) {
   log_event(LogLevel::kInfo, "encoder started", {{"fleet_port", fleet_port()}, {"admin_port", admin_port()}});
   const ServerClock& clock = basics_.clock();
   Instant housekeeping = kLongAgo;
@@ -201,6 +212,7 @@ void EncoderServer::run() {
     if (now >= housekeeping) {
       housekeeping = now + kHousekeepingPeriod;
       keep_house(now);
+      on_status();
     }
     return std::min(next_wake, clock.to_machine(std::min({due, captions_->deadline(), housekeeping})));
   });
@@ -213,6 +225,11 @@ void EncoderServer::keep_house(Instant now) {
   judge_lecture(status);
   lecture_.remind(peers());
   status.has_begun = lecture_.plan().phase == LecturePhase::kBegun;
+  status.has_other_recording =
+      source_->refuse_if_other_than(status.leads ? RecordingMark{} : heartbeats_.leaders_recording());
+  status.recording = source_->recording();
+  if (status.has_other_recording && !before.has_other_recording)
+    log_event(LogLevel::kError, "input is another recording than the leader's");
   log_difference("relay joined", status, before);
   log_difference("relay left", before, status);
   if (status.keys_blocked != before.keys_blocked) {

@@ -29,10 +29,17 @@ class EncoderServer {
   [[nodiscard]] std::uint16_t fleet_port() const { return fleet_.port(); }
   [[nodiscard]] std::uint16_t admin_port() const { return admin_.port(); }
 
-  // Until SIGINT, SIGTERM or stop().
-  void run();
+  // Until SIGINT, SIGTERM or stop(). It calls `on_status` whenever status() is new.
+  void run(const std::function<void()>& on_status = [] {});
   // From any thread.
   void stop() { basics_.loop().stop(); }
+
+  // These belong to the loop's thread.
+  [[nodiscard]] EventLoop& loop() { return basics_.loop(); }
+  [[nodiscard]] EncoderStatus status() const { return published_.get().status; }
+  [[nodiscard]] bool has_relays() const { return !encoder_.children().empty(); }
+  // Takes the voters and the other encoder from a plan, in which it has `slot`.
+  void follow(const LecturePlan& plan, std::uint32_t slot);
 
  private:
   struct Published {
@@ -65,6 +72,7 @@ class EncoderServer {
   AddressBook peer_;  // the other encoder, if any
   AddressBook replaced_;
   AddressBook own_name_;
+  AddressBook witnesses_;
   Encoder encoder_;
   HeartbeatCollector heartbeats_;
   std::optional<EncoderCaptions> captions_;

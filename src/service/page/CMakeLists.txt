@@ -9,20 +9,24 @@ add_custom_command(OUTPUT ${built}/decoder-trial.json
   COMMAND make_decoder_trial ${built}/decoder-trial.json DEPENDS make_decoder_trial VERBATIM)
 
 add_custom_command(OUTPUT ${built}/player.js ${built}/worker.js ${built}/decoder.js
+  ${built}/presenter.js ${built}/sender.js
   COMMAND ${CMAKE_COMMAND} -E env NODE_PATH=${built}
     ${ESBUILD} player=${web}/src/page/main.ts worker=${web}/src/worker/main.ts
     decoder=${web}/src/decoder/main.ts
+    presenter=${web}/src/presenter/main.ts sender=${web}/src/presenter/sender/main.ts
     --bundle --minify --loader:.wasm=binary --target=es2020 --log-level=warning --outdir=${built}
   DEPENDS ${scripts} ${built}/decoder-trial.json ${built}/colour.wasm
   COMMENT "Bundling the player"
   VERBATIM)
 
 set(named_by_hash ${web}/static/player.css ${built}/player.js ${built}/worker.js ${built}/viewer.wasm
-  ${built}/decoder.js ${dav1d_wasm} ${opus_wasm})
-add_custom_command(OUTPUT ${built}/index.html ${built}/folder.txt
-  COMMAND ${CMAKE_COMMAND} "-Dfiles=${named_by_hash}" -Dpage=${web}/static/index.html -Dbuilt=${built}
+  ${built}/decoder.js ${dav1d_wasm} ${opus_wasm} ${hls_js}
+  ${web}/static/presenter.css ${built}/presenter.js ${built}/sender.js)
+set(pages ${web}/static/index.html ${web}/static/presenter.html)
+add_custom_command(OUTPUT ${built}/index.html ${built}/presenter.html ${built}/folder.txt
+  COMMAND ${CMAKE_COMMAND} "-Dfiles=${named_by_hash}" "-Dpages=${pages}" -Dbuilt=${built}
     -P ${CMAKE_CURRENT_SOURCE_DIR}/name_files.cmake
-  DEPENDS ${named_by_hash} ${web}/static/index.html name_files.cmake
+  DEPENDS ${named_by_hash} ${pages} name_files.cmake
   VERBATIM)
 
 function(embed_asset name file)
@@ -36,6 +40,10 @@ holdfast_library(holdfast_base)
 add_dependencies(holdfast_page viewer_wasm dav1d_wasm opus_wasm colour_wasm)
 holdfast_embed(holdfast_page page_folder ${built}/folder.txt)
 embed_asset(player_html ${built}/index.html)
+embed_asset(presenter_html ${built}/presenter.html)
+embed_asset(presenter_css ${web}/static/presenter.css)
+embed_asset(presenter_js ${built}/presenter.js)
+embed_asset(sender_js ${built}/sender.js)
 embed_asset(player_css ${web}/static/player.css)
 embed_asset(licenses_txt ${player_licenses})
 embed_asset(player_icon ${web}/static/icon.svg)
@@ -45,3 +53,4 @@ embed_asset(viewer_wasm ${built}/viewer.wasm)
 embed_asset(decoder_js ${built}/decoder.js)
 embed_asset(dav1d_wasm ${dav1d_wasm})
 embed_asset(opus_wasm ${opus_wasm})
+embed_asset(hls_js ${hls_js})

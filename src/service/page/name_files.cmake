@@ -1,11 +1,14 @@
-# Writes the page, with its files in a folder that is named by the hash of them all. Run it with cmake -P.
+# Writes the pages, with their files in a folder that is named by the hash of them all. Run it with cmake -P.
 foreach(file ${files})
   file(SHA256 ${file} hash)
   string(APPEND hashes ${hash})
 endforeach()
 string(SHA256 hash ${hashes})
 string(SUBSTRING ${hash} 0 16 hash)
-file(READ ${page} html)
-string(REGEX REPLACE "\"(player\\.(css|js))\"" "\"v/${hash}/\\1\"" html "${html}")
-file(WRITE ${built}/index.html "${html}")
+foreach(page ${pages})
+  file(READ ${page} html)
+  string(REGEX REPLACE "\"([a-z]+\\.(css|js))\"" "\"v/${hash}/\\1\"" html "${html}")
+  cmake_path(GET page FILENAME name)
+  file(WRITE ${built}/${name} "${html}")
+endforeach()
 file(WRITE ${built}/folder.txt "/v/${hash}")

@@ -18,6 +18,11 @@ std::string_view viewer_wasm(), viewer_wasm_gz();
 std::string_view decoder_js(), decoder_js_gz();
 std::string_view dav1d_wasm(), dav1d_wasm_gz();
 std::string_view opus_wasm(), opus_wasm_gz();
+std::string_view hls_js(), hls_js_gz();
+std::string_view presenter_html(), presenter_html_gz();
+std::string_view presenter_css(), presenter_css_gz();
+std::string_view presenter_js(), presenter_js_gz();
+std::string_view sender_js(), sender_js_gz();
 }  // namespace embedded
 
 namespace {
@@ -64,7 +69,24 @@ std::optional<PageAsset> find_page_asset(std::string_view path, bool gzip) {
                {embedded::decoder_js()},
                {embedded::decoder_js_gz()}},
       PageFile{"/dav1d.wasm", "application/wasm", {embedded::dav1d_wasm()}, {embedded::dav1d_wasm_gz()}},
+      PageFile{"/hls.js", "text/javascript; charset=utf-8", {embedded::hls_js()}, {embedded::hls_js_gz()}},
       PageFile{"/opus.wasm", "application/wasm", {embedded::opus_wasm()}, {embedded::opus_wasm_gz()}},
+      PageFile{"/present",
+               "text/html; charset=utf-8",
+               {embedded::presenter_html()},
+               {embedded::presenter_html_gz()}},
+      PageFile{"/presenter.css",
+               "text/css; charset=utf-8",
+               {embedded::presenter_css()},
+               {embedded::presenter_css_gz()}},
+      PageFile{"/presenter.js",
+               "text/javascript; charset=utf-8",
+               {embedded::presenter_js()},
+               {embedded::presenter_js_gz()}},
+      PageFile{"/sender.js",
+               "text/javascript; charset=utf-8",
+               {embedded::sender_js()},
+               {embedded::sender_js_gz()}},
   };
   const bool is_immutable = path.starts_with(embedded::page_folder()) && !path.ends_with('/');
   if (is_immutable) path.remove_prefix(embedded::page_folder().size());

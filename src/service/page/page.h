@@ -12,9 +12,10 @@ struct PageAsset {
   bool is_immutable = false;
 };
 
-// The page may be framed by any site, and reaches relays other than the one that served it.
+// The page may be framed by any site, and reaches other relays and the recorders.
 inline constexpr std::string_view kPagePolicy =
-    "default-src 'none'; script-src 'self' 'wasm-unsafe-eval'; style-src 'self'; img-src 'self'; "
+    "default-src 'none'; script-src 'self' blob: 'wasm-unsafe-eval'; style-src 'self'; "
+    "img-src 'self' https: http:; media-src blob: https: http:; "
     "worker-src 'self' blob:; connect-src https: http: wss: ws:; base-uri 'none'; form-action 'none'";
 
 // One file of the player, built into the program. `path` has no query; "/" is the page itself.

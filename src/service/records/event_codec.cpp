@@ -117,7 +117,7 @@ StoredLog read_log_header(const std::string& name, ByteView file) {
   Header header{.magic = {}};
   if (file.size() >= log_header_bytes(1))
     std::memcpy(&header, file.data(), std::min(file.size(), sizeof header));
-  if (header.magic != Header{}.magic || header.role > raw(NodeRole::kViewers) ||
+  if (header.magic != Header{}.magic || header.role > raw(NodeRole::kSection) ||
       (is_known_version(header.version) && file.size() < log_header_bytes(header.version))) {
     throw std::runtime_error(fmt::format("{}: not a Holdfast log", name));
   }
@@ -178,7 +178,29 @@ void EventReader::check_end_of_block() const {
   if (!std::ranges::equal(rest_.first(kSealBytes), seal_of(events))) fail("a wrong checksum");
 }
 
+EventReader::EventReader(const StoredLog& log)
+    : log_(&log), sections_(log.sections.begin(), log.sections.end()) {
+  if (!sections_.empty()) look_ahead();
+  for (EventReader& section : sections_) section.look_ahead();
+}
+
+void EventReader::look_ahead() {
+  if (!next_own(ahead_)) ahead_.at = kForever;
+}
+
 bool EventReader::next(StampedEvent& out) {
+  if (sections_.empty()) return next_own(out);
+  EventReader* first = this;
+  for (EventReader& section : sections_) {
+    if (section.ahead_.at < first->ahead_.at) first = &section;
+  }
+  if (first->ahead_.at == kForever) return false;
+  out = first->ahead_;
+  first->look_ahead();
+  return true;
+}
+
+bool EventReader::next_own(StampedEvent& out) {
   while (rest_.empty() || rest_.front() == 0) {
     if (next_block_ > 0) check_end_of_block();
     if (next_block_ > log_->mapped_from && next_block_ <= log_->mapped_until) {

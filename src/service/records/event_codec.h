@@ -54,14 +54,17 @@ std::uint8_t* encode_event(LogContext& context, TrueTime at, const Event& event,
 inline constexpr std::size_t kSealBytes = 1 + sizeof(std::uint64_t);
 void seal_block(std::span<std::uint8_t> events);
 
-// Gives the events of one log in the order written. Throws on damage, at the latest when its block ends.
+// Gives the events of one log in the order written, with those of its sections among them by time. Throws on
+// damage, at the latest when its block ends.
 class EventReader {
  public:
-  explicit EventReader(const StoredLog& log) : log_(&log) {}
+  explicit EventReader(const StoredLog& log);
 
   bool next(StampedEvent& out);
 
  private:
+  bool next_own(StampedEvent& out);
+  void look_ahead();
   void check_end_of_block() const;
   std::uint8_t take_byte();
   std::uint64_t take_varint();
@@ -72,6 +75,8 @@ class EventReader {
   std::size_t next_block_ = 0;
   ByteView rest_;
   LogContext context_;
+  std::vector<EventReader> sections_;
+  StampedEvent ahead_;  // while it merges. After the last, its time is kForever.
 };
 
 }  // namespace holdfast::inline service

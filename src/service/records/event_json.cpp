@@ -39,17 +39,17 @@ Shape shape_of(EventKind kind) {
     case EventKind::kSessionGranted:  return {"session_granted", kRelay | kSession};
     case EventKind::kSessionEnded:    return {"session_ended", kRelay | kSession};
     case EventKind::kReportHeard:     return {"report_heard", kSession | kReport};
-    case EventKind::kCited:           return {"cited", kSession | kReport};
+    case EventKind::kCited:           return {"cited", kSession | kReport | kView | kCount};
     case EventKind::kAttached:        return {"attached", kRelay | kSession};
-    case EventKind::kDetached:        return {"detached", kSession};
+    case EventKind::kDetached:        return {"detached", kSession | kCount};
     case EventKind::kReportSent:      return {"report_sent", kSession | kReport | kView | kPeer | kBytes | kCount};
     case EventKind::kSentUpward:      return {"sent_upward", kPeer | kBytes};
     case EventKind::kAdmitted:        return {"admitted", kViewer};
     case EventKind::kReleased:        return {"released", kViewer | kCount};
     case EventKind::kRedirected:      return {"redirected", kViewer};
     case EventKind::kTurnedAway:      return {"turned_away", kViewer | kCount};
-    case EventKind::kPromoted:        return {"promoted", kViewer | kSession | kView};
-    case EventKind::kDemoted:         return {"demoted", kViewer | kSession | kView};
+    case EventKind::kPromoted:        return {"promoted", kViewer | kSession | kView | kCount};
+    case EventKind::kDemoted:         return {"demoted", kViewer | kSession | kView | kCount};
     case EventKind::kHandedOver:      return {"handed_over", kViewer};
     case EventKind::kSent:            return {"sent", kViewer | kFrame | kFrameKind | kBytes};
     case EventKind::kHeard:           return {"heard", kViewer | kFrame};
@@ -71,6 +71,7 @@ Shape shape_of(EventKind kind) {
     case EventKind::kSounded:         return {"sounded", kSound | kChecksum | kBytes | kCount};
     case EventKind::kPlayed:          return {"played", kViewer | kSound | kChecksum | kCount};
     case EventKind::kToldEnded:       return {"told_ended", kViewer};
+    case EventKind::kCheckpointed:    return {"checkpointed", kFrame | kChecksum | kBytes};
       // clang-format on
   }
   return {"unknown", ~0};
@@ -83,8 +84,8 @@ std::string_view event_name(EventKind kind) {
 }
 
 std::string_view frame_kind_name(FrameKind kind) {
-  static constexpr std::array<std::string_view, 5> kNames{"inner", "spine", "anchor", "shared_key",
-                                                          "join_key"};
+  static constexpr std::array<std::string_view, 6> kNames{"inner",      "spine",    "anchor",
+                                                          "shared_key", "join_key", "checkpoint"};
   return raw(kind) < kNames.size() ? kNames.at(raw(kind)) : "unknown";
 }
 
@@ -116,6 +117,7 @@ void append_event_json(const Event& event, fmt::memory_buffer& out) {
   number(kSlots, "refresh_slot", event.refresh_slot);
   number(kBytes, "bytes", event.bytes);
   number(kCount, "count", event.count);
+  if (event.kind == EventKind::kDisplayed && event.count > 0) number(kFrame, "left_out", event.count);
   number(kRelay, "relay", raw(event.relay));
   number(kReport | kSound, "report", event.report);
   number(kView, "view", event.view);

@@ -193,6 +193,30 @@ void undo_clock_steps(std::vector<StoredLog>& logs) {
   }
 }
 
+// A section belongs to the last log that its relay had begun for that lecture.
+void fold_sections(std::vector<StoredLog>& logs) {
+  const auto began = [](const StoredLog& log) {
+    StampedEvent first{.at = kForever};
+    EventReader(log).next(first);
+    return std::tuple(log.owner.relay, log.owner.lecture, first.at);
+  };
+  const auto sections = std::ranges::stable_partition(
+      logs, [](const StoredLog& log) { return log.owner.role != NodeRole::kSection; });
+  if (sections.empty()) return;
+  std::map<std::tuple<RelayId, LectureId, TrueTime>, StoredLog*, std::greater<>> relays;
+  for (StoredLog& log : logs) {
+    if (log.owner.role == NodeRole::kRelay) relays[began(log)] = &log;
+  }
+  for (StoredLog& section : sections) {
+    const auto relay = relays.lower_bound(began(section));
+    if (relay == relays.end() || relay->second->owner.relay != section.owner.relay ||
+        relay->second->owner.lecture != section.owner.lecture)
+      throw std::runtime_error(fmt::format("{}: its relay's own log is missing", section.name));
+    relay->second->sections.push_back(std::move(section));
+  }
+  logs.erase(sections.begin(), sections.end());
+}
+
 Records read_files(const std::vector<fs::path>& files) {
   const auto storage = std::make_shared<LogStorage>();
   Records records{.storage = storage};
@@ -205,6 +229,7 @@ Records read_files(const std::vector<fs::path>& files) {
     }
   }
   undo_clock_steps(records.logs);
+  fold_sections(records.logs);
   return records;
 }
 
@@ -213,6 +238,9 @@ Records read_files(const std::vector<fs::path>& files) {
 std::string owner_name(LogOwner owner) {
   if (owner.role == NodeRole::kRelay) {
     return fmt::format("relay-{}", raw(owner.relay));
+  }
+  if (owner.role == NodeRole::kSection) {
+    return fmt::format("relay-{}-section", raw(owner.relay));
   }
   if (owner.role == NodeRole::kEncoder) {
     return owner.encoder == 0 ? "encoder" : fmt::format("encoder-{}", owner.encoder);

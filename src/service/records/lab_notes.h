@@ -102,6 +102,7 @@ enum class FaultKind : std::uint8_t {
   kReplay,
   kClock,
   kSource,  // an encoder's input is lost, a still image or ended
+  kSlow,
 };
 
 enum class FaultTarget : std::uint8_t { kViewer, kRelay, kEncoder };
@@ -124,6 +125,7 @@ struct FaultNote {
   double mbps = 0;                // kRate: the new downlink; kGroupRate: the viewer's equal share of it
   std::vector<std::uint32_t> peer_encoders;  // more of a partition's other side, by index
   LectureId lecture{};  // of the encoders that it names; none if it touches every lecture
+  double share = 0;     // kSlow: of its CPU time
 };
 
 // UDP or TCP payload sent toward a viewer, lost or not. Notes for one viewer add up.

@@ -22,14 +22,15 @@ static_assert(kNoteNames.size() == std::variant_size_v<LabNote>);
 
 // So that an operator can note a fault by hand in a short line, and for the notes of version 1.
 constexpr std::array kOptionalFields{
-    "direction"sv, "peer_servers"sv,      "peer_viewers"sv,  "peer_all_viewers"sv,
-    "mbps"sv,      "refusals_optional"sv, "links"sv,         "masked"sv,
-    "encoders"sv,  "retry_us"sv,          "peer_encoders"sv, "lecture"sv};
+    "direction"sv,         "peer_servers"sv, "peer_viewers"sv, "peer_all_viewers"sv, "mbps"sv,
+    "refusals_optional"sv, "links"sv,        "masked"sv,       "encoders"sv,         "retry_us"sv,
+    "peer_encoders"sv,     "lecture"sv,      "share"sv};
 
 constexpr auto names(FaultKind /*tag*/) {
-  return std::array{"break"sv, "outage"sv,    "rate"sv,          "group_rate"sv, "bloat"sv,  "stall"sv,
-                    "pause"sv, "hide"sv,      "decoder_reset"sv, "reload"sv,     "rebind"sv, "sleep"sv,
-                    "kill"sv,  "partition"sv, "degrade"sv,       "replay"sv,     "clock"sv,  "source"sv};
+  return std::array{"break"sv,  "outage"sv, "rate"sv,   "group_rate"sv,    "bloat"sv,
+                    "stall"sv,  "pause"sv,  "hide"sv,   "decoder_reset"sv, "reload"sv,
+                    "rebind"sv, "sleep"sv,  "kill"sv,   "partition"sv,     "degrade"sv,
+                    "replay"sv, "clock"sv,  "source"sv, "slow"sv};
 }
 constexpr auto names(FaultTarget /*tag*/) {
   return std::array{"viewer"sv, "relay"sv, "encoder"sv};
@@ -108,6 +109,7 @@ void fields(FaultNote& note, auto field) {
   field("mbps", note.mbps);
   field("peer_encoders", note.peer_encoders);
   field("lecture", note.lecture);
+  if (note.kind == FaultKind::kSlow) field("share", note.share);
 }
 void fields(ViewerBytesNote& note, auto field) {
   field("number", note.number);

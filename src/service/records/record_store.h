@@ -14,7 +14,8 @@ namespace holdfast::inline service {
 
 inline constexpr std::uint32_t kRecordVersion = 3;
 
-enum class NodeRole : std::uint8_t { kEncoder, kRelay, kViewers };
+// A section is a further thread of a relay. Its log is read as a part of that relay's.
+enum class NodeRole : std::uint8_t { kEncoder, kRelay, kViewers, kSection };
 
 // Who writes a log. Each start of a server opens a new one for each lecture; any number of one lecture's
 // viewers may share one.
@@ -35,6 +36,7 @@ struct StoredLog {
   // The blocks that are a file's pages, which a reader gives back as it goes.
   std::size_t mapped_from = 0;
   std::size_t mapped_until = 0;
+  std::vector<StoredLog> sections;
 };
 
 // All the records of a run.

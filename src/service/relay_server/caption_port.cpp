@@ -6,9 +6,7 @@ namespace holdfast::inline service {
 
 CaptionPort::CaptionPort(const ServerClock& clock, CaptionDesk& desk, Relay& relay, ServerPort& fleet,
                          RelayHost& host)
-    : clock_(clock), desk_(desk), relay_(relay), fleet_(fleet), host_(host), captions_(draw_seed(), *this) {
-  desk_.take_lines(monotonic_now(), [](std::uint64_t /*line*/, Duration /*age*/) { return true; });
-}
+    : clock_(clock), desk_(desk), relay_(relay), fleet_(fleet), host_(host), captions_(draw_seed(), *this) {}
 
 Instant CaptionPort::poll(Instant machine_now) {
   const Instant now = clock_.from_machine(machine_now);
@@ -24,13 +22,6 @@ Instant CaptionPort::poll(Instant machine_now) {
     captions_.log().has(line.id) ? desk_.on_came_back(line.id) : captions_.post(now, line);
   }
   return captions_.poll(now);
-}
-
-std::vector<Figure> CaptionPort::figures() {
-  return {{"relay_caption_lines_total", "Lines of captions that have reached it from the encoders",
-           static_cast<double>(captions_.log().end())},
-          {"relay_caption_refusals_total", "Posts of captions that it has refused",
-           static_cast<double>(desk_.refusals())}};
 }
 
 }  // namespace holdfast::inline service

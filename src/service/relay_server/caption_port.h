@@ -11,13 +11,11 @@ namespace holdfast::inline service {
 // Connects one lecture's captions to its desk, its core and its sockets. It belongs to the loop's thread.
 class CaptionPort final : private RelayCaptions::Host {
  public:
-  // Lines that the desk still holds were posted to the last lecture, and are dropped.
   CaptionPort(const ServerClock& clock, CaptionDesk& desk, Relay& relay, ServerPort& fleet, RelayHost& host);
 
   [[nodiscard]] RelayCaptions& captions() { return captions_; }
   // Returns when to call it again, on the server's clock.
   Instant poll(Instant machine_now);
-  [[nodiscard]] std::vector<Figure> figures();
 
  private:
   void send_to_server(const Address& to, ByteView head, ByteView body) override {

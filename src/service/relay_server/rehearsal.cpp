@@ -7,6 +7,7 @@
 
 #include "core/base/terms.h"
 #include "core/base/usable_cores.h"
+#include "service/relay_server/cpu_quota.h"
 #include "transport/net/addresses.h"
 #include "transport/net/udp_socket.h"
 #include "transport/quic/packet_keys.h"
@@ -18,7 +19,7 @@ constexpr std::size_t kTagBytes = 16;
 constexpr int kPacketsInFrame = 8;
 constexpr int kFramesInRound = 200;
 // What a frame takes on a host whose relay CpuGauge finds neither slow nor fast (journal/measured-hosts.md).
-constexpr double kUsualFrameSeconds = 5e-6;
+constexpr double kUsualFrameSeconds = 6.5e-6;
 
 double thread_seconds() {
   timespec used{};
@@ -58,7 +59,7 @@ double rehearse_slowness(std::uint32_t threads) try {
     seconds = (thread_seconds() - began) / kFramesInRound;
   }
   std::ranges::sort(rounds);
-  const double threads_on_a_core = std::max(1.0, static_cast<double>(threads) / usable_cores());
+  const double threads_on_a_core = std::max(1.0, threads / std::min<double>(usable_cores(), cpu_quota()));
   return rounds[rounds.size() / 2] / kUsualFrameSeconds * threads_on_a_core;
 } catch (const std::system_error&) {
   return 1;  // a network namespace need have no loopback

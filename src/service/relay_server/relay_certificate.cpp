@@ -3,11 +3,19 @@
 #include <utility>
 
 #include "service/server/log.h"
+#include "transport/net/places.h"
 
 namespace holdfast::inline service {
 namespace {
 
 constexpr Duration kReadPeriod = 250ms;
+
+std::vector<std::string> students_hosts(const RelaySettings& settings) {
+  std::vector<std::string> hosts{
+      parse_advertised(settings.advertise.empty() ? settings.listen : settings.advertise, 1).value().host};
+  if (const auto page = parse_page_url(settings.page_url)) hosts.push_back(page->host);
+  return hosts;
+}
 
 }  // namespace
 
@@ -18,7 +26,7 @@ RelayCertificate::RelayCertificate(const RelaySettings& settings, EventLoop& loo
     current_.certificate =
         rotation_.emplace(now, std::chrono::seconds(settings.certificate_term_s)).current();
   } else {
-    CertificateFiles files(settings);
+    CertificateFiles files(settings.certificate, settings.private_key, students_hosts(settings));
     current_ = files.current();
     watcher_.emplace(loop, kReadPeriod, watch(std::move(files)));
   }

@@ -5,8 +5,9 @@
 #include <optional>
 #include <vector>
 
-#include "service/relay_server/certificate_files.h"
+#include "service/server/certificate_files.h"
 #include "service/server/side_thread.h"
+#include "service/settings/settings.h"
 
 namespace holdfast::inline service {
 

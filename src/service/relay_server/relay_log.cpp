@@ -72,7 +72,8 @@ void RelayLog::observe(Instant now, const RelayStatus& status) {
       announce({{"attached", raw(relay_)}});
     }
   }
-  if (!status.attached && now >= next_warning_) {
+  // On a campus a lecture's encoders need not run yet, and control judges those that should.
+  if (!status.attached && now >= next_warning_ && !encoder_.empty()) {
     parent_.reset();
     next_warning_ = now + kWarningPeriod;
     log_event(LogLevel::kWarn, "cut off from the encoder",

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <stdexcept>
 
+#include "core/base/usable_cores.h"
 #include "core/wire/lecture_id.h"
 #include "service/relay_server/rehearsal.h"
 #include "service/server/log.h"
@@ -18,7 +19,6 @@ namespace {
 // Drawn ids stay clear of those that people choose.
 constexpr std::uint32_t kFirstDrawnId = 100'000'000;
 constexpr std::uint32_t kDrawnIds = 900'000'000;
-constexpr double kWirePerMessageByte = 1.06;
 constexpr double kLeastDownloadShare = 0.05;
 constexpr double kLeastDownloadMbps = 1;
 constexpr Duration kHungAfter = 2s;
@@ -29,15 +29,7 @@ std::filesystem::path figures_file(const RelaySettings& settings) {
          (settings.id ? fmt::format("relay-{}.host", *settings.id) : "relay.host");
 }
 
-Address fleet_address(const RelaySettings& settings, const std::deque<ServedStream>& streams) {
-  std::vector<Address> encoders;
-  for (const ServedStream& stream : streams)
-    std::ranges::copy(stream.encoders(), std::back_inserter(encoders));
-  std::erase(encoders, Address{});
-  // The socket must reach the hardest of them.
-  const Address farthest = std::ranges::max(encoders, {}, [](const Address& encoder) {
-    return std::pair(!is_ipv4(encoder), !is_loopback(encoder));
-  });
+Address fleet_address(const RelaySettings& settings, const Address& farthest) {
   if (settings.fleet_listen.empty()) return local_address_toward(farthest);
   const Address local = resolve_setting("fleet-listen", settings.fleet_listen);
   if (is_ipv4(local) && !is_ipv4(farthest)) {
@@ -61,29 +53,39 @@ std::vector<ListedContact> listed_contacts(const RelaySettings& settings) {
   return listed;
 }
 
+double own_egress_mbps(const RelaySettings& settings) {
+  const double link = settings.egress_mbps > 0 ? settings.egress_mbps : default_egress_mbps();
+  if (settings.recorders_mbps >= link) {
+    throw std::invalid_argument(
+        "the recorder on this host would take all its link; lower recorder.egress_mbps");
+  }
+  return link - settings.recorders_mbps;
+}
+
 }  // namespace
 
 RelayServer::RelayServer(const RelaySettings& settings, ServerClock& clock, Reread reread)
     : id_(RelayId{settings.id.value_or(kFirstDrawnId + draw_seed() % kDrawnIds)}),
       drain_timeout_(from_seconds(settings.drain_timeout_s)),
-      egress_mbps_(settings.egress_mbps > 0 ? settings.egress_mbps : default_egress_mbps()),
+      egress_mbps_(own_egress_mbps(settings)),
+      max_viewers_(settings.max_viewers.value_or(WebTransportLimits().max_sessions)),
+      threads_(
+          settings.threads.value_or(default_threads(egress_mbps_, settings.max_viewers, usable_cores()))),
       basics_(settings.server, clock, {NodeRole::kRelay, id_}, [this](int signal) { on_signal(signal); }),
       certificate_(settings, basics_.loop(), basics_.clock().wall(), [this] { use_new_certificate(); }),
-      streams_(open_streams(settings)),
+      streams_(settings, {id_, basics_, *this, host_, ports_}),
       neighbours_(basics_.loop(), settings.neighbours, AddressBook::Start::kOnlyOnce,
                   [this] { host_->set_listed_relays(neighbours_.addresses()); }),
-      fleet_(basics_.loop(), fleet_address(settings, streams_), settings.server.fleet_secret,
-             [this](const Address& from, ByteView datagram) {
-               stream_of(LectureDatagram::open(datagram).value_or(LectureDatagram{}).lecture)
-                   .on_datagram(from, datagram);
-             }),
-      ports_(std::in_place, basics_.loop(), basics_.clock(), settings, certificate_.current(), switchboard_,
-             static_cast<ViewerPorts::Listener&>(*this)),
+      fleet_(basics_.loop(), fleet_address(settings, streams_.farthest_peer()), settings.server.fleet_secret,
+             [this](const Address& from, ByteView datagram) { streams_.on_datagram(from, datagram); }),
+      ports_(std::in_place, hire_workers(), basics_.clock(), settings, certificate_.current(),
+             streams_.switchboard()),
       advertised_(advertised_place(settings, viewer_port())),
-      log_(basics_.clock().now(), id_, fmt::to_string(fmt::join(settings.encoders, ", "))),
+      log_(basics_.clock().now(), id_,
+           settings.server.is_of_campus() ? "" : fmt::to_string(fmt::join(settings.encoders, ", "))),
       figures_(basics_.loop(), basics_.clock().now(), figures_file(settings),
-               {settings.threads, egress_mbps_, rehearse_slowness(settings.threads)}),
-      gauge_({.at = monotonic_now()}, settings.threads, figures_.slowness()),
+               {threads_, egress_mbps_, rehearse_slowness(threads_)}),
+      meter_(monotonic_now(), figures_.slowness(), egress_mbps_),
       key_reader_(basics_.loop(), std::nullopt, read_keys(std::move(reread), settings.server.fleet_secret)),
       admin_(settings.server, relay_admin(settings.server, admin_hooks())) {
   if (contact().size() > kMaxContactBytes) {
@@ -98,50 +100,62 @@ RelayServer::RelayServer(const RelaySettings& settings, ServerClock& clock, Rere
                            .site = settings.site,
                            .contact = contact(),
                            .listed = listed_contacts(settings),
-                           .max_viewers = settings.max_viewers.value_or(WebTransportLimits().max_sessions),
+                           .max_viewers = max_viewers_,
                            .egress_mbps = egress_mbps_,
                            .fleet_secret = settings.server.fleet_secret,
                            .unix_time = unix_time,
+                           .ledger = streams_.ledger(),
                            .link_gauge = figures_.link_gauge()};
-  host_.emplace(HostConfig{config, drain_timeout_}, static_cast<HostDriver&>(*this));
-  host_->set_cpu_budget({.seats = gauge_.seats(), .seats_for_now = gauge_.seats_for_now()});
+  host_.emplace(HostConfig{config, drain_timeout_, ports_->dispatcher()}, static_cast<HostDriver&>(*this));
+  host_->set_cpu_budget(meter_.governor().budget());
   host_->set_listed_relays(neighbours_.addresses());
-  for (ServedStream& stream : streams_) stream.start(contact(), fleet_.local_address());
+  streams_.start(contact(), fleet_.local_address());
   publish(host_->status(basics_.clock().now()));
   neighbours_.follow(fleet_.local_address());
 }
 
-// Only the first stream's encoder must have an address at once, since it shows which of its own the relay
-// needs.
-std::deque<ServedStream> RelayServer::open_streams(const RelaySettings& settings) {
-  std::deque<ServedStream> streams;
-  for (const RelaySettings& own : settings.by_stream()) {
-    ServedStream& stream = streams.emplace_back(
-        own, ServedStream::Server{id_, basics_, *this, host_, ports_},
-        streams.empty() ? AddressBook::Start::kWithOneFound : AddressBook::Start::kAtOnce);
-    switchboard_.add(stream.name(), stream.router());
-    by_first_lecture_[first_lecture_of(stream.name())] = &stream;
+std::vector<WorkerPorts::Thread> RelayServer::hire_workers() {
+  std::vector<WorkerPorts::Thread> threads{{basics_.loop(), *this}};
+  for (WorkerIndex index = 1; index < threads_; ++index) {
+    workers_.push_back(
+        std::make_unique<WorkerThread>(index, egress_mbps_, basics_, static_cast<Office&>(*this)));
+    threads.push_back(workers_.back()->for_ports());
   }
-  return streams;
+  return threads;
 }
 
-ServedStream& RelayServer::stream_of(LectureId lecture) {
-  const auto found = by_first_lecture_.find(first_of_its_stream(lecture));
-  return found == by_first_lecture_.end() ? streams_.front() : *found->second;
+void RelayServer::send_to_worker(WorkerIndex worker, ToWorker&& message) {
+  workers_.at(worker - 1)->send(std::move(message));
 }
 
-void RelayServer::on_viewer_opened(Instant now, LectureId lecture, ConnectionId connection, Carrier carrier) {
-  host_->on_viewer_opened(now, lecture, connection, carrier);
+void RelayServer::on_worker_message(WorkerIndex worker, ToHost message) {
+  host_->on_worker_message(basics_.clock().now(), worker, std::move(message));
+}
+
+void RelayServer::enrol(ConnectionId connection, LectureId lecture, const Bearer& bearer) {
+  ports_->enrol(connection, lecture, bearer);
+  if (ServedStream* stream = streams_.find(lecture)) stream->on_viewer_opened(basics_.clock().now());
+}
+
+bool RelayServer::take_caption_request(ConnectionId connection, ByteView message) {
+  ServedStream* const stream = streams_.find(ports_->lecture_of(connection));
+  return stream != nullptr && stream->take_viewer_message(basics_.clock().now(), connection, message);
+}
+
+void RelayServer::on_viewer_opened(Instant now, ConnectionId connection, Carrier carrier,
+                                   const Entrant& entrant) {
+  enrol(connection, entrant.lecture, entrant.bearer);
+  host_->on_viewer_opened(now, entrant.lecture, connection, carrier, entrant.berth);
 }
 
 void RelayServer::on_viewer_message(Instant now, ConnectionId connection, ByteView message) {
-  if (wire::is_one_of<wire::Feedback>(message) ||
-      !stream_of(ports_->lecture_of(connection)).take_viewer_message(now, connection, message))
+  if (wire::is_one_of<wire::Feedback>(message) || !take_caption_request(connection, message))
     host_->on_viewer_message(now, connection, message);
 }
 
 void RelayServer::on_viewer_closed(Instant now, ConnectionId connection) {
   host_->on_viewer_closed(now, connection);
+  strike(connection);
 }
 
 std::string RelayServer::contact() const {
@@ -153,15 +167,18 @@ void RelayServer::run() {
             {{"relay", raw(id_)},
              {"contact", contact()},
              {"egress_mbps", egress_mbps_},
+             {"threads", ports_->dispatcher()->workers()},
              {"cpu_slowness", figures_.slowness()},
              {"fleet_port", fleet_port()},
              {"admin_port", admin_port()}});
   const ServerClock& clock = basics_.clock();
+  std::vector<std::jthread> running;
+  for (WorkerIndex index = 1; index < ports_->dispatcher()->workers(); ++index)
+    running.push_back(workers_[index - 1]->start(ports_->of(index)));
   Instant housekeeping = kLongAgo;
   basics_.loop().run([&](Instant machine_now) {
     const Instant now = clock.from_machine(machine_now);
-    Instant due = kNever;
-    for (ServedStream& stream : streams_) due = std::min(due, stream.poll(machine_now));
+    Instant due = streams_.poll(machine_now);
     if (now >= housekeeping) {
       housekeeping = now + kHousekeepingPeriod;
       keep_house(now);
@@ -171,6 +188,10 @@ void RelayServer::run() {
     fleet_.flush();
     return std::min(due, ports_->flush(machine_now));
   });
+  running.clear();
+  for (const auto& worker : workers_) {
+    for (const Visit& visit : worker->open_visits(clock.now())) log_.visit_ended(visit);
+  }
   for (const LectureId lecture : host_->carried()) {
     for (const Visit& visit : host_->relay(lecture)->open_visits(clock.now())) log_.visit_ended(visit);
   }
@@ -186,12 +207,14 @@ void RelayServer::send_to_viewer(ConnectionId connection, ByteView head, ByteVie
 }
 
 void RelayServer::close_viewer(ConnectionId connection) {
-  ports_->close(connection);
+  ports_->of(0).close(connection);
+  strike(connection);
 }
 
 void RelayServer::visit_ended(const Visit& visit) {
   log_.visit_ended(visit);
-  stream_of(ports_->lecture_of(visit.connection)).on_visit_ended(visit);
+  if (ServedStream* stream = streams_.find(ports_->lecture_of(visit.connection)))
+    stream->on_visit_ended(visit);
 }
 
 RelayHooks RelayServer::admin_hooks() {
@@ -200,7 +223,7 @@ RelayHooks RelayServer::admin_hooks() {
           .figures = [this] { return published_.get().figures; },
           .drain = [this] { basics_.loop().post([this] { drain(); }); },
           .drain_left = [this] { return published_.get().drain_left; },
-          .verifier = &streams_.front().router().verifier(),
+          .verifier = &streams_.verifier(),
           .is_hung = [this] { return monotonic_now() - published_.get().at > kHungAfter; },
           .has_lapsed_certificate = [this] { return certificate_.has_lapsed(); }};
 }
@@ -218,10 +241,9 @@ void RelayServer::on_signal(int signal) {
 
 SideThread::Job RelayServer::read_keys(Reread reread, std::string fleet_secret) {
   return [this, reread = std::move(reread), secret = std::move(fleet_secret)](bool /*is_asked*/) {
-    tl::expected<Keyrings, std::string> keys;
+    tl::expected<Keyring, std::string> keys = tl::unexpected<std::string>("");
     try {
-      for (const RelaySettings& each : reread().by_stream())
-        keys->emplace(each.server.stream, Keyring(each.access, secret));
+      keys = Keyring(reread().access, secret);
     } catch (const std::exception& error) {
       keys = tl::unexpected<std::string>(error.what());
     }
@@ -229,13 +251,9 @@ SideThread::Job RelayServer::read_keys(Reread reread, std::string fleet_secret) 
   };
 }
 
-void RelayServer::use_new_keys(const tl::expected<Keyrings, std::string>& keys) try {
+void RelayServer::use_new_keys(const tl::expected<Keyring, std::string>& keys) try {
   if (!keys) throw std::runtime_error(keys.error());
-  for (const ServedStream& stream : streams_) {
-    if (!keys->contains(stream.name()))
-      throw std::runtime_error("the config no longer has the stream " + stream.name());
-  }
-  for (ServedStream& stream : streams_) stream.use_keys(keys->at(stream.name()));
+  streams_.use_keys(*keys);
   log_event(LogLevel::kInfo, "ticket keys reloaded");
 } catch (const std::runtime_error& error) {
   log_event(LogLevel::kError, "ticket keys not reloaded", {{"cause", error.what()}});
@@ -271,31 +289,19 @@ void RelayServer::stop_after_drain(Instant now) {
 }
 
 void RelayServer::measure_cpu(Instant now, const RelayStatus& status) {
-  const CpuSample sample{.at = monotonic_now(),
-                         .idle = ports_->idle_time(),
-                         .http_cpu = ports_->websocket_cpu_time(),
-                         .sent_bytes = status.sent_bytes,
-                         .handshakes = ports_->endpoint().counters().handshakes,
-                         .viewers = status.own.members + status.own.guests,
-                         .stream_cap_mbps = status.stream_cap_mbps};
-  gauge_.add(sample);
-  figures_.keep(now, gauge_.usual_slowness());
-  dropper_.update(now, std::max(gauge_.busy(), gauge_.sent_mbps() * kWirePerMessageByte / egress_mbps_),
-                  sample.viewers > status.capacity.seats);
+  const HostState state{status.own.members + status.own.guests, status.capacity.seats, status.stream_cap_mbps,
+                        ports_->websocket_cpu_time(), meter_.governor().gauge().planned_slowness()};
+  meter_.measure(ports_->of(0), host_->load(), state);
+  all_threads_ = meter_.figures();
+  for (WorkerIndex index = 1; index <= workers_.size(); ++index) {
+    if (index < ports_->dispatcher()->awake()) workers_[index - 1]->ask_to_measure(state);
+    all_threads_ += workers_[index - 1]->figures();
+  }
+  figures_.keep(now, meter_.governor().gauge().usual_slowness());
   // The player's files need no ticket, so they get half of what the stream leaves of the link.
-  const double spare_mbps = egress_mbps_ - gauge_.sent_mbps() * kWirePerMessageByte;
+  const double spare_mbps = egress_mbps_ - all_threads_.wire_mbps;
   ports_->limit_downloads(std::max({spare_mbps / 2, egress_mbps_ * kLeastDownloadShare, kLeastDownloadMbps}));
-  host_->set_cpu_budget({.seats = gauge_.seats(),
-                         .deepest_level = dropper_.deepest_level(),
-                         .busy = gauge_.busy(),
-                         .seats_for_now = gauge_.seats_for_now()});
-  log_event(LogLevel::kDebug, "cpu",
-            {{"seats", gauge_.seats()},
-             {"viewers", sample.viewers},
-             {"busy", gauge_.busy()},
-             {"deepest_level", dropper_.deepest_level()},
-             {"sent_bytes", sample.sent_bytes},
-             {"handshakes", sample.handshakes}});
+  host_->set_cpu_budget(meter_.governor().budget());
 }
 
 void RelayServer::keep_house(Instant now) {
@@ -304,20 +310,31 @@ void RelayServer::keep_house(Instant now) {
   certificate_.advance(basics_.clock().wall());
   host_->set_reachable(!certificate_.has_lapsed());
   log_.observe(now, status);
-  const std::string own_contact = contact();
-  for (ServedStream& stream : streams_) stream.keep_house(now, own_contact, certificate_.has_lapsed());
+  streams_.keep_house(now, report_of(status), certificate_.has_lapsed());
   publish(std::move(status));
 }
 
+HostReport RelayServer::report_of(const RelayStatus& status) const {
+  return {.offer = {.contact = contact(),
+                    .max_viewers = max_viewers_,
+                    .egress_mbps = egress_mbps_,
+                    .threads = threads_},
+          .is_draining = status.draining,
+          .is_overloaded = status.own.overloaded > 0,
+          .viewers = status.own.members + status.own.guests,
+          .used = all_threads_.wire_mbps};
+}
+
 void RelayServer::publish(RelayStatus status) {
-  const WebTransportCounters quic = ports_->endpoint().counters();
   std::vector<Figure> figures = log_.figures();
   figures.insert(
       figures.end(),
       {refused_datagrams_figure(fleet_.refused_datagrams()),
-       {"relay_cpu_busy_ratio", "Share of time that the relay's thread is busy", gauge_.busy()},
+       {"relay_cpu_busy_ratio", "Share of time that the relay's busiest thread is busy", all_threads_.busy},
        {"relay_cpu_seats", "Viewers that the CPU can carry, as measured",
-        static_cast<double>(gauge_.seats())},
+        static_cast<double>(host_->cpu_budget().seats)},
+       {"relay_threads_in_use", "Threads that are given viewers",
+        static_cast<double>(ports_->dispatcher()->awake())},
        {"relay_certificate_start_timestamp_seconds", "When its certificate began",
         static_cast<double>(std::chrono::system_clock::to_time_t(certificate_.current().certificate.starts))},
        {"relay_certificate_expiry_timestamp_seconds", "When its certificate ends",
@@ -325,24 +342,17 @@ void RelayServer::publish(RelayStatus status) {
             std::chrono::system_clock::to_time_t(certificate_.current().certificate.expires))},
        {"relay_certificate_pinned", "1 if it makes and renews its own certificates",
         certificate_.pins().empty() ? 0.0 : 1.0},
-       {"relay_handshakes_total", "QUIC handshakes", static_cast<double>(quic.handshakes)},
+       {"relay_handshakes_total", "QUIC handshakes", static_cast<double>(all_threads_.handshakes)},
        {"relay_shed_handshakes_total", "QUIC handshakes dropped in a storm",
-        static_cast<double>(quic.shed_handshakes)},
+        static_cast<double>(all_threads_.shed_handshakes)},
        {"relay_unsent_packets_total", "Packets to viewers that the kernel would not take",
-        static_cast<double>(ports_->endpoint().udp_counters().unsent_packets)}});
-  for (ServedStream& stream : streams_) {
-    for (Figure& figure : stream.figures()) {
-      const auto same = std::ranges::find(figures, figure.name, &Figure::name);
-      if (same == figures.end()) {
-        figures.push_back(std::move(figure));
-      } else {
-        same->value += figure.value;
-      }
-    }
-  }
+        static_cast<double>(all_threads_.unsent_packets)}});
+  std::ranges::move(streams_.figures(), std::back_inserter(figures));
   const Duration drain_left =
       host_->drain().has_begun() ? host_->drain().ends_at() - basics_.clock().now() : drain_timeout_;
-  published_.publish({std::move(status), std::move(figures), drain_left, monotonic_now()});
+  Instant all_ran_at = monotonic_now();
+  for (const auto& worker : workers_) all_ran_at = std::min(all_ran_at, worker->unanswered_since());
+  published_.publish({std::move(status), std::move(figures), drain_left, all_ran_at});
 }
 
 }  // namespace holdfast::inline service

@@ -1,16 +1,14 @@
 #pragma once
 
-#include <deque>
 #include <functional>
 #include <optional>
 #include <string>
 
-#include "service/relay_server/cpu_gauge.h"
-#include "service/relay_server/frame_dropper.h"
 #include "service/relay_server/host_figures.h"
 #include "service/relay_server/relay_certificate.h"
 #include "service/relay_server/relay_log.h"
-#include "service/relay_server/served_stream.h"
+#include "service/relay_server/served_streams.h"
+#include "service/relay_server/worker_thread.h"
 #include "service/server/address_book.h"
 #include "service/server/fleet_socket.h"
 #include "service/server/server_basics.h"
@@ -19,7 +17,7 @@
 namespace holdfast::inline service {
 
 // A relay host on real sockets. It takes over the process's signals.
-class RelayServer final : private HostDriver, private ViewerPorts::Listener {
+class RelayServer final : private HostDriver, private WorkerPorts::Listener, private WorkerThread::Office {
  public:
   using Reread = std::function<RelaySettings()>;
 
@@ -29,7 +27,7 @@ class RelayServer final : private HostDriver, private ViewerPorts::Listener {
   RelayServer(const RelaySettings& settings, ServerClock& clock, Reread reread);
 
   [[nodiscard]] RelayId id() const { return id_; }
-  [[nodiscard]] std::uint16_t viewer_port() const { return ports_->endpoint().local_address().port; }
+  [[nodiscard]] std::uint16_t viewer_port() const { return ports_->port(); }
   [[nodiscard]] std::uint16_t fleet_port() const { return fleet_.port(); }
   [[nodiscard]] std::uint16_t admin_port() const { return admin_.port(); }
   [[nodiscard]] std::string contact() const;
@@ -38,7 +36,6 @@ class RelayServer final : private HostDriver, private ViewerPorts::Listener {
   void run();
 
  private:
-  using Keyrings = std::map<std::string, Keyring>;  // by stream
   struct Published {
     RelayStatus status;
     std::vector<Figure> figures;
@@ -50,45 +47,53 @@ class RelayServer final : private HostDriver, private ViewerPorts::Listener {
   void send_to_viewer(ConnectionId connection, ByteView head, ByteView body) override;
   void close_viewer(ConnectionId connection) override;
   void visit_ended(const Visit& visit) override;
+  [[nodiscard]] Duration round_length() const override { return QuicEndpoint::kRound; }
+  void hurry(Duration span) override { basics_.loop().hurry(span); }
   Recorder& recorder_for(LectureId lecture) override { return basics_.recorder(lecture); }
-  void on_attached(LectureId lecture, Relay& relay) override { stream_of(lecture).on_attached(relay); }
-  void on_detached(LectureId lecture) override { stream_of(lecture).on_detached(lecture); }
+  void on_attached(LectureId lecture, Relay& relay) override { streams_.find(lecture)->on_attached(relay); }
+  void on_detached(LectureId lecture) override { streams_.find(lecture)->on_detached(lecture); }
   void on_forgotten(LectureId lecture) override { basics_.close_log(lecture); }
-  void on_viewer_opened(Instant now, LectureId lecture, ConnectionId connection, Carrier carrier) override;
+  void send_to_worker(WorkerIndex worker, ToWorker&& message) override;
+  void on_worker_message(WorkerIndex worker, ToHost message) override;
+  void enrol(ConnectionId connection, LectureId lecture, const Bearer& bearer) override;
+  void strike(ConnectionId connection) override { ports_->strike(connection); }
+  bool take_caption_request(ConnectionId connection, ByteView message) override;
+  void on_viewer_opened(Instant now, ConnectionId connection, Carrier carrier,
+                        const Entrant& entrant) override;
   void on_viewer_message(Instant now, ConnectionId connection, ByteView message) override;
   void on_viewer_closed(Instant now, ConnectionId connection) override;
 
-  std::deque<ServedStream> open_streams(const RelaySettings& settings);
-  // The first stream turns away what is of none.
-  ServedStream& stream_of(LectureId lecture);
+  std::vector<WorkerPorts::Thread> hire_workers();
   RelayHooks admin_hooks();
   void on_signal(int signal);
   SideThread::Job read_keys(Reread reread, std::string fleet_secret);
-  void use_new_keys(const tl::expected<Keyrings, std::string>& keys);
+  void use_new_keys(const tl::expected<Keyring, std::string>& keys);
   void use_new_certificate();
   void drain();
   void stop_after_drain(Instant now);
   void measure_cpu(Instant now, const RelayStatus& status);
   void keep_house(Instant now);
+  [[nodiscard]] HostReport report_of(const RelayStatus& status) const;
   void publish(RelayStatus status);
 
   RelayId id_;
   Duration drain_timeout_;
   double egress_mbps_;
+  std::uint32_t max_viewers_;
+  std::uint32_t threads_;
   ServerBasics basics_;
   RelayCertificate certificate_;
-  Switchboard switchboard_;
-  std::map<LectureId, ServedStream*> by_first_lecture_;
-  std::deque<ServedStream> streams_;
+  ServedStreams streams_;
   AddressBook neighbours_;
   FleetSocket fleet_;
-  std::optional<Host> host_;  // made last, once the contact is known
+  std::optional<Host> host_;                            // made last, once the contact is known
+  std::vector<std::unique_ptr<WorkerThread>> workers_;  // from the second on
   std::optional<ViewerPorts> ports_;
   HostPort advertised_;
   RelayLog log_;
   HostFigures figures_;
-  CpuGauge gauge_;
-  FrameDropper dropper_;
+  ThreadMeter meter_;
+  ThreadFigures all_threads_;
   bool terminated_ = false;
   SideThread key_reader_;
   Snapshot<Published> published_;

@@ -26,13 +26,21 @@ HttpResponse refusal(TicketFault fault,
   return json_response(http_status(fault), body);
 }
 
+HttpResponse behind() {
+  return json_response(503, {{"error", "This relay has not heard of that lecture yet."}, {"code", "behind"}});
+}
+
 // A page names the lecture that it came for, so that it is never shown another.
 std::optional<HttpResponse> refuse_other_lecture(const HttpRequest& request, LectureId carried) {
   const std::string named = request.query("lecture");
   const LectureId wanted{parse_hex_id(named).value_or(0)};
   if (named.empty() || wanted == carried) return std::nullopt;
   if (!are_of_one_stream(wanted, carried) || wanted < carried) return refusal(TicketFault::kEnded);
-  return json_response(503, {{"error", "This relay has not heard of that lecture yet."}, {"code", "behind"}});
+  return behind();
+}
+
+TabKey tab_of(const HttpRequest& request) {
+  return TabKey{parse_hex_id(request.query("tab")).value_or(0)};
 }
 
 HttpResponse not_found() {
@@ -93,15 +101,15 @@ std::string host_of(std::string_view authority) {
 }  // namespace
 
 RequestRouter::RequestRouter(const RelaySettings& settings, const ServerClock& clock,
-                             std::function<void()> on_captions)
+                             std::function<void()> on_captions, const TicketVerifier* sibling)
     : id_(settings.id),
       stream_(settings.server.stream),
       advertised_host_(host_of(settings.advertise)),
-      asks_for_tickets_(!settings.access.signing_keys.empty()),
+      asks_for_tickets_(settings.access.asks_for_tickets()),
       is_in_the_clear_(settings.certificate.empty() &&
                        !is_loopback(parse_host_port(settings.listen).value())),
       clock_(clock),
-      verifier_(settings),
+      verifier_(settings, sibling),
       desk_(settings.access, std::move(on_captions)) {
   lecture_.publish({first_lecture_of(stream_)});
 }
@@ -135,7 +143,8 @@ HttpResponse RequestRouter::join(const HttpRequest& request) const {
   const CurrentLecture lecture = lecture_.get();
   if (auto refused = refuse_other_lecture(request, lecture.id); refused && !has_waited_for(request, lecture))
     return *std::move(refused);
-  const JoinDecision decision = verifier_.join(clock_.wall(), lecture, request.query("ticket"));
+  const JoinDecision decision =
+      verifier_.join(clock_.wall(), lecture, request.query("ticket"), tab_of(request));
   nlohmann::ordered_json body{{"version", kProtocolVersion},
                               {"fleet_protocol", kFleetProtocolVersion},
                               {"stream", stream_},
@@ -160,6 +169,21 @@ HttpResponse RequestRouter::join(const HttpRequest& request) const {
   if (source == SourceState::kNotStarted) body["not_started"] = true;
   if (source == SourceState::kEnded) body["ended"] = true;
   return json_response(200, body);
+}
+
+HttpResponse RequestRouter::turn_away(const HttpRequest& request, const Bulletin& bulletin) const {
+  const auto only = verifier_.lecture_of(clock_.wall(), request.query("ticket"));
+  const LectureId joined{parse_hex_id(request.query("lecture")).value_or(0)};
+  for (const LectureId id : {joined, only.value_or(LectureId{})}) {
+    if (id != LectureId{} && bulletin.has_ended(id)) return refusal(TicketFault::kEnded);
+  }
+  if (!only) return refusal(only.error());
+  if (joined != LectureId{} || bulletin.revision == 0) return behind();
+  // For `doctor`, which must do without a lecture.
+  return refusal(TicketFault::kNotYetValid, {{"version", kProtocolVersion},
+                                             {"fleet_protocol", kFleetProtocolVersion},
+                                             {"relay", id_.value_or(0)},
+                                             {"contacts", contacts_.get()}});
 }
 
 HttpResponse RequestRouter::post_captions(const HttpRequest& request) {
@@ -193,10 +217,10 @@ WatchDecision RequestRouter::watch(const HttpRequest& request) {
   }
   const CurrentLecture lecture = lecture_.get();
   if (auto refused = refuse_other_lecture(request, lecture.id)) return {*std::move(refused)};
-  ConnectDecision decision = verifier_.connect(clock_.wall(), lecture, request.query("ticket"));
+  ConnectDecision decision =
+      verifier_.connect(clock_.wall(), lecture, request.query("ticket"), tab_of(request));
   return {decision.fault == TicketFault::kNone ? HttpResponse() : refusal(decision.fault),
-          std::move(decision.hold), decision.holder, lecture.id,
-          TabKey{parse_hex_id(request.query("tab")).value_or(0)}};
+          std::move(decision.hold), std::move(decision.bearer), lecture.id, tab_of(request)};
 }
 
 // Loopback alone keeps no secret: any site that the user opens can connect to it.

@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "control/bulletin/bulletin.h"
 #include "core/base/terms.h"
 #include "core/wire/lecture_plan.h"
 #include "service/access/ticket_verifier.h"
@@ -18,7 +19,7 @@ namespace holdfast::inline service {
 struct WatchDecision {
   HttpResponse response;  // status 200 lets the viewer in
   TicketHold hold;        // to be kept for as long as the connection
-  std::optional<HolderTag> holder;
+  Bearer bearer;
   LectureId lecture{};  // the only one that the connection may ever be sent
   TabKey tab{};
 };
@@ -29,10 +30,14 @@ class RequestRouter {
  public:
   // `on_captions` is called when the desk has lines to take.
   RequestRouter(
-      const RelaySettings& settings, const ServerClock& clock, std::function<void()> on_captions = [] {});
+      const RelaySettings& settings, const ServerClock& clock, std::function<void()> on_captions = [] {},
+      const TicketVerifier* sibling = nullptr);
 
   [[nodiscard]] HttpResponse answer(const HttpRequest& request);
   [[nodiscard]] WatchDecision watch(const HttpRequest& request);
+
+  // For a viewer of any stream that has no lecture open here.
+  [[nodiscard]] HttpResponse turn_away(const HttpRequest& request, const Bulletin& bulletin) const;
 
   // What /join offers, this relay first.
   void set_contacts(std::vector<std::string> contacts) { contacts_.publish(std::move(contacts)); }

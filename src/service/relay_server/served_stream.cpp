@@ -8,7 +8,20 @@
 namespace holdfast::inline service {
 namespace {
 
-std::unique_ptr<SrtSplitter> open_splitter(const RelaySettings& settings, const AddressBook& encoders) {
+// Two relays may both have been left with no number.
+std::string copier_of(const RelaySettings& settings) {
+  return settings.id ? "relay-" + std::to_string(*settings.id) : "";
+}
+
+std::unique_ptr<CallFile> open_call_file(const RelaySettings& settings, EventLoop& loop) {
+  const ServerSettings& server = settings.server;
+  if (settings.input.empty() || server.state_dir.empty() || !settings.id) return nullptr;
+  return std::make_unique<CallFile>(
+      loop, server.state_dir + '/' + server.stream + '.' + copier_of(settings) + ".calls");
+}
+
+std::unique_ptr<SrtSplitter> open_splitter(const RelaySettings& settings, const AddressBook& encoders,
+                                           const CallFile* calls) {
   if (settings.input.empty()) return nullptr;
   std::vector<CopyTarget> targets;
   for (const auto& [input, passphrase] : settings.encoder_inputs) {
@@ -16,77 +29,122 @@ std::unique_ptr<SrtSplitter> open_splitter(const RelaySettings& settings, const 
     targets.push_back({encoder.host, input, passphrase});
   }
   route_srt_log(log_input);
-  auto splitter = SrtSplitter::open(settings.input, targets, log_input);
+  auto splitter = SrtSplitter::open(settings.input, targets, log_input, copier_of(settings),
+                                    calls == nullptr ? ServedCalls{} : calls->kept());
   if (!splitter) throw std::runtime_error("relay.input: " + splitter.error());
   (*splitter)->set_hosts(encoders.addresses());
   return *std::move(splitter);
 }
 
-}  // namespace
-
-ServedStream::ServedStream(const RelaySettings& settings, const Server& server, AddressBook::Start lookup)
-    : settings_(settings),
-      server_(server),
-      router_(settings, server.basics.clock(), [this] { server_.basics.loop().wake(); }),
-      encoders_(server.basics.loop(), settings.encoders, lookup, [this] { follow_plan(); }),
-      keeper_(
-          server.basics.loop(), settings.server,
-          "relay-" + (settings.id ? std::to_string(*settings.id) : settings.listen), server.driver,
-          {.send = [this](const Address& to, ByteView message) { send_upward(to, message); },
-           .dependants = [this] { return relay_ == nullptr ? std::vector<Address>{} : relay_->children(); },
-           .on_ended = [this] { begin_lecture(); }}),
-      splitter_(open_splitter(settings, encoders_)) {}
-
-void ServedStream::start(const std::string& contact, const Address& fleet_address) {
-  heartbeats_.emplace(
-      monotonic_now(), draw_seed(), name(), server_.id, settings_.site, contact, keeper_,
-      [this](const Address& to, ByteView message) { send_upward(to, message); },
-      server_.basics.recorder_following([this] { return keeper_.plan().id; }));
-  heartbeats_->set_listed(settings_.is_listed);
-  heartbeats_->set_copies_source(splitter_ != nullptr);
-  begin_lecture();
-  publish_contacts(contact, status(now()));
-  encoders_.follow(fleet_address);
+std::vector<std::string> addresses_of(const std::vector<ListedRecorder>& recorders) {
+  std::vector<std::string> addresses(recorders.size());
+  std::ranges::transform(recorders, addresses.begin(), &ListedRecorder::address);
+  return addresses;
 }
 
-LecturePlan ServedStream::whole_plan() const {
-  LecturePlan plan = keeper_.plan();
-  if (plan.encoders.empty()) {
-    for (const Address& encoder : encoders_.addresses()) plan.encoders.push_back({encoder});
-  }
-  if (plan.relays.empty()) {
-    for (const std::uint32_t relay : settings_.carriers) plan.relays.push_back({RelayId{relay}});
-  }
-  if (plan.booked_seats == 0) plan.booked_seats = settings_.class_size;
+std::string name_on_disk(const RelaySettings& settings) {
+  return "relay-" + (settings.id ? std::to_string(*settings.id) : settings.listen);
+}
+
+// A campus names its encoders in the plans.
+std::filesystem::path memory_file(const RelaySettings& settings) {
+  if (settings.server.state_dir.empty() || settings.encoders.empty()) return {};
+  return std::filesystem::path(settings.server.state_dir) / (name_on_disk(settings) + ".encoders");
+}
+
+}  // namespace
+
+ServedStream::ServedStream(const RelaySettings& settings, const Server& server, const TicketVerifier* sibling)
+    : settings_(settings),
+      server_(server),
+      router_(std::make_shared<RequestRouter>(
+          settings, server.basics.clock(),
+          [has_posts = has_posts_, &loop = server.basics.loop()] {
+            *has_posts = true;
+            loop.wake();
+          },
+          sibling)),
+      encoders_(server.basics.loop(), settings.encoders,
+                settings.encoders.empty() ? AddressBook::Start::kAtOnce : AddressBook::Start::kWithOneFound,
+                [this] { follow_plan(); }),
+      memory_(server.basics.loop(), memory_file(settings), settings.encoders),
+      recorders_(server.basics.loop(), addresses_of(settings.recorders), AddressBook::Start::kAtOnce, [] {}),
+      keeper_(
+          server.basics.loop(), settings.server, name_on_disk(settings), server.driver,
+          {.send = [this](const Address& to, ByteView message) { send_upward(to, message); },
+           .dependants = [this] { return relay_ == nullptr ? std::vector<Address>{} : relay_->children(); },
+           .on_ended = [this] { begin_lecture(encoders()); }}),
+      calls_(open_call_file(settings, server.basics.loop())),
+      splitter_(open_splitter(settings, encoders_, calls_.get())) {}
+
+void ServedStream::start(const std::string& contact, const Address& fleet_address) {
+  contact_ = contact;
+  heartbeats_.emplace(monotonic_now(), draw_seed(), name(), server_.id, settings_.site, contact, keeper_,
+                      [this](const Address& to, ByteView message) { send_upward(to, message); });
+  heartbeats_->set_listed(settings_.is_listed);
+  heartbeats_->set_copies_source(splitter_ != nullptr);
+  begin_lecture(memory_.recall(encoders_.addresses()));
+  publish_contacts(status(now()));
+  encoders_.follow(fleet_address);
+  recorders_.follow(fleet_address);
+}
+
+LecturePlan ServedStream::whole_plan(const std::vector<Address>& encoders) const {
+  if (carriage_) return carriage_->plan(now());
+  LecturePlan plan{.id = keeper_.plan().id, .stream = name(), .booked_seats = settings_.class_size};
+  for (const Address& encoder : encoders) plan.encoders.push_back({encoder});
   return plan;
 }
 
-void ServedStream::follow_plan() {
-  server_.host->follow(now(), whole_plan());
+void ServedStream::follow_plan(const std::vector<Address>& encoders) {
+  if (carriage_ || !settings_.server.is_of_campus()) server_.host->follow(now(), whole_plan(encoders));
 }
 
-void ServedStream::begin_lecture() {
+void ServedStream::follow(const OpenLecture& lecture, const Bulletin& bulletin) {
+  if (!carriage_) carriage_.emplace(server_.id);
+  carriage_->follow(lecture, bulletin);
+  follow_plan();
+  publish_contacts(status(now()));
+}
+
+void ServedStream::on_viewer_opened(Instant now) {
+  if (carriage_) carriage_->on_wanted(now);
+  if (relay_ == nullptr) follow_plan();
+}
+
+// It begins with the hosts that it knew, and then takes any others that the names mean as a change.
+void ServedStream::begin_lecture(const std::vector<Address>& encoders) {
   at_last_end_ = status(now());
+  let_relay_go();
+  // Lines that the desk still holds were posted to the last lecture.
+  router_->desk().take_lines(monotonic_now(), [](std::uint64_t /*line*/, Duration /*age*/) { return true; });
+  router_->set_lecture(keeper_.plan());
+  router_->set_source(SourceState::kNotStarted);
+  follow_plan(encoders);
+  follow_plan();
+}
+
+void ServedStream::let_relay_go() {
+  earlier_caption_lines_ = caption_lines();
   caption_port_.reset();
   relay_ = nullptr;
-  router_.set_lecture(keeper_.plan());
-  router_.set_source(SourceState::kNotStarted);
-  follow_plan();
 }
 
 void ServedStream::on_attached(Relay& relay) {
   relay_ = &relay;
-  caption_port_.emplace(server_.basics.clock(), router_.desk(), relay, keeper_, server_.driver);
+  due_at_ = kLongAgo;
+  caption_port_.emplace(server_.basics.clock(), router_->desk(), relay, keeper_, server_.driver);
 }
 
 void ServedStream::on_detached(LectureId lecture) {
   if (lecture != keeper_.plan().id) return;
-  caption_port_.reset();
-  relay_ = nullptr;
+  let_relay_go();
 }
 
 void ServedStream::on_datagram(const Address& from, ByteView datagram) {
+  due_at_ = kLongAgo;
   const auto [message, is_foreign] = keeper_.sort(from, datagram);
+  if (Carriage::is_call(message)) return on_viewer_opened(now());
   if (message.empty() || heartbeats_->on_datagram(monotonic_now(), from, message) || is_foreign ||
       relay_ == nullptr)
     return;
@@ -95,6 +153,7 @@ void ServedStream::on_datagram(const Address& from, ByteView datagram) {
 }
 
 bool ServedStream::take_viewer_message(Instant now, ConnectionId connection, ByteView message) {
+  due_at_ = kLongAgo;
   return caption_port_ && server_.ports->lecture_of(connection) == keeper_.plan().id &&
          caption_port_->captions().on_viewer_message(now, connection, message);
 }
@@ -113,11 +172,16 @@ std::vector<Address> ServedStream::encoders() const {
 }
 
 Instant ServedStream::poll(Instant machine_now) {
+  if (machine_now < due_at_ && !*has_posts_) return due_at_;
+  if (has_posts_->exchange(false)) {
+    if (carriage_) carriage_->on_posted(now());
+    if (relay_ == nullptr) follow_plan();
+  }
   const Instant captions_due = caption_port_
                                    ? server_.basics.clock().to_machine(std::min(
                                          caption_port_->poll(machine_now), now() + kHousekeepingPeriod))
                                    : kNever;
-  return std::min(captions_due, heartbeats_->on_wake(machine_now));
+  return due_at_ = std::min(captions_due, heartbeats_->on_wake(machine_now));
 }
 
 RelayStatus ServedStream::status(Instant now) const {
@@ -126,39 +190,53 @@ RelayStatus ServedStream::status(Instant now) const {
   return status;
 }
 
-void ServedStream::keep_house(Instant now, const std::string& contact, bool has_lapsed_certificate) {
+void ServedStream::keep_house(Instant now, const std::string& contact, bool has_lapsed_certificate,
+                              Duration control_silence) {
   follow_plan();
-  keeper_.remind(encoders());
+  if (!carriage_) {
+    std::vector<Address> servers = encoders();
+    memory_.keep(servers);
+    std::ranges::copy(recorders_.addresses(), std::back_inserter(servers));
+    keeper_.remind(servers);
+  }
+  if (calls_) calls_->keep(splitter_->served());
   if (splitter_)
     splitter_->set_hosts(encoders(), relay_ == nullptr ? std::vector<Address>{} : relay_->successors(now));
   const RelayStatus own = status(now);
-  publish_contacts(contact, own);
+  contact_ = contact;
+  publish_contacts(own);
   if (relay_ == nullptr) return;
+  due_at_ = kLongAgo;
+  if (carriage_) {
+    carriage_->keep_house(now, own, keeper_);
+    const auto wall = std::chrono::floor<std::chrono::seconds>(server_.basics.clock().wall());
+    if (carriage_->has_run_out(wall, own.source, control_silence)) server_.host->end(now, keeper_.plan().id);
+  }
   tell_of_holders(now);
   heartbeats_->set_certificate_lapsed(has_lapsed_certificate);
   heartbeats_->on_turn(monotonic_now(), own, relay_->encoders());
 }
 
-void ServedStream::publish_contacts(const std::string& own, const RelayStatus& status) {
+void ServedStream::publish_contacts(const RelayStatus& status) {
   std::vector<std::string> contacts = status.other_relays;
   if (relay_ != nullptr) {
-    contacts.insert(contacts.begin(), own);
+    contacts.insert(contacts.begin(), contact_);
   } else {
     for (wire::Offer& offer : server_.host->carriers_of(keeper_.plan().id))
       contacts.push_back(std::move(offer.contact));
   }
-  router_.set_contacts(std::move(contacts));
+  router_->set_contacts(std::move(contacts));
   // A relay that does not carry the lecture cannot tell, and leaves it to those that do.
-  router_.set_source(relay_ != nullptr ? status.source : SourceState::kLive);
+  router_->set_source(relay_ != nullptr ? status.source : SourceState::kLive);
 }
 
 void ServedStream::tell_of_holders(Instant now) {
-  const auto list = holders_.next_list(now, server_.id, router_.verifier().limit(),
+  const auto list = holders_.next_list(now, server_.id, router_->verifier().max_devices(),
                                        server_.ports->personal_seats(relay_->seats()));
   for (const Address& encoder : relay_->encoders()) {
     if (list && encoder != Address{}) send_upward(encoder, wire::write(*list).view());
   }
-  router_.verifier().bar(holders_.barred(now));
+  router_->verifier().bar(holders_.barred(now));
 }
 
 bool ServedStream::take_full_holders(ByteView datagram) {
@@ -166,18 +244,13 @@ bool ServedStream::take_full_holders(ByteView datagram) {
   return envelope && wire::dispatch<FullHolders>(envelope->message, [this](const FullHolders& full) {
            const std::vector<ConnectionId> surplus =
                holders_.take(now(), full, server_.ports->personal_seats(relay_->seats()));
-           router_.verifier().bar(holders_.barred(now()));
+           router_->verifier().bar(holders_.barred(now()));
            for (const ConnectionId connection : surplus) server_.ports->expel(connection);
          });
 }
 
-void ServedStream::use_keys(const Keyring& keys) {
-  router_.verifier().reload(keys);
-  router_.desk().reload(keys.settings());
-}
-
-std::vector<Figure> ServedStream::figures() {
-  return caption_port_ ? caption_port_->figures() : std::vector<Figure>{};
+std::uint64_t ServedStream::caption_lines() {
+  return earlier_caption_lines_ + (caption_port_ ? caption_port_->captions().log().end() : 0);
 }
 
 }  // namespace holdfast::inline service

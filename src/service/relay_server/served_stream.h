@@ -1,9 +1,12 @@
 #pragma once
 
+#include "control/carriage/carriage.h"
 #include "core/host/host.h"
 #include "service/relay_server/caption_port.h"
+#include "service/relay_server/encoder_memory.h"
 #include "service/relay_server/viewer_ports.h"
 #include "service/server/address_book.h"
+#include "service/server/call_file.h"
 #include "service/server/lecture_keeper.h"
 #include "service/server/server_basics.h"
 #include "transport/srt/srt_splitter.h"
@@ -23,10 +26,15 @@ class ServedStream {
     std::optional<ViewerPorts>& ports;
   };
 
-  // `settings` are those of this stream alone.
-  ServedStream(const RelaySettings& settings, const Server& server, AddressBook::Start lookup);
+  // `settings` are those of this stream alone. On a campus they name its one lecture, and it shares the keys
+  // of `sibling`.
+  ServedStream(const RelaySettings& settings, const Server& server, const TicketVerifier* sibling = nullptr);
 
   void start(const std::string& contact, const Address& fleet_address);
+  // On a campus, in place of what the config says of encoders and relays.
+  void follow(const OpenLecture& lecture, const Bulletin& bulletin);
+  // A reserve relay then carries the lecture, until it has had no viewer for a while.
+  void on_viewer_opened(Instant now);
   void on_attached(Relay& relay);
   void on_detached(LectureId lecture);
   void on_datagram(const Address& from, ByteView datagram);
@@ -35,39 +43,50 @@ class ServedStream {
   void on_visit_ended(const Visit& visit);
   // Returns when to call it again, on the machine's clock.
   Instant poll(Instant machine_now);
-  void keep_house(Instant now, const std::string& contact, bool has_lapsed_certificate);
-  void use_keys(const Keyring& keys);
+  void keep_house(Instant now, const std::string& contact, bool has_lapsed_certificate,
+                  Duration control_silence);
 
   [[nodiscard]] const std::string& name() const { return settings_.server.stream; }
-  [[nodiscard]] RequestRouter& router() { return router_; }
+  [[nodiscard]] std::shared_ptr<RequestRouter> router() const { return router_; }
   [[nodiscard]] std::vector<Address> encoders() const;
-  [[nodiscard]] std::vector<Figure> figures();
+  // Of all its lectures so far.
+  [[nodiscard]] std::uint64_t caption_lines();
 
  private:
-  // The keeper's, with what it leaves out taken from the config.
-  [[nodiscard]] LecturePlan whole_plan() const;
-  void follow_plan();
-  void begin_lecture();
+  [[nodiscard]] LecturePlan whole_plan(const std::vector<Address>& encoders) const;
+  void follow_plan() { follow_plan(encoders_.addresses()); }
+  void follow_plan(const std::vector<Address>& encoders);
+  void begin_lecture(const std::vector<Address>& encoders);
+  void let_relay_go();
   void send_upward(const Address& to, ByteView message);
   // Its totals are of all its lectures so far.
   [[nodiscard]] RelayStatus status(Instant now) const;
-  void publish_contacts(const std::string& own, const RelayStatus& status);
+  void publish_contacts(const RelayStatus& status);
   void tell_of_holders(Instant now);
   // False if the datagram is something else.
   bool take_full_holders(ByteView datagram);
   [[nodiscard]] Instant now() const { return server_.basics.clock().now(); }
 
+  Instant due_at_ = kLongAgo;  // any input makes it due
+  // Its desk may outlive it.
+  std::shared_ptr<std::atomic<bool>> has_posts_ = std::make_shared<std::atomic<bool>>();
   RelaySettings settings_;
   Server server_;
-  RequestRouter router_;
+  std::shared_ptr<RequestRouter> router_;
+  std::optional<Carriage> carriage_;  // on a campus
+  std::string contact_;
   AddressBook encoders_;
+  EncoderMemory memory_;
+  AddressBook recorders_;  // with no campus, they learn of the lecture from the relays
   LectureKeeper keeper_;
   // These two are of the newest lecture, while the host carries it.
   Relay* relay_ = nullptr;
   std::optional<CaptionPort> caption_port_;
   RelayStatus at_last_end_;
+  std::uint64_t earlier_caption_lines_ = 0;
   std::optional<HeartbeatSender> heartbeats_;
   HolderRoll holders_;
+  std::unique_ptr<CallFile> calls_;
   std::unique_ptr<SrtSplitter> splitter_;  // if the presenter calls this relay
 };
 

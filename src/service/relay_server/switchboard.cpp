@@ -1,47 +1,63 @@
 #include "service/relay_server/switchboard.h"
 
 #include "core/wire/lecture_id.h"
+#include "service/relay_server/recorder_route.h"
 
 namespace holdfast::inline service {
 namespace {
 
-HttpResponse no_such_stream() {
-  return {.status = 404,
-          .content_type = "application/json",
-          .body = R"({"error":"This fleet has no such stream.","code":"unknown_stream"})",
-          .headers = {{"Access-Control-Allow-Origin", "*"}}};
+using Router = std::shared_ptr<RequestRouter>;
+
+// Null if its stream has no lecture open. A ticket decides alone, or a platform's token that names no stream
+// would open any. The router verifies it.
+Router viewers_router(const Switchboard::Lines& lines, const HttpRequest& request) {
+  const std::string ticket = lines.bulletin ? request.query("ticket") : "";
+  if (ticket.empty()) return lines.front;
+  const auto found = lines.by_stream.find(claimed_stream(ticket).value_or(""));
+  return found == lines.by_stream.end() ? nullptr : found->second;
+}
+
+Router captioners_router(const Switchboard::Lines& lines, const HttpRequest& request) {
+  for (const auto& [stream, router] : lines.by_stream) {
+    if (router->desk().is_opened_by(request)) return router;
+  }
+  return lines.front;
+}
+
+// The lecture may end while its answer waits.
+HttpResponse holding(const Router& router, HttpResponse response) {
+  if (response.later)
+    response.later = [router, later = std::move(response.later)] { return holding(router, later()); };
+  return response;
+}
+
+HttpResponse list_page_entrances(const Bulletin& bulletin) {
+  HttpResponse response{.headers = {{"Cache-Control", "no-store"}}};
+  for (const std::string& url : page_entrances(bulletin)) response.body += url + '\n';
+  return response;
 }
 
 }  // namespace
 
-void Switchboard::add(const std::string& stream, RequestRouter& router) {
-  if (first_ == nullptr) first_ = &router;
-  routers_[first_lecture_of(stream)] = &router;
-}
-
-// A ticket decides alone, or a platform's token that names no stream would open any. The router verifies it.
-RequestRouter* Switchboard::router_for(const HttpRequest& request) const {
-  const auto find = [this](LectureId first, RequestRouter* otherwise) {
-    const auto found = routers_.find(first);
-    return found == routers_.end() ? otherwise : found->second;
-  };
-  if (const auto claimed = claimed_stream(request.query("ticket")))
-    return find(first_lecture_of(*claimed), first_);
-  if (const auto lecture = parse_hex_id(request.query("lecture")))
-    return find(first_of_its_stream(LectureId{*lecture}), first_);
-  const std::string named = request.query("stream");
-  return named.empty() ? first_ : find(first_lecture_of(named), nullptr);
-}
-
 HttpResponse Switchboard::answer(const HttpRequest& request) const {
-  if (request.path() != "/join" && request.path() != "/captions") return first_->answer(request);
-  RequestRouter* const router = router_for(request);
-  return router == nullptr ? no_such_stream() : router->answer(request);
+  if (launch_door_ && request.path().starts_with("/lti/")) return launch_door_(request);
+  if (holds_viewers_ && request.path() == "/join")
+    return {.later = [this, request] { return answer(request); }};
+  const std::shared_ptr<const Lines> lines = lines_.get();
+  if (lines->bulletin && request.path() == "/present/hosts") return list_page_entrances(*lines->bulletin);
+  if (request.path() == "/recorders") return name_recorders(request, lines->bulletin.get(), lines->recorders);
+  const Router router = request.path() == "/join"       ? viewers_router(*lines, request)
+                        : request.path() == "/captions" ? captioners_router(*lines, request)
+                                                        : lines->front;
+  return router ? holding(router, router->answer(request))
+                : lines->front->turn_away(request, *lines->bulletin);
 }
 
 WatchDecision Switchboard::watch(const HttpRequest& request) const {
-  RequestRouter* const router = router_for(request);
-  return router == nullptr ? WatchDecision{no_such_stream()} : router->watch(request);
+  if (holds_viewers_) return {{.status = 503, .body = "this relay has only just started\n"}};
+  const std::shared_ptr<const Lines> lines = lines_.get();
+  const Router router = viewers_router(*lines, request);
+  return router ? router->watch(request) : WatchDecision{lines->front->turn_away(request, *lines->bulletin)};
 }
 
 }  // namespace holdfast::inline service

@@ -2,25 +2,34 @@
 
 #include <map>
 
+#include "control/bulletin/bulletin.h"
 #include "service/relay_server/request_router.h"
 
 namespace holdfast::inline service {
 
-// Gives each request on the public port to the router of its stream. Thread-safe, once all have been added.
+// Gives each request on the public port to the router of its stream. Thread-safe.
 class Switchboard {
  public:
-  // The first also gets what names no stream.
-  void add(const std::string& stream, RequestRouter& router);
+  struct Lines {
+    std::shared_ptr<RequestRouter> front;      // for what is of no stream, or with no campus for everything
+    std::shared_ptr<const Bulletin> bulletin;  // of a campus
+    std::map<std::string, std::shared_ptr<RequestRouter>> by_stream;
+    std::vector<ListedRecorder> recorders;  // with no campus
+  };
+
+  void connect(Lines lines) { lines_.publish(std::make_shared<Lines>(std::move(lines))); }
+  // Before any request comes.
+  void open_launch_door(HttpHandler door) { launch_door_ = std::move(door); }
+  // While it may not know who has been revoked, /join waits and /watch is refused.
+  void hold_viewers(bool holds) { holds_viewers_ = holds; }
 
   [[nodiscard]] HttpResponse answer(const HttpRequest& request) const;
   [[nodiscard]] WatchDecision watch(const HttpRequest& request) const;
 
  private:
-  // Null if it asks for a stream that there is not.
-  [[nodiscard]] RequestRouter* router_for(const HttpRequest& request) const;
-
-  RequestRouter* first_ = nullptr;
-  std::map<LectureId, RequestRouter*> routers_;  // by their streams' first lectures
+  Snapshot<std::shared_ptr<const Lines>> lines_;
+  HttpHandler launch_door_;
+  std::atomic<bool> holds_viewers_ = false;
 };
 
 }  // namespace holdfast::inline service

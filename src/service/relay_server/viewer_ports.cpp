@@ -4,10 +4,9 @@
 #include <system_error>
 #include <thread>
 
-#include "core/wire/link_messages.h"
-#include "core/wire/viewer_messages.h"
 #include "service/server/log.h"
 #include "service/server/server_basics.h"
+#include "transport/endpoint/steering.h"
 #include "transport/net/file_limit.h"
 #include "transport/net/places.h"
 
@@ -19,10 +18,6 @@ constexpr int kFreePortTries = 20;
 constexpr unsigned kMostDoors = 4;
 constexpr std::size_t kMaxTcpConnections = 8192;
 
-bool is_websocket(ConnectionId connection) {
-  return (raw(connection) & kWebSocketIdBit) != 0;
-}
-
 // Leaves descriptors for the admin listener and for files.
 std::size_t tcp_connection_cap() {
   return std::min(kMaxTcpConnections, raise_file_limit() / 2);
@@ -30,31 +25,34 @@ std::size_t tcp_connection_cap() {
 
 }  // namespace
 
-ViewerPorts::ViewerPorts(EventLoop& loop, const ServerClock& clock, const RelaySettings& settings,
-                         const ServedCertificate& served, const Switchboard& router, Listener& listener)
-    : loop_(loop), clock_(clock), router_(router), listener_(listener) {
-  listen(settings, served);
-  if (!http_->has_bbr()) {
+ViewerPorts::ViewerPorts(const std::vector<WorkerPorts::Thread>& threads, const ServerClock& clock,
+                         const RelaySettings& settings, const ServedCertificate& served,
+                         const Switchboard& router)
+    : commons_{clock, router} {
+  for (const WorkerPorts::Thread& thread : threads)
+    orders_.emplace_back(thread.loop, [](const Order& order) { order(); });
+  listen(threads, settings, served);
+  if (!commons_.http->has_bbr()) {
     log_event(LogLevel::kWarn, "no BBR",
               {{"effect", "WebSocket viewers on lossy links will fall behind"},
                {"cure", "load tcp_bbr, and add bbr to net.ipv4.tcp_allowed_congestion_control"}});
   }
 }
 
-void ViewerPorts::listen(const RelaySettings& settings, const ServedCertificate& served) {
+void ViewerPorts::listen(const std::vector<WorkerPorts::Thread>& threads, const RelaySettings& settings,
+                         const ServedCertificate& served) {
   const Address wanted = bindable(resolve_setting("listen", settings.listen));
-  for (int tries = 1; !http_; ++tries) {
-    endpoint_ = std::make_unique<QuicEndpoint>(loop_, wanted, served.certificate,
-                                               static_cast<SessionListener&>(*this), WebTransportLimits(),
-                                               settings.threads);
+  for (int tries = 1; !commons_.http; ++tries) {
+    open_udp(threads, wanted, served.certificate);
     try {
-      http_ = std::make_unique<HttpServer>(
-          HttpServerConfig{.listen = {wanted.ip, endpoint_->local_address().port},
-                           .handler = [this](const HttpRequest& request) { return router_.answer(request); },
-                           .websockets = this,
-                           .identity = served.https,
-                           .max_connections = tcp_connection_cap(),
-                           .doors = std::clamp(std::thread::hardware_concurrency(), 1U, kMostDoors)});
+      commons_.http = std::make_unique<HttpServer>(HttpServerConfig{
+          .listen = {wanted.ip, of(0).endpoint().local_address().port},
+          .handler = [this](const HttpRequest& request) { return commons_.router.answer(request); },
+          .websockets = this,
+          .identity = served.https,
+          .max_connections = tcp_connection_cap(),
+          .senders = threads.size(),
+          .doors = std::clamp(std::thread::hardware_concurrency(), 1U, kMostDoors)});
     } catch (const std::system_error&) {
       // A port that is free for UDP may be taken for TCP.
       if (wanted.port != 0 || tries == kFreePortTries) {
@@ -64,115 +62,120 @@ void ViewerPorts::listen(const RelaySettings& settings, const ServedCertificate&
   }
 }
 
-void ViewerPorts::send(ConnectionId connection, ByteView head, ByteView body) {
-  if (!is_websocket(connection)) return endpoint_->send(connection, head, body);
-  const std::uint8_t type = head.empty() ? 0 : head.front();
-  // Only a seat is sent these, and at least one every 40 ms.
-  if (type == wire::Piece::kType || type == wire::Sound::kType || type == wire::Notice::kType) {
-    http_->send(connection, head, body, type == wire::Sound::kType);
-  } else {
-    http_->answer(connection, head, body);
+void ViewerPorts::open_udp(const std::vector<WorkerPorts::Thread>& threads, const Address& local,
+                           const Certificate& certificate) {
+  commons_.workers.clear();
+  std::vector<QuicEndpoint*> endpoints;
+  for (UdpSocket& socket : open_steered_sockets(local, threads.size())) {
+    const auto index = static_cast<WorkerIndex>(endpoints.size());
+    commons_.workers.push_back(
+        std::make_unique<WorkerPorts>(index, threads[index], std::move(socket), certificate, commons_));
+    endpoints.push_back(&of(index).endpoint());
   }
+  QuicEndpoint::join(endpoints);
+  commons_.dispatcher = std::make_shared<Dispatcher>(endpoints.size());
 }
 
-void ViewerPorts::close(ConnectionId connection) {
-  admitted_.erase(connection);
-  if (is_websocket(connection)) {
-    http_->close(connection);
-  } else {
-    endpoint_->close(connection);
-  }
+void ViewerPorts::send(ConnectionId connection, ByteView head, ByteView body) {
+  WorkerPorts& owner = of(worker_of(connection));
+  if (worker_of(connection) == 0) return owner.send(connection, head, body);
+  Bytes message(head.begin(), head.end());
+  message.insert(message.end(), body.begin(), body.end());
+  orders_[worker_of(connection)].add(
+      [&owner, connection, message = std::move(message)] { owner.send(connection, message, {}); });
 }
 
 void ViewerPorts::expel(ConnectionId connection) {
-  close(connection);
-  listener_.on_viewer_closed(clock_.now(), connection);
+  WorkerPorts& owner = of(worker_of(connection));
+  if (worker_of(connection) == 0) return owner.expel(connection);
+  strike(connection);
+  orders_[worker_of(connection)].add([&owner, connection] { owner.expel(connection); });
+}
+
+void ViewerPorts::expel_revoked(const std::shared_ptr<const Revocations>& revocations) {
+  if (std::exchange(revocations_, revocations) != revocations) cleared_ = 0;
+  if (cleared_ == opened_ || revocations->words().empty()) return;
+  const auto is_revoked = [&](RevocationId id) { return revocations->shuts_out(id); };
+  std::vector<ConnectionId> revoked;
+  for (const auto& [connection, each] : roll_) {
+    if (each.order > cleared_ && std::ranges::any_of(each.bearer.ids, is_revoked))
+      revoked.push_back(connection);
+  }
+  cleared_ = opened_;
+  for (const ConnectionId connection : revoked) expel(connection);
+}
+
+void ViewerPorts::enrol(ConnectionId connection, LectureId lecture, const Bearer& bearer) {
+  roll_[connection] = {lecture, bearer, ++opened_};
 }
 
 LectureId ViewerPorts::lecture_of(ConnectionId connection) const {
-  const auto found = admitted_.find(connection);
-  return found == admitted_.end() ? LectureId{} : found->second.lecture;
+  const auto found = roll_.find(connection);
+  return found == roll_.end() ? LectureId{} : found->second.lecture;
+}
+
+std::string ViewerPorts::holder_of(ConnectionId connection) const {
+  const auto found = roll_.find(connection);
+  return found == roll_.end() ? "" : found->second.bearer.holder;
 }
 
 HolderRoll::Seated ViewerPorts::personal_seats(const std::vector<ConnectionId>& seats) const {
   HolderRoll::Seated seated;
   for (const ConnectionId connection : seats) {
-    const auto found = admitted_.find(connection);
-    if (found == admitted_.end()) continue;
-    if (const std::optional<HolderTag>& holder = found->second.holder) seated[*holder].push_back(connection);
+    const auto found = roll_.find(connection);
+    if (found == roll_.end()) continue;
+    if (const Bearer& bearer = found->second.bearer; !bearer.holder.empty())
+      seated[bearer.device].push_back(connection);
   }
-  for (auto& [holder, connections] : seated) {
-    std::ranges::sort(connections, {}, [this](ConnectionId each) { return admitted_.at(each).order; });
+  for (auto& [device, connections] : seated) {
+    std::ranges::sort(connections, {}, [this](ConnectionId each) { return roll_.at(each).order; });
   }
   return seated;
 }
 
 Instant ViewerPorts::flush(Instant now) {
-  http_->flush();
-  return endpoint_->flush(now);
+  for (Courier<Order>& orders : orders_) orders.deliver();
+  of(0).endpoint().deal_among(commons_.dispatcher->awake());
+  return of(0).flush(now);
 }
 
 void ViewerPorts::set_certificate(const ServedCertificate& served) {
-  http_->set_identity(served.https);
-  endpoint_->set_certificate(served.certificate);
-}
-
-int ViewerPorts::authorise(ConnectionId connection, const Address& /*from*/, std::string_view path,
-                           std::string_view origin) {
-  WatchDecision decision =
-      router_.watch({.target = std::string(path), .headers = {{"origin", std::string(origin)}}});
-  if (decision.response.status == kStatusOk) {
-    admitted_[connection] = {std::move(decision.hold), decision.holder, ++opened_, decision.lecture};
+  commons_.http->set_identity(served.https);
+  of(0).endpoint().set_certificate(served.certificate);
+  for (WorkerIndex worker = 1; worker < commons_.workers.size(); ++worker) {
+    orders_[worker].add([&ports = of(worker), certificate = served.certificate] {
+      ports.endpoint().set_certificate(certificate);
+    });
   }
-  return decision.response.status;
-}
-
-void ViewerPorts::on_opened(Instant now, ConnectionId connection) {
-  listener_.on_viewer_opened(clock_.from_machine(now), lecture_of(connection), connection,
-                             Carrier::kWebTransport);
-}
-
-void ViewerPorts::on_message(Instant now, ConnectionId connection, ByteView message) {
-  listener_.on_viewer_message(clock_.from_machine(now), connection, message);
-}
-
-void ViewerPorts::on_closed(Instant now, ConnectionId connection) {
-  admitted_.erase(connection);
-  listener_.on_viewer_closed(clock_.from_machine(now), connection);
 }
 
 HttpResponse ViewerPorts::on_upgrade(ConnectionId connection, const HttpRequest& request) {
-  WatchDecision decision = router_.watch(request);
+  const WatchDecision decision = commons_.router.watch(request);
   if (decision.response.status == kStatusOk) {
-    websocket_tickets_[connection] = {std::move(decision.hold), decision.holder, 0, decision.lecture};
+    Entrant entrant = commons_.place(decision, 0);
+    const std::scoped_lock lock(websockets_mutex_);
+    websockets_[connection] = std::move(entrant);
   }
-  return std::move(decision.response);
+  return decision.response;
 }
 
-// If the loop is so far behind that it drops a post, the core or the viewer times the connection out.
+// The ticket's hold stays here, so that it ends as soon as the socket does.
 void ViewerPorts::on_opened(ConnectionId connection) {
-  const Admitted& ticket = websocket_tickets_[connection];
-  loop_.post([this, connection, holder = ticket.holder, lecture = ticket.lecture] {
-    admitted_[connection] = {.holder = holder, .order = ++opened_, .lecture = lecture};
-    listener_.on_viewer_opened(clock_.now(), lecture, connection, Carrier::kWebSocket);
-  });
+  const std::scoped_lock lock(websockets_mutex_);
+  const Entrant& entrant = websockets_.at(connection);
+  of(entrant.worker()).post_opened(connection, {entrant.lecture, entrant.bearer, {}, entrant.berth});
 }
 
 void ViewerPorts::on_message(ConnectionId connection, ByteView message) {
-  loop_.post([this, connection, copy = Bytes(message.begin(), message.end())] {
-    if (admitted_.contains(connection)) {
-      listener_.on_viewer_message(clock_.now(), connection, copy);
-    }
-  });
+  const std::scoped_lock lock(websockets_mutex_);
+  if (const auto found = websockets_.find(connection); found != websockets_.end())
+    of(found->second.worker()).post_message(connection, message);
 }
 
 void ViewerPorts::on_closed(ConnectionId connection) {
-  websocket_tickets_.erase(connection);
-  loop_.post([this, connection] {
-    if (admitted_.erase(connection) > 0) {
-      listener_.on_viewer_closed(clock_.now(), connection);
-    }
-  });
+  const std::scoped_lock lock(websockets_mutex_);
+  if (const auto entrant = websockets_.extract(connection))
+    of(entrant.mapped().worker()).post_closed(connection);
 }
 
 }  // namespace holdfast::inline service

@@ -1,81 +1,74 @@
 #pragma once
 
-#include <memory>
+#include <mutex>
 #include <unordered_map>
 
-#include "service/relay_server/certificate_files.h"
-#include "service/relay_server/switchboard.h"
-#include "transport/endpoint/quic_endpoint.h"
-#include "transport/http/server.h"
+#include "service/relay_server/worker_ports.h"
+#include "service/server/certificate_files.h"
+#include "transport/net/courier.h"
 
 namespace holdfast::inline service {
 
 // The two carriers by which viewers reach a relay, on one port number: WebTransport on UDP, and the page
-// and WebSocket on TCP. It belongs to the loop's thread.
-class ViewerPorts final : private SessionListener, private WebSocketListener {
+// and WebSocket on TCP. It belongs to the first worker's thread, which through it can reach any viewer.
+class ViewerPorts final : private WebSocketListener {
  public:
-  // On the loop's thread, and by the server's clock.
-  class Listener {
-   public:
-    virtual ~Listener() = default;
-    virtual void on_viewer_opened(Instant now, LectureId lecture, ConnectionId connection,
-                                  Carrier carrier) = 0;
-    virtual void on_viewer_message(Instant now, ConnectionId connection, ByteView message) = 0;
-    virtual void on_viewer_closed(Instant now, ConnectionId connection) = 0;
-  };
-
-  ViewerPorts(EventLoop& loop, const ServerClock& clock, const RelaySettings& settings,
-              const ServedCertificate& served, const Switchboard& router, Listener& listener);
+  // It may use fewer than all `threads`. Their loops must have stopped before it is destroyed.
+  ViewerPorts(const std::vector<WorkerPorts::Thread>& threads, const ServerClock& clock,
+              const RelaySettings& settings, const ServedCertificate& served, const Switchboard& router);
 
   void send(ConnectionId connection, ByteView head, ByteView body);
-  void close(ConnectionId connection);
-  // As close(), for a connection that the core has not given up.
+  // Closes a connection that its core has not given up.
   void expel(ConnectionId connection);
-  // None if it has closed.
-  [[nodiscard]] LectureId lecture_of(ConnectionId connection) const;
-  [[nodiscard]] HolderRoll::Seated personal_seats(const std::vector<ConnectionId>& seats) const;
+  // It looks at each connection once for each such object.
+  void expel_revoked(const std::shared_ptr<const Revocations>& revocations);
   // As QuicEndpoint::flush(), on the machine's clock.
   Instant flush(Instant now);
   void set_certificate(const ServedCertificate& served);
   // Of the player's files, for all who fetch them.
-  void limit_downloads(double mbps) { http_->limit_downloads(mbps); }
+  void limit_downloads(double mbps) const { commons_.http->limit_downloads(mbps); }
 
-  // Of the busiest thread.
-  Duration idle_time() { return endpoint_->idle_time(); }
-  [[nodiscard]] Duration websocket_cpu_time() const { return http_->websocket_cpu_time(); }
-  [[nodiscard]] const QuicEndpoint& endpoint() const { return *endpoint_; }
+  // The roll of every worker's connections.
+  void enrol(ConnectionId connection, LectureId lecture, const Bearer& bearer);
+  void strike(ConnectionId connection) { roll_.erase(connection); }
+  // None if it has closed.
+  [[nodiscard]] LectureId lecture_of(ConnectionId connection) const;
+  // Empty unless it has a personal ticket.
+  [[nodiscard]] std::string holder_of(ConnectionId connection) const;
+  [[nodiscard]] HolderRoll::Seated personal_seats(const std::vector<ConnectionId>& seats) const;
+
+  [[nodiscard]] WorkerPorts& of(WorkerIndex worker) const { return *commons_.workers[worker]; }
+  [[nodiscard]] const std::shared_ptr<Dispatcher>& dispatcher() const { return commons_.dispatcher; }
+  [[nodiscard]] Duration websocket_cpu_time() const { return commons_.http->websocket_cpu_time(); }
+  [[nodiscard]] std::uint16_t port() const { return commons_.http->port(); }
 
  private:
-  struct Admitted {
-    TicketHold hold;
-    std::optional<HolderTag> holder;
-    std::uint64_t order = 0;
+  using Order = std::function<void()>;
+  struct Enrolled {
     LectureId lecture{};
+    Bearer bearer;
+    std::uint64_t order = 0;
   };
 
-  void listen(const RelaySettings& settings, const ServedCertificate& served);
+  void listen(const std::vector<WorkerPorts::Thread>& threads, const RelaySettings& settings,
+              const ServedCertificate& served);
+  void open_udp(const std::vector<WorkerPorts::Thread>& threads, const Address& local,
+                const Certificate& certificate);
 
-  int authorise(ConnectionId connection, const Address& from, std::string_view path,
-                std::string_view origin) override;
-  void on_opened(Instant now, ConnectionId connection) override;
-  void on_message(Instant now, ConnectionId connection, ByteView message) override;
-  void on_closed(Instant now, ConnectionId connection) override;
-
-  // On the HTTP thread.
+  // On the HTTP server's threads.
   HttpResponse on_upgrade(ConnectionId connection, const HttpRequest& request) override;
   void on_opened(ConnectionId connection) override;
   void on_message(ConnectionId connection, ByteView message) override;
   void on_closed(ConnectionId connection) override;
 
-  EventLoop& loop_;
-  const ServerClock& clock_;
-  const Switchboard& router_;
-  Listener& listener_;
   std::uint64_t opened_ = 0;
-  std::unordered_map<ConnectionId, Admitted> admitted_;           // on either carrier
-  std::unordered_map<ConnectionId, Admitted> websocket_tickets_;  // the HTTP thread's
-  std::unique_ptr<QuicEndpoint> endpoint_;
-  std::unique_ptr<HttpServer> http_;
+  std::uint64_t cleared_ = 0;  // so many of those, by `revocations_`
+  std::shared_ptr<const Revocations> revocations_;
+  std::unordered_map<ConnectionId, Enrolled> roll_;
+  std::vector<Courier<Order>> orders_;  // to each worker
+  std::mutex websockets_mutex_;
+  std::unordered_map<ConnectionId, Entrant> websockets_;  // by the HTTP server's ids
+  WorkerPorts::Commons commons_;
 };
 
 }  // namespace holdfast::inline service

@@ -2,6 +2,7 @@
 
 #include <atomic>
 #include <csignal>
+#include <deque>
 #include <memory>
 
 #include "service/settings/settings.h"
@@ -13,11 +14,13 @@ namespace holdfast::inline service {
 class DriftingClock final : public ServerClock {
  public:
   [[nodiscard]] Instant from_machine(Instant machine) const override {
-    return own_origin_ + scaled(machine - machine_origin_, rate_);
+    const Pace& pace = *pace_;
+    return pace.own_origin + scaled(machine - pace.machine_origin, pace.rate);
   }
 
   [[nodiscard]] Instant to_machine(Instant own) const override {
-    return own == kNever ? kNever : machine_origin_ + scaled(own - own_origin_, 1 / rate_);
+    const Pace& pace = *pace_;
+    return own == kNever ? kNever : pace.machine_origin + scaled(own - pace.own_origin, 1 / pace.rate);
   }
 
   [[nodiscard]] WallTime wall() const override { return ServerClock::wall() + wall_step_.load(); }
@@ -26,22 +29,25 @@ class DriftingClock final : public ServerClock {
   void on_signal(int signal, int value) override {
     if (signal == SIGRTMIN && value > -1'000'000) {
       const Instant machine = monotonic_now();
-      own_origin_ = from_machine(machine);
-      machine_origin_ = machine;
-      rate_ = 1 + value * 1e-6;
+      pace_ = &paces_.emplace_back(Pace{machine, from_machine(machine), 1 + value * 1e-6});
     } else if (signal == SIGRTMIN + 1) {
       wall_step_ = wall_step_.load() + std::chrono::milliseconds(value);
     }
   }
 
  private:
+  struct Pace {
+    Instant machine_origin;
+    Instant own_origin;
+    double rate = 1;
+  };
+
   static Duration scaled(Duration span, double factor) {
     return Duration{static_cast<std::int64_t>(static_cast<double>(span.count()) * factor)};
   }
 
-  Instant machine_origin_;
-  Instant own_origin_;
-  double rate_ = 1;
+  std::deque<Pace> paces_{Pace{}};  // other threads may still be reading an old one
+  std::atomic<const Pace*> pace_ = &paces_.back();
   std::atomic<Duration> wall_step_{};
 };
 

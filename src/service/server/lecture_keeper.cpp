@@ -41,26 +41,35 @@ LectureKeeper::LectureKeeper(EventLoop& loop, const ServerSettings& settings, co
     : loop_(loop),
       fleet_(fleet),
       hooks_(std::move(hooks)),
-      key_(settings.fleet_secret),
-      plans_(monotonic_now(), settings.stream, key_,
+      plans_(monotonic_now(), settings.stream,
              [this](const Address& to, const PlanNews& news) { hooks_.send(to, wire::write(news).view()); }),
-      disk_(settings.state_dir.empty() ? nullptr
-                                       : std::make_shared<Disk>(std::filesystem::path(settings.state_dir) /
-                                                                (server + '.' + settings.stream + ".plan"))),
-      writer_(loop, std::nullopt, [disk = disk_](bool /*is_asked*/) {
-        disk->store(disk->wanted.get());
-        return SideThread::Sequel();
-      }) {
-  if (disk_) load();
+      is_pinned_(settings.lecture != LectureId{}),
+      disk_(settings.state_dir.empty() || is_pinned_
+                ? nullptr
+                : std::make_shared<Disk>(std::filesystem::path(settings.state_dir) /
+                                         (server + '.' + settings.stream + ".plan"))) {
+  if (disk_) {
+    writer_.emplace(loop, std::nullopt, [disk = disk_](bool /*is_asked*/) {
+      disk->store(disk->wanted.get());
+      return SideThread::Sequel();
+    });
+    load();
+  }
+  // No page or pass that came for an earlier lecture is taken to have waited for it.
+  if (is_pinned_) {
+    plans_.adopt(monotonic_now(), {.id = settings.lecture,
+                                   .stream = settings.stream,
+                                   .held_until = kHeldForGood,
+                                   .last_end = kHeldForGood});
+  }
   published_.publish(plan());
 }
 
-// Its own disk needs no signature, so a new fleet secret brings no lecture back.
 void LectureKeeper::load() try {
   const std::optional<PlanFile::Entry> entry = disk_->file.load();
   if (!entry) return;
   const auto age = std::chrono::floor<Duration>(system_clock::now() - entry->revised_at);
-  plans_.adopt(monotonic_now() - std::max(age, Duration{}), peek_at_plan(entry->signed_plan).value());
+  plans_.adopt(monotonic_now() - std::max(age, Duration{}), read_plan(entry->written_plan).value());
 } catch (const std::runtime_error& error) {
   log_event(LogLevel::kWarn, "stored lecture not read",
             {{"cause", error.what()}, {"effect", "it learns the lecture from the other servers"}});
@@ -78,12 +87,15 @@ LectureKeeper::Sorted LectureKeeper::sort(const Address& from, ByteView datagram
     turn_away(from, opened->lecture, foreign);
     return {foreign, true};
   }
+  if (is_pinned_ && opened->lecture != plan().id) return {};
   const std::optional<Envelope> envelope = Envelope::open(opened->rest);
-  const bool is_news = envelope && wire::dispatch<PlanNews>(envelope->message, [&](const PlanNews& news) {
-                         const LecturePlan before = plan();
-                         plans_.on_news(monotonic_now(), from, news);
-                         spread_if_newer_than(before);
-                       });
+  const bool is_news =
+      envelope && wire::dispatch<PlanNews>(envelope->message, [&](const PlanNews& news) {
+        const LecturePlan before = plan();
+        if (is_pinned_ && read_plan(news.written_plan).value_or(LecturePlan{}).id != before.id) return;
+        plans_.on_news(monotonic_now(), from, news);
+        spread_if_newer_than(before);
+      });
   if (is_news) return {};
   if (is_in_doubt || opened->lecture != plan().id) plans_.ask(monotonic_now(), from);
   return opened->lecture == plan().id ? Sorted{opened->rest} : Sorted{};
@@ -116,14 +128,16 @@ void LectureKeeper::remind(std::span<const Address> servers) {
 
 void LectureKeeper::adopt(const LecturePlan& plan) {
   const LecturePlan before = this->plan();
+  if (is_pinned_ && plan.id != before.id) return;
   plans_.adopt(monotonic_now(), plan);
   spread_if_newer_than(before);
 }
 
 std::optional<std::string> LectureKeeper::commit(const LecturePlan& plan) {
+  if (is_pinned_) return "only the control service ends a lecture of a campus";
   loop_.post([this, plan] { adopt(plan); });
   if (!disk_) return "it has no config file and no fleet.state_dir";
-  return disk_->store({key_.sign(plan), system_clock::now()});
+  return disk_->store({write_plan(plan), system_clock::now()});
 }
 
 void LectureKeeper::spread_if_newer_than(const LecturePlan& before) {
@@ -132,8 +146,8 @@ void LectureKeeper::spread_if_newer_than(const LecturePlan& before) {
   for (const Address& dependant : hooks_.dependants()) send_message(*this, dependant, {}, news);
   published_.publish(plan());
   if (disk_) {
-    disk_->wanted.publish({news.signed_plan, system_clock::now() - news.age});
-    writer_.ask();
+    disk_->wanted.publish({news.written_plan, system_clock::now() - news.age});
+    writer_->ask();
   }
   if (plan().id == before.id) return;
   log_event(LogLevel::kInfo, "lecture ended",

@@ -58,12 +58,12 @@ class LectureKeeper final : public ServerPort {
   EventLoop& loop_;
   ServerPort& fleet_;
   Hooks hooks_;
-  PlanKey key_;
   PlanExchange plans_;
   Instant reminded_at_ = kLongAgo;
   Snapshot<LecturePlan> published_;
+  bool is_pinned_;              // to one lecture, which the control service ends
   std::shared_ptr<Disk> disk_;  // none without a state folder
-  SideThread writer_;
+  std::optional<SideThread> writer_;
 };
 
 }  // namespace holdfast::inline service

@@ -68,6 +68,11 @@ spdlog::logger& logger() {
   return lines_to<STDERR_FILENO>(R"({"time":"%Y-%m-%dT%H:%M:%S.%eZ",%v})");
 }
 
+std::string& common_members() {
+  static auto* const members = new std::string;  // NOLINT(*-owning-memory): threads may log during exit
+  return *members;
+}
+
 std::string join(std::string text, Fields fields) {
   for (const LogField& field : fields) {
     text += text.empty() ? "" : ",";
@@ -96,10 +101,15 @@ void set_log_level(const std::string& level) {
   logger().set_level(found->value);
 }
 
+void add_to_every_log_line(Fields fields) {
+  common_members() += ',' + join({}, fields);
+}
+
 void log_event(LogLevel level, std::string_view event, Fields fields) {
   const Level& chosen = kLevels.at(static_cast<std::size_t>(level));
   if (logger().should_log(chosen.value)) {
-    logger().log(chosen.value, join(join({}, {{"level", chosen.name}, {"event", event}}), fields));
+    logger().log(chosen.value,
+                 join(join({}, {{"level", chosen.name}, {"event", event}}) + common_members(), fields));
   }
 }
 

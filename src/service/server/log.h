@@ -31,6 +31,9 @@ enum class LogLevel : std::uint8_t { kDebug, kInfo, kWarn, kError };
 // Throws unless `level` is debug, info, warn, error or off.
 void set_log_level(const std::string& level);
 
+// For a process that shares its log with others. Call it before any thread is started.
+void add_to_every_log_line(Fields fields);
+
 // One JSON line on standard error. It never waits: if nobody reads the log, the oldest lines are lost.
 void log_event(LogLevel level, std::string_view event, Fields fields = {});
 

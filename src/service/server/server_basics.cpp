@@ -67,14 +67,19 @@ Recorder& ServerBasics::recorder(LectureId lecture) {
   return *log;
 }
 
+std::unique_ptr<Recorder> ServerBasics::open_section_log(LectureId lecture) const {
+  if (!records_) return std::make_unique<NullRecorder>();
+  return records_->open_log({.role = NodeRole::kSection, .relay = owner_.relay, .lecture = lecture},
+                            true_clock_);
+}
+
 Recorder& ServerBasics::recorder_following(std::function<LectureId()> current) {
   // A server that records nothing still leaves a log.
   recorder(current());
   return *followers_.emplace_back(std::make_unique<Follower>(*this, std::move(current)));
 }
 
-AdminListener::AdminListener(const ServerSettings& settings, const HttpHandler& handler) {
-  if (settings.admin_listen.empty()) return;
+HttpServerConfig admin_listener_config(const ServerSettings& settings, const HttpHandler& handler) {
   HttpServerConfig config{.listen = resolve_setting("admin-listen", settings.admin_listen),
                           .handler = handler,
                           .also_plain = true};
@@ -82,7 +87,12 @@ AdminListener::AdminListener(const ServerSettings& settings, const HttpHandler& 
     config.identity =
         make_https_identity(derive_certificate(settings.admin_token, kAdminCertificateName).certificate);
   }
-  server_ = std::make_unique<HttpServer>(std::move(config));
+  return config;
+}
+
+AdminListener::AdminListener(const ServerSettings& settings, const HttpHandler& handler) {
+  if (!settings.admin_listen.empty())
+    server_ = std::make_unique<HttpServer>(admin_listener_config(settings, handler));
 }
 
 }  // namespace holdfast::inline service

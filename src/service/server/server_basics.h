@@ -38,6 +38,8 @@ class ServerBasics {
   // Each lecture has a log of its own, which lasts until close_log().
   Recorder& recorder(LectureId lecture);
   void close_log(LectureId lecture) { logs_.erase(lecture); }
+  // For one lecture's section on a further thread, which may call this.
+  [[nodiscard]] std::unique_ptr<Recorder> open_section_log(LectureId lecture) const;
   // For what outlasts a lecture. It writes to the log of whichever is `current`.
   [[nodiscard]] Recorder& recorder_following(std::function<LectureId()> current);
 
@@ -51,6 +53,9 @@ class ServerBasics {
   std::map<LectureId, std::unique_ptr<Recorder>> logs_;
   std::vector<std::unique_ptr<Recorder>> followers_;
 };
+
+// With TLS too, if there is an admin token.
+HttpServerConfig admin_listener_config(const ServerSettings& settings, const HttpHandler& handler);
 
 // The listener for operators, if the settings ask for one.
 class AdminListener {

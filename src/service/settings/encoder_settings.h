@@ -25,6 +25,7 @@ struct EncoderSettings {
   std::optional<std::int64_t> screen_started_us;  // on the wall clock; by default, when the encoder starts
   double max_mbps = kDefaultMaxMbps;
   std::optional<std::uint32_t> playout_ms;
+  std::uint32_t threads = 0;  // of each codec; with zero they follow from the cores
   double ends_after_s = 300;  // with no source; zero for never
   std::uint32_t generation = 0;
   std::string replaces;  // HOST:PORT of the generation before
@@ -33,8 +34,9 @@ struct EncoderSettings {
   // journal/generations.md.
   std::string key_consent = "either";
   std::string site;
-  std::vector<std::uint32_t> voters;  // sorted; among `relays`
-  std::vector<ListedRelay> relays;    // those that the fleet should have
+  std::vector<std::uint32_t> voters;   // sorted; among `relays`
+  std::vector<ListedRelay> relays;     // those that the fleet should have
+  std::vector<std::string> witnesses;  // the fleet ports of a few of those, as HOST:PORT
 };
 
 }  // namespace holdfast::inline service

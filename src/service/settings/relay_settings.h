@@ -3,6 +3,7 @@
 #include <optional>
 
 #include "service/settings/access_settings.h"
+#include "service/settings/recorder_settings.h"
 #include "service/settings/server_settings.h"
 
 namespace holdfast::inline service {
@@ -11,15 +12,6 @@ namespace holdfast::inline service {
 struct ListedInput {
   std::string input;
   std::string passphrase;
-};
-
-// One [streams.NAME] section, as far as a relay needs it.
-struct StreamSettings {
-  std::string name;
-  std::vector<std::string> encoders;
-  std::vector<std::uint32_t> carriers;
-  std::uint32_t class_size = 0;
-  std::string caption_token;
 };
 
 struct RelaySettings {
@@ -38,32 +30,15 @@ struct RelaySettings {
   std::uint32_t certificate_term_s = 5 * 86400;  // how long each pinned certificate serves
   std::optional<std::uint32_t> max_viewers;      // without it, egress and CPU are the only limits
   double egress_mbps = 0;                        // zero for default_egress_mbps()
-  std::uint32_t threads = 1;
+  std::optional<std::uint32_t> threads;
   double drain_timeout_s = 20;
   std::string input;                        // an SRT listener, whose caller is copied to each encoder
   std::vector<ListedInput> encoder_inputs;  // in the order of `encoders`
   std::vector<ListedRelay> reachable;       // those that a student can dial with no more than the file says
   std::vector<std::string> neighbours;      // the fleet ports of a few other relays, as HOST:PORT
-  std::vector<std::uint32_t> carriers;      // the relays that carry the stream; all, if none is named
   std::uint32_t class_size = 0;
-  std::vector<StreamSettings> other_streams;
-
-  // As if each of its streams were the only one. The presenter's call is the first's.
-  [[nodiscard]] std::vector<RelaySettings> by_stream() const {
-    RelaySettings each = *this;
-    each.other_streams.clear();
-    std::vector<RelaySettings> all{each};
-    each.input.clear();
-    for (const StreamSettings& other : other_streams) {
-      each.server.stream = other.name;
-      each.encoders = other.encoders;
-      each.carriers = other.carriers;
-      each.class_size = other.class_size;
-      each.access.caption_token = other.caption_token;
-      all.push_back(each);
-    }
-    return all;
-  }
+  std::vector<ListedRecorder> recorders;
+  double recorders_mbps = 0;  // what those of them that share its host may take of its link
 };
 
 }  // namespace holdfast::inline service

@@ -2,10 +2,15 @@
 
 #include <cstdint>
 #include <string>
+#include <vector>
+
+#include "core/base/ids.h"
 
 namespace holdfast::inline service {
 
 struct ServerSettings {
+  [[nodiscard]] bool is_of_campus() const { return !control.empty(); }
+
   std::string stream = "lecture";
   std::string fleet_secret;  // needed beyond loopback
   std::string admin_listen;  // HOST:PORT
@@ -13,6 +18,9 @@ struct ServerSettings {
   std::string records;       // a folder
   std::string state_dir;     // a folder for what must outlast a restart
   std::string log_level = "info";
+  std::vector<std::string> control;       // each control host, as HOST:PORT
+  std::vector<std::string> control_keys;  // the public halves of those that it signs with
+  LectureId lecture{};                    // if set, the server is of this one lecture for good
 };
 
 // One [relays.ID] section, as far as other servers need it.

@@ -352,6 +352,31 @@ TEST_F(TrialTest, APolicersBucketDoesNotPassForAWideLink) {
   }
 }
 
+TEST_F(TrialTest, APolicerIsFoundFromFarAway) {
+  peers_packet_time = 1350us;  // 7 Mbit/s
+  peers_bucket = 110;
+  is_peer_policed = true;
+  for (const Duration round_trip : {100ms, 350ms}) {
+    peers_round_trip = round_trip;
+    start_peer();
+    lecture(20s);
+    for (int second = 0; second < 30; ++second) {
+      lecture(1s);
+      ASSERT_FALSE(watch->encoders().can_take_over()) << round_trip / 1ms << " ms, " << second;
+    }
+  }
+}
+
+TEST_F(TrialTest, AFarStandbyOnAWideLinkIsReady) {
+  peers_packet_time = 500us;
+  peers_round_trip = 350ms;
+  start_peer();
+  lecture(5s);
+  was_always_ready = true;
+  lecture(30s);
+  EXPECT_TRUE(was_always_ready);
+}
+
 TEST_F(TrialTest, AWideLinkWithAShortQueueIsNoPolicer) {
   peers_packet_time = 100us;
   peers_queue = 20;

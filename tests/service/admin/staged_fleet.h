@@ -55,13 +55,17 @@ class DiagnosisTest : public testing::Test {
                    std::string_view stream = "lecture") {
     relays[place].runs = true;
     ServerPort& port = port_of(static_cast<std::uint16_t>(place));
-    const auto send_upward = [this, place, &port](const Address& to, ByteView message) {
-      ++relays[place].sent_upward;
+    const auto send_upward = [this, place, id, &port](const Address& to, ByteView message) {
+      bool is_own_heartbeat = false;
+      wire::dispatch<wire::RelayHeartbeat>(message, [&](const wire::RelayHeartbeat& heartbeat) {
+        is_own_heartbeat = heartbeat.relay == RelayId{id.value_or(place)};
+      });
+      if (!is_own_heartbeat) ++relays[place].sent_upward;
       send_in_session(port, to, {}, message);
     };
     relays[place].sender = std::make_unique<HeartbeatSender>(
         now, ++lives, stream, RelayId{id.value_or(place)}, place < 2 ? "north" : "south",
-        "host" + std::to_string(place) + "#pins", port, send_upward, recorder);
+        "host" + std::to_string(place) + "#pins", port, send_upward);
   }
 
   void start_encoder() {
@@ -79,6 +83,8 @@ class DiagnosisTest : public testing::Test {
     for (const Instant end = now + span; now < end;) {
       for (const Instant turn = now + kRollTick; now < turn;) {
         now += 10ms;
+        for (; !to_peer_.empty() && to_peer_.front().first <= now; to_peer_.pop_front())
+          to_peer_.front().second();
         if (peer) peer->try_link(now);
         if (encoder_runs) keeper->try_link(now);
       }
@@ -155,7 +161,6 @@ class DiagnosisTest : public testing::Test {
   }
   [[nodiscard]] std::string metrics() const { return encoder_metrics("lecture", *watch, {}); }
 
-  NullRecorder recorder;
   Instant now;
   std::uint64_t lives = 0;
   std::vector<ListedRelay> listed;
@@ -170,6 +175,7 @@ class DiagnosisTest : public testing::Test {
   int peers_bucket = 0;          // how many of those a shaper lets through at once
   bool is_peer_policed = false;  // what is over that is dropped
   int peers_queue = 1000;        // how many datagrams can wait for its link
+  Duration peers_round_trip{};
   int peers_large_datagrams = 0;
   EncoderStatus peer_status{.leads = false, .ready = true, .source = SourceState::kLive};
   std::unique_ptr<HeartbeatCollector> peer;
@@ -198,7 +204,11 @@ class DiagnosisTest : public testing::Test {
       heartbeats.emplace_back(datagram.begin(), datagram.end());
       if (encoder_runs) keeper->on_datagram(now + queues.outward, {.port = from}, datagram);
     } else if (to == kPeer) {
-      if (peer) peer->on_datagram(now, {.port = from}, datagram);
+      const auto arrive = [this, from, bytes = Bytes(datagram.begin(), datagram.end())] {
+        if (peer) peer->on_datagram(now, {.port = from}, bytes);
+      };
+      if (peers_round_trip == Duration{}) return arrive();
+      to_peer_.emplace_back(now + peers_round_trip, arrive);
     } else if (from == kPeer && datagram.size() > 1000) {
       ++peers_large_datagrams;
       if (peers_link_free_at_ > now + (is_peer_policed ? 0 : peers_queue) * peers_packet_time) return;
@@ -217,6 +227,7 @@ class DiagnosisTest : public testing::Test {
   }
 
   Instant peers_link_free_at_;
+  std::deque<std::pair<Instant, std::function<void()>>> to_peer_;
   std::map<std::uint16_t, StagedPort> ports_;
 };
 

@@ -156,5 +156,32 @@ TEST_F(DiagnosisTest, AFaultThatIsOlderThanTheRecordIsNotMadeShorter) {
   EXPECT_THAT(blamed(), only("no parent has counted it for over 89 s"));
 }
 
+TEST_F(DiagnosisTest, AHealthyFleetShowsSixGoodCards) {
+  for (int second = 0; second < 90; ++second) {
+    for (const char* area : {"students", "source", "encoder", "relays", "links", "capacity"})
+      ASSERT_THAT(card(area), testing::StartsWith("good: ")) << second;
+    pass(1s);
+  }
+}
+
+TEST_F(DiagnosisTest, StudentsWhoChangeTheirRelayAreCountedOnce) {
+  const auto report = [&](std::uint32_t first, std::uint32_t second, int seconds) {
+    relays[0].status.census = {.viewers = first, .members = first};
+    relays[1].status.census = {.viewers = second, .members = second};
+    std::vector<int> counts;
+    for (; seconds > 0; --seconds) {
+      pass(1s);
+      counts.push_back(status_json()["fleet"]["viewers"]);
+      EXPECT_THAT(card("students"), testing::HasSubstr(std::to_string(counts.back()) + " viewers"));
+    }
+    return counts;
+  };
+  EXPECT_THAT(report(50, 70, 2), testing::Each(200)) << "the relay that they left has not heard of it";
+  EXPECT_THAT(report(30, 70, 1), testing::Each(200));
+  EXPECT_THAT(report(30, 50, 3), testing::Each(200)) << "the next does not count them yet";
+  EXPECT_THAT(report(50, 50, 2), testing::Each(200));
+  EXPECT_EQ(report(50, 49, 4).back(), 199) << "one has left";
+}
+
 }  // namespace
 }  // namespace holdfast

@@ -40,6 +40,14 @@ TEST(DefaultCap, WithNoClassSizeIsTheHighestAtWhichEachLinkCarriesItsSeats) {
   EXPECT_EQ(default_cap_mbps(0, {{.max_viewers = 100}, {}}), 3.2);
 }
 
+TEST(DefaultPlayout, IsLongerOnlyForAClassThatCrowdsItsLinks) {
+  EXPECT_TRUE(is_tightly_booked(240, Relays(1)));
+  EXPECT_TRUE(is_tightly_booked(3000, Relays(14)));
+  EXPECT_FALSE(is_tightly_booked(3000, Relays(20)));
+  EXPECT_FALSE(is_tightly_booked(30, Relays(1)));
+  EXPECT_FALSE(is_tightly_booked(0, Relays(1)));
+}
+
 TEST(Sizing, AdvisesNoCapAtWhichALectureWouldStutter) {
   EXPECT_THAT(size_fleet(3000, 8, Relays(10)).text, Not(HasSubstr("max_mbps")));
 }

@@ -1,1 +1,1 @@
-holdfast_test(holdfast_console holdfast_net)
+holdfast_test(holdfast_console holdfast_net holdfast_quic)

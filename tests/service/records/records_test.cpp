@@ -8,6 +8,7 @@
 #include "core/base/random.h"
 #include "service/records/dump.h"
 #include "service/records/event_json.h"
+#include "service/records/excerpt.h"
 #include "service/records/note_json.h"
 
 namespace holdfast {
@@ -292,6 +293,63 @@ TEST(RecordsDoc, ListsEveryKindOfEventByItsNumber) {
     EXPECT_THAT(doc.str(), HasSubstr("| " + std::to_string(kind + 1) + " | `" +
                                      std::string(event_name(EventKind{kind})) + "`"));
   }
+}
+
+TEST_F(RecordsTest, MergeTheLogsOfARelaysThreadsIntoThatLifesOwn) {
+  const auto store = make_folder_store(folder);
+  const auto live = [&](std::initializer_list<NodeRole> writers) {
+    std::map<NodeRole, std::unique_ptr<Recorder>> logs;
+    for (const NodeRole role : writers) {
+      if (!logs[role]) logs[role] = store->open_log({role, RelayId{7}}, clock);
+      clock.time += 1us;
+      logs[role]->record({.kind = EventKind::kAdmitted});
+    }
+  };
+  live({NodeRole::kRelay, NodeRole::kSection, NodeRole::kRelay, NodeRole::kSection});
+  live({NodeRole::kRelay, NodeRole::kSection});
+  std::vector<std::vector<std::int64_t>> times;
+  const Records records = read_records(folder);
+  for (const StoredLog& log : records.logs) {
+    times.emplace_back();
+    EventReader reader(log);
+    for (StampedEvent next; reader.next(next);) times.back().push_back(next.at.count());
+  }
+  EXPECT_EQ(times, (decltype(times){{1, 2, 3, 4}, {5, 6}}));
+  fs::remove(records.logs[0].name);
+  EXPECT_THAT([&] { read_records(folder); }, ThrowsMessage<std::runtime_error>(HasSubstr("is missing")));
+}
+
+TEST_F(RecordsTest, AnExcerptKeepsATracedViewerWholeAndOfOthersTheSeatsAndTheEdgesOfGaps) {
+  const auto whole = make_memory_store();
+  whole->note(LifeNote{1, ViewerId{11}});
+  whole->note(LifeNote{2, ViewerId{22}});
+  auto log = whole->open_log({NodeRole::kViewers}, clock);
+  log->record({.kind = EventKind::kWelcomed, .viewer = ViewerId{22}});
+  for (const Duration at : {10ms, 40ms, 70ms, 400ms, 430ms, 460ms}) {
+    clock.time = at;
+    for (const ViewerId viewer : {ViewerId{11}, ViewerId{22}}) {
+      log->record({.kind = EventKind::kReceived, .viewer = viewer});
+      log->record({.kind = EventKind::kDisplayed, .viewer = viewer});
+    }
+  }
+  log.reset();
+
+  const auto excerpt = make_folder_store(folder);
+  write_excerpt(whole->read(), {1}, *excerpt);
+  const Records kept = excerpt->read();
+  EXPECT_EQ(kept.notes.size(), 2);
+  std::map<ViewerId, std::vector<Duration>> times;
+  EventReader reader(kept.logs.at(0));
+  for (StampedEvent stamped; reader.next(stamped);) times[stamped.event.viewer].push_back(stamped.at);
+  EXPECT_EQ(times[ViewerId{11}].size(), 12);
+  EXPECT_THAT(times[ViewerId{22}], testing::ElementsAre(0ms, 10ms, 70ms, 400ms, 460ms));
+  const auto dump_at = [&](double at_s) {
+    std::ostringstream out;
+    dump_records(kept, {.viewer = "2", .from_s = at_s - 0.001, .to_s = at_s + 0.001}, out);
+    return out.str();
+  };
+  EXPECT_THAT(dump_at(0.07), HasSubstr(R"("left_out":1,)"));
+  EXPECT_THAT(dump_at(0.4), testing::AllOf(HasSubstr("displayed"), Not(HasSubstr("left_out"))));
 }
 
 }  // namespace

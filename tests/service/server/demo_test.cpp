@@ -5,7 +5,7 @@
 #include <sstream>
 
 #include "rig.h"
-#include "service/console/http_client.h"
+#include "service/fetch/http_client.h"
 
 namespace holdfast {
 namespace {
@@ -14,6 +14,9 @@ namespace fs = std::filesystem;
 
 class Demo : public testing::TestWithParam<int> {
  protected:
+  explicit Demo(const std::string& picture = "--synthetic")
+      : demo({HOLDFAST_PROGRAM, {"demo", picture, "--relays=2", "--viewers=3"}}) {}
+
   std::string next_url() {
     for (;;) {
       const std::string line = demo.read_line(kPatience).value();
@@ -24,7 +27,7 @@ class Demo : public testing::TestWithParam<int> {
   }
 
   [[nodiscard]] json fleet(const std::string& figure) const {
-    return json::parse(get(fleet_page + "status"))["fleet"][figure];
+    return json::parse(get(status_url))["fleet"][figure];
   }
 
   [[nodiscard]] std::string press(const std::string& control) const {
@@ -34,9 +37,10 @@ class Demo : public testing::TestWithParam<int> {
         .body;
   }
 
-  Process demo{{HOLDFAST_PROGRAM, {"demo", "--synthetic", "--relays=2", "--viewers=3"}}};
+  Process demo;
   std::string page = next_url();
   std::string fleet_page = next_url();
+  std::string status_url = fleet_page + "status?stream=networks";
 };
 
 // Field 3 of a process's stat is its state, and field 4 its parent.
@@ -50,10 +54,16 @@ std::pair<char, pid_t> state_and_parent(const fs::path& process) {
 TEST_P(Demo, ServesThePageAndLeavesNoProcessBehind) {
   EXPECT_THAT(get(page), testing::HasSubstr("<canvas"));
   std::vector<fs::path> children;
-  for (const fs::path& process : fs::directory_iterator("/proc")) {
-    if (state_and_parent(process).second == demo.id()) children.push_back(process);
-  }
-  ASSERT_EQ(children.size(), 4);
+  ASSERT_TRUE(eventually([&] {
+    children.clear();
+    for (const fs::path& process : fs::directory_iterator("/proc")) {
+      const pid_t parent = state_and_parent(process).second;
+      if (parent == demo.id() || state_and_parent("/proc/" + std::to_string(parent)).second == demo.id())
+        children.push_back(process);
+    }
+    return children.size() == 1 + 1 + 2 + 3 + 8;
+  })) << children.size()
+      << " are not control, the ingest, the relays, the agents and their encoders";
   demo.signal(GetParam());
   const Ending ending = demo.wait(kPatience).value();
   EXPECT_EQ(ending.describe(), GetParam() == SIGKILL ? "was ended by SIGKILL" : "exited with code 0");
@@ -77,7 +87,7 @@ TEST_F(Demo, AStalledViewerIsOneGuestAndNobodyIsBlamed) {
   EXPECT_THAT(press("stall-viewer"), testing::HasSubstr("no code"));
   int seen_as_guest = 0;
   for (const RunClock clock; clock.now() < 10s; std::this_thread::sleep_for(250ms)) {
-    const json status = json::parse(get(fleet_page + "status"));
+    const json status = json::parse(get(status_url));
     ASSERT_EQ(status["fleet"]["viewers"], 3) << clock.now() / 1ms;
     ASSERT_THAT(status.dump(), testing::Not(testing::HasSubstr("froze in")));
     seen_as_guest += status["fleet"]["guests"] == 1 ? 1 : 0;
@@ -103,28 +113,46 @@ TEST_F(Demo, ItsControlsAct) {
 }
 
 TEST_F(Demo, ItsPageAndItsViewersOutliveEachEncoderInTurn) {
-  const auto encoder = [&] { return json::parse(get(fleet_page + "status"), nullptr, false)["encoder"]; };
-  const auto keys = [&] { return json::parse(get(fleet_page + "status"))["keys"].get<int>(); };
+  const auto encoder = [&] { return json::parse(get(status_url), nullptr, false)["encoder"]; };
+  const auto keys = [&] { return json::parse(get(status_url))["keys"].get<int>(); };
   int keys_before = 0;
-  for (const int leader : {1, 2}) {
+  ASSERT_TRUE(eventually([&] { return encoder()["other"]["ready"] == true; }));
+  const int first = encoder()["id"];
+  for (const int leader : {first, 3 - first}) {
     ASSERT_TRUE(eventually([&] { return encoder()["other"]["ready"] == true && fleet("members") == 3; }));
     ASSERT_TRUE(eventually([&] { return (keys_before = keys()) > 0; }));
     EXPECT_THAT(press("kill-encoder"),
                 testing::HasSubstr("Encoder " + std::to_string(leader) + " is killed"));
     EXPECT_TRUE(eventually([&] {
-      const auto reply = fetch({.url = fleet_page + "status"}).value();
+      const auto reply = fetch({.url = status_url}).value();
       return reply.status == 200 && json::parse(reply.body)["encoder"]["id"] == 3 - leader;
     }));
+    // It is shown as soon as it alone answers, which can be before its page knows that it leads.
+    EXPECT_TRUE(eventually([&] { return encoder()["leader"] == 3 - leader; }));
     EXPECT_GE(keys(), keys_before) << "a total went backwards";
     EXPECT_TRUE(eventually([&] { return encoder()["other"]["present"] == true; }));
   }
-  EXPECT_THAT(press("kill-standby"), testing::HasSubstr("Encoder 2"));
+  EXPECT_THAT(press("kill-standby"), testing::HasSubstr("Encoder " + std::to_string(3 - first)));
 }
 
-TEST_F(Demo, APageThatIsOpenedWithNoEncoderAsksAgain) {
+TEST_F(Demo, HasSeveralLecturesWithALinkEach) {
+  EXPECT_THAT(get(fleet_page + "status"),
+              testing::HasSubstr("3 live, 1 waiting for a presenter, and 1 more"));
+  for (auto [link, stream] :
+       {std::pair{page, "networks"}, {next_url(), "algebra"}, {next_url(), "botany"}, {next_url(), "yours"}})
+    EXPECT_EQ(json::parse(get(link.replace(link.find('#'), 1, "join?")))["stream"], stream);
+  EXPECT_THAT(next_url(), testing::HasSubstr("/present#"));
+}
+
+class DemoOfAnInput : public Demo {
+ protected:
+  DemoOfAnInput() : Demo("--input=" HOLDFAST_SOURCE_DIR "/docs/player.png") {}
+};
+
+TEST_F(DemoOfAnInput, APageThatIsOpenedWithNoEncoderAsksAgain) {
   ASSERT_TRUE(eventually([&] { return fleet("members") == 3; }));
+  EXPECT_THAT(press("kill-standby"), testing::HasSubstr("no standby"));
   EXPECT_TRUE(eventually([&] {
-    std::ignore = press("kill-standby");
     std::ignore = press("kill-encoder");
     return fetch({.url = fleet_page}).value().body.find(R"(http-equiv="refresh")") != std::string::npos;
   }));

@@ -65,7 +65,7 @@ TEST(ANewRelay, CountsNoSeatsForThreadsThatHaveNoCore) {
   sched_getaffinity(0, sizeof(before), &before);
   CPU_SET(sched_getcpu(), &one);
   sched_setaffinity(0, sizeof(one), &one);
-  const int seats = first_cpu_seats(encoder, {"--threads=16"});
+  const int seats = 16 * first_cpu_seats(encoder, {"--threads=16"});
   sched_setaffinity(0, sizeof(before), &before);
   EXPECT_LT(seats, 4000) << "sixteen cores seat 9,000 or more";
 }

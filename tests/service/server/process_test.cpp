@@ -9,10 +9,12 @@
 #include <set>
 
 #include "core/base/load.h"
+#include "core/base/usable_cores.h"
 #include "rig.h"
 #include "service/access/secrets.h"
 #include "service/access/ticket.h"
 #include "service/console/probes.h"
+#include "service/relay_server/worker_thread.h"
 #include "transport/net/udp_socket.h"
 
 namespace holdfast {
@@ -87,12 +89,25 @@ TEST(Servers, SeatNoMoreThanAGigabitCarriesByDefaultAndNameTheSetting) {
 
 TEST(Servers, TakeMaxViewersOnlyAsACeiling) {
   const Server encoder = start_encoder();
-  const json high = capacity_of(start_relay(encoder, {"--egress-mbps=100000", "--max-viewers=1500"}));
+  const json high =
+      capacity_of(start_relay(encoder, {"--threads=1", "--egress-mbps=100000", "--max-viewers=1500"}));
   EXPECT_LT(high["seats"].get<int>(), 1000);
   EXPECT_EQ(high["limit"], "CPU");
   const json low = capacity_of(start_relay(encoder, {"--max-viewers=7"}));
   EXPECT_EQ(low["seats"], 7);
   EXPECT_THAT(low["cure"].get<std::string>(), HasSubstr("relay.max_viewers"));
+}
+
+TEST(Servers, HaveAsManyThreadsAsTheirLinksSeatsAndCoresCallFor) {
+  EXPECT_EQ(default_threads(1000, {}, 32), 1U);
+  EXPECT_EQ(default_threads(10'000, {}, 32), 5U);
+  EXPECT_EQ(default_threads(10'000, 600, 32), 2U);
+  EXPECT_EQ(default_threads(10'000, {}, 4), 3U);
+  EXPECT_EQ(default_threads(10'000, 0, 1), 1U);
+  const Server encoder = start_encoder();
+  const Server relay = start_relay(encoder, {"--egress-mbps=10000"});
+  ASSERT_TRUE(eventually([&] { return !relay.logged("relay started").empty(); }));
+  EXPECT_EQ(relay.logged("relay started").at(0)["threads"], default_threads(10'000, {}, usable_cores()));
 }
 
 TEST(Servers, NameAPortThatIsTaken) {

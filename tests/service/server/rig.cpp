@@ -4,7 +4,7 @@
 #include <sstream>
 
 #include "lab/trial/lossy_link.h"
-#include "service/console/http_client.h"
+#include "service/fetch/http_client.h"
 
 namespace holdfast {
 namespace {

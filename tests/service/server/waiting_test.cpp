@@ -1,6 +1,7 @@
 #include <gtest/gtest.h>
 
 #include <deque>
+#include <optional>
 #include <thread>
 
 #include "core/wire/link_messages.h"
@@ -31,18 +32,23 @@ class Waiter final : WebTransportClientHost {
   }
 
   [[nodiscard]] bool is_answered() const { return is_answered_; }
+  [[nodiscard]] bool is_closed() const { return is_closed_; }
 
  private:
   void send_packet(ByteView packet) override { socket_.send(relay_, packet); }
   void on_opened(Instant /*now*/) override {}
   void on_message(Instant /*now*/, ByteView /*message*/) override { is_answered_ = true; }
-  void on_closed(Instant /*now*/) override { is_answered_ = false; }
+  void on_closed(Instant /*now*/) override {
+    is_answered_ = false;
+    is_closed_ = true;
+  }
 
   Address relay_;
   wire::Writer hello_;
   UdpSocket socket_{loopback_address(0)};
   WebTransportClient client_;
   bool is_answered_ = false;
+  bool is_closed_ = false;
 };
 
 int seats_of(const Server& relay) {
@@ -56,15 +62,21 @@ TEST(Waiters, OnWebTransportLeaveARelayItsSeats) {
   ASSERT_TRUE(relay.process().read_line(kPatience));
   const Contact contact = parse_contact(relay.ready().at("contact").get<std::string>()).value();
   const int before = seats_of(relay);
-  std::deque<Waiter> waiters;
-  for (std::uint64_t viewer = 1; viewer <= 200; ++viewer) waiters.emplace_back(contact, ViewerId{viewer});
-  // Under the 500 a second at which a relay hangs up.
-  for (const Instant end = monotonic_now() + 4s; monotonic_now() < end;) {
+  std::deque<std::optional<Waiter>> waiters(200);
+  std::uint64_t dials = 0;
+  for (auto& waiter : waiters) waiter.emplace(contact, ViewerId{++dials});
+  bool was_answered = false;
+  // Under the 500 a second that any one connection may send.
+  for (const Instant end = monotonic_now() + 4s; monotonic_now() < end + (was_answered ? 0s : kPatience);) {
     const Instant next = monotonic_now() + 2500us;
-    for (Waiter& waiter : waiters) waiter.step();
+    for (auto& waiter : waiters) {
+      if (!waiter || waiter->is_closed()) waiter.emplace(contact, ViewerId{++dials});
+      waiter->step();
+      was_answered = was_answered || waiter->is_answered();
+    }
     std::this_thread::sleep_for(next - monotonic_now());
   }
-  EXPECT_TRUE(std::ranges::any_of(waiters, &Waiter::is_answered));
+  EXPECT_TRUE(was_answered);
   EXPECT_GT(seats_of(relay), before * 3 / 4);
 }
 

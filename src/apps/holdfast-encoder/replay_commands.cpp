@@ -1,0 +1,79 @@
+#include <thread>
+
+#include "apps/cli/commands.h"
+#include "media/archive/archive_writer.h"
+#include "media/replay/export.h"
+#include "media/replay/publish.h"
+#include "media/replay/replay_copy.h"
+#include "transport/net/clock.h"
+
+namespace holdfast::inline apps {
+namespace {
+
+// Tells a recorder not to try again.
+constexpr int kExitNoPictures = 3;
+constexpr Duration kArchivePoll = 100ms;
+
+struct ReplayFlags {
+  std::vector<std::filesystem::path> archives;
+  std::filesystem::path output;
+  bool follows = false;
+};
+
+int replay(const ReplayFlags& flags) try {
+  ArchiveReader reader(flags.archives);
+  ReplayCopy copy(flags.output);
+  for (;;) {
+    const bool is_whole = !flags.follows || has_archive_ended(flags.archives[0]);
+    if (is_whole) {
+      reader.read_to_end();
+    } else {
+      reader.follow(monotonic_now());
+    }
+    bool has_read = false;
+    while (const std::optional<PlayedEntry> entry = reader.next()) {
+      copy.add(*entry);
+      has_read = true;
+    }
+    if (is_whole) copy.finish();
+    if (has_read && !std::filesystem::exists(flags.output / "caught-up"))
+      publish_file(flags.output / "caught-up", "");
+    if (is_whole) return 0;
+    std::this_thread::sleep_for(kArchivePoll);
+  }
+} catch (const NoRealPictures& error) {
+  std::cerr << "holdfast: " << error.what() << '\n';
+  return kExitNoPictures;
+}
+
+std::function<int()> declare_replay(CLI::App& app) {
+  const auto flags = std::make_shared<ReplayFlags>();
+  app.add_option("archive", flags->archives.emplace_back(), "A lecture's folder on a recorder")
+      ->required()
+      ->check(CLI::ExistingDirectory);
+  app.add_option("folder", flags->output, "A new folder for the copy")->required();
+  app.add_flag("--follow", flags->follows, "Go on as the archive grows, until the lecture ends");
+  return [flags] {
+    av_log_set_level(AV_LOG_ERROR);
+    return replay(*flags);
+  };
+}
+
+std::function<int()> declare_export(CLI::App& app) {
+  const auto flags = std::make_shared<ReplayFlags>();
+  app.add_option("archive", flags->archives, "A lecture's folder on a recorder. Several copies are merged")
+      ->required()
+      ->check(CLI::ExistingPath);
+  app.add_option("-o,--output", flags->output, "The new MP4 file")->required();
+  return [flags] {
+    av_log_set_level(AV_LOG_ERROR);
+    export_mp4(flags->archives, flags->output);
+    return 0;
+  };
+}
+
+const RegisterCommand kReplay("replay", declare_replay);
+const RegisterCommand kExport("export", declare_export);
+
+}  // namespace
+}  // namespace holdfast::inline apps

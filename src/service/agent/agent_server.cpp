@@ -1,0 +1,97 @@
+#include "service/agent/agent_server.h"
+
+#include <sys/wait.h>
+
+#include <csignal>
+#include <set>
+
+#include "core/base/usable_cores.h"
+#include "transport/net/addresses.h"
+
+namespace holdfast::inline service {
+namespace {
+
+// Slides at 1440p take under one, and scrolling takes several for as long as it lasts.
+constexpr std::uint32_t kCoresOfALeader = 2;
+// Then it is given work again, which shows whether the fault has gone.
+constexpr Duration kFaultLasts = 30s;
+
+HostOffer offer_of(const AgentSettings& settings) {
+  return {.id = {HostKind::kAgent, settings.id.value()},
+          .site = settings.site,
+          .address = resolve_setting("agent.address", settings.address),
+          .encoders = settings.max_leaders.value_or(std::max(1U, usable_cores() / kCoresOfALeader)),
+          .ports = settings.ports};
+}
+
+void reap_children() {
+  int status = 0;
+  for (pid_t pid = 0; (pid = waitpid(-1, &status, WNOHANG)) > 0;) {
+    if (WIFSIGNALED(status))
+      log_event(LogLevel::kWarn, "encoder ended by a signal", {{"pid", pid}, {"signal", WTERMSIG(status)}});
+  }
+}
+
+}  // namespace
+
+AgentServer::AgentServer(AgentSettings settings, ServerClock& clock, const std::filesystem::path& program)
+    : settings_(std::move(settings)),
+      offer_(offer_of(settings_)),
+      basics_(settings_.server, clock, {},
+              [this](int signal) {
+                if (signal != SIGTERM) return;
+                leaves_encoders_ = true;
+                basics_.loop().stop();
+              }),
+      host_{settings_, basics_.loop(), program,
+            SocketFolder(settings_.server.state_dir + '/' + format_host_id(offer_.id) + ".encoders")},
+      control_(basics_.loop(), settings_.server, offer_.id, [] {}) {
+  for (const std::string& name : host_.sockets.names()) post(name).adopt();
+}
+
+void AgentServer::keep_posts(Instant now) {
+  const Bulletin& bulletin = control_.bulletin();
+  const auto wall = std::chrono::floor<std::chrono::seconds>(basics_.clock().wall());
+  std::set<std::string> planned;
+  for (const auto& [id, lecture] : bulletin.lectures) {
+    for (std::uint32_t slot = 0; slot < lecture.agents.size(); ++slot) {
+      if (lecture.agents[slot] != offer_.id.number || !lecture.is_placed()) continue;
+      post(*planned.insert(Post::name_of(lecture, slot)).first).keep(now, wall, bulletin, id, slot);
+    }
+  }
+  for (auto each = posts_.begin(); each != posts_.end();) {
+    const bool is_over = !planned.contains(each->first) && each->second.wind_up(bulletin);
+    each = is_over ? posts_.erase(each) : std::next(each);
+  }
+}
+
+HostReport AgentServer::report(Instant now) const {
+  HostReport report{.offer = offer_};
+  getloadavg(&report.used, 1);
+  if (now - host_.fault_at < kFaultLasts) report.fault = "It can start no encoder: " + host_.fault;
+  for (const auto& [name, post] : posts_) {
+    if (const std::optional<EncoderReport> encoder = post.report()) report.encoders.push_back(*encoder);
+  }
+  return report;
+}
+
+void AgentServer::run() {
+  log_event(LogLevel::kInfo, "agent started",
+            {{"address", format_address(offer_.address)}, {"max_leaders", offer_.encoders}});
+  Instant next_round = kNever;
+  basics_.loop().run([&](Instant now) {
+    // It first hears the encoders that it has adopted, so that its first report is true.
+    next_round = std::min(next_round, now + Post::kRound);
+    if (now < next_round) return next_round;
+    keep_posts(now);
+    reap_children();
+    control_.report(report(now));
+    return next_round = now + Post::kRound;
+  });
+  if (!leaves_encoders_) {
+    for (auto& [name, post] : posts_) post.stop();
+  }
+  log_event(LogLevel::kInfo, "agent stopped", {{"encoders", leaves_encoders_ ? "left running" : "stopped"}});
+}
+
+}  // namespace holdfast::inline service

@@ -1,0 +1,63 @@
+#pragma once
+
+#include <filesystem>
+
+#include "service/agent/duty.h"
+#include "transport/net/event_loop.h"
+
+namespace holdfast::inline service {
+
+// Where an agent keeps a socket for each of its encoders. One agent has it at a time.
+class SocketFolder {
+ public:
+  // Throws with one line that names the cause.
+  explicit SocketFolder(const std::filesystem::path& path);
+
+  [[nodiscard]] std::vector<std::string> names() const;
+  // It is short enough for a socket's address, however long the folder's own path is.
+  [[nodiscard]] std::string path_of(const std::string& name) const;
+
+ private:
+  Descriptor folder_;
+};
+
+// The agent's hold on one encoder's process, which runs on when this is destroyed.
+class EncoderProcess {
+ public:
+  // Throws std::system_error.
+  static std::unique_ptr<EncoderProcess> start(EventLoop& loop, const std::filesystem::path& program,
+                                               const std::string& socket);
+  // One that an earlier agent started. Null if it has ended.
+  static std::unique_ptr<EncoderProcess> adopt(EventLoop& loop, const std::string& socket);
+  ~EncoderProcess();
+  EncoderProcess(const EncoderProcess&) = delete;
+  EncoderProcess& operator=(const EncoderProcess&) = delete;
+
+  [[nodiscard]] pid_t pid() const { return pid_; }
+  [[nodiscard]] bool has_ended() const { return has_ended_; }
+  [[nodiscard]] const std::optional<Pulse>& pulse() const { return pulse_; }
+  [[nodiscard]] const std::string& last_words() const { return last_words_; }
+  [[nodiscard]] const LecturePlan& told_plan() const { return told_plan_; }
+
+  void tell(const Duty& duty);
+  void signal(int number) const;
+  // Adds `round` to its silence, and gives that. So time for which the whole host stood still does not count.
+  Duration count_silence(Duration round) { return silence_ += round; }
+  [[nodiscard]] Duration silence() const { return silence_; }
+
+ private:
+  EncoderProcess(EventLoop& loop, std::string socket);
+  void hear();
+
+  EventLoop& loop_;
+  std::string socket_;
+  DutyLine line_;
+  pid_t pid_ = 0;
+  bool has_ended_ = false;
+  std::optional<Pulse> pulse_;
+  std::string last_words_;
+  LecturePlan told_plan_;
+  Duration silence_{};
+};
+
+}  // namespace holdfast::inline service

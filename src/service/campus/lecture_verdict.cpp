@@ -1,0 +1,108 @@
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "control/timetable/booking.h"
+#include "service/campus/campus_verdict.h"
+
+namespace holdfast::inline service {
+namespace {
+
+using enum Level;
+using State = LectureVerdict::State;
+
+// For an encoder that has just started to hear its relays and the other encoder.
+constexpr Duration kWarmingUp = 3 * kSettling;
+constexpr std::chrono::minutes kLatePresenter{5};
+
+bool has_running_agent(const CampusWatch& watch, const RosterLecture& lecture) {
+  return std::ranges::any_of(watch.roster().hosts, [&](const RosterHost& host) {
+    return host.role == RosterHost::Role::kAgent && host.silence && *host.silence < kNewsLasts &&
+           std::ranges::count(lecture.encoders, host.id, &RosterEncoder::agent) > 0;
+  });
+}
+
+// A closed admin port says nothing of the lecture, but its agents' silence on top of that does.
+Finding judge_silence(const CampusWatch& watch, const RosterLecture& lecture) {
+  for (const RosterEncoder& encoder : lecture.encoders) {
+    if (!encoder.fault.empty()) {
+      return {"encoder", kBad,
+              fmt::format("Its encoder on agent-{} stops: {}", encoder.agent, encoder.fault)};
+    }
+  }
+  if (!watch.has_listened()) return {"encoder", kUnknown, "Waiting for its encoders."};
+  if (!has_running_agent(watch, lecture)) return {"encoder", kBad, "No encoder of it is known to run."};
+  for (const auto& [admin, encoder] : watch.lecture(lecture.id)->encoders) {
+    if (!encoder.error.empty()) {
+      return {"encoder", kUnknown,
+              fmt::format("No encoder's admin port answers. {}: {}.", admin, encoder.error)};
+    }
+  }
+  return {"encoder", kUnknown, "Waiting for its encoders."};
+}
+
+void judge_live(const CampusWatch& watch, LectureVerdict& verdict) {
+  const LectureSummary& summary = *verdict.summary;
+  const bool is_source_lost = std::ranges::any_of(
+      summary.findings, [](const Finding& each) { return each.area == "source" && each.level == kBad; });
+  // It is about to end by itself, and pages that were left open are no class.
+  if (summary.is_played_out ||
+      (is_source_lost && watch.wall() >= verdict.lecture->until - kChangeOfLectures)) {
+    if (!summary.is_played_out)
+      verdict.troubles = {{"source", kWarning, "The presenter has stopped, shortly before the booked end."}};
+    return;
+  }
+  verdict.are_servers_well = summary.are_servers_well;
+  std::ranges::copy_if(summary.findings, std::back_inserter(verdict.troubles),
+                       [](const Finding& each) { return each.level != kGood; });
+}
+
+void judge_waiting(const CampusWatch& watch, LectureVerdict& verdict) {
+  const RosterLecture& lecture = *verdict.lecture;
+  if (verdict.summary != nullptr && watch.lecture(lecture.id)->asked_since < watch.now() - kWarmingUp) {
+    std::ranges::copy_if(verdict.summary->findings, std::back_inserter(verdict.troubles),
+                         [](const Finding& each) { return each.level == kBad; });
+  }
+  if (lecture.class_size > 0 && watch.wall() >= lecture.from + kLatePresenter) {
+    verdict.troubles.push_back(
+        {"source", kWarning,
+         fmt::format("No presenter has come, {} after its start.", in_words(watch.wall() - lecture.from))});
+  }
+}
+
+void judge_open(const CampusWatch& watch, LectureVerdict& verdict) {
+  const RosterLecture& lecture = *verdict.lecture;
+  verdict.state = watch.lecture(lecture.id)->has_begun ? State::kLive : State::kWaiting;
+  if (const auto* speaker = watch.speaker(lecture.id); speaker != nullptr && speaker->second.summary) {
+    verdict.summary = &*speaker->second.summary;
+    verdict.viewers = verdict.summary->viewers;
+  } else if (verdict.state == State::kLive || !lecture.encoders.empty() || !watch.has_listened()) {
+    verdict.troubles = {judge_silence(watch, lecture)};
+    verdict.are_servers_well = false;
+    return;
+  }
+  verdict.state == State::kLive ? judge_live(watch, verdict) : judge_waiting(watch, verdict);
+}
+
+}  // namespace
+
+Level LectureVerdict::level(std::string_view area) const {
+  const auto found = std::ranges::find(troubles, area, &Finding::area);
+  return found == troubles.end() ? kGood : found->level;
+}
+
+LectureVerdict judge_lecture(const CampusWatch& watch, const RosterLecture& lecture) {
+  if (lecture.state == RosterLecture::State::kEnded) return {&lecture, State::kEnded};
+  LectureVerdict verdict{&lecture, State::kPlanned};
+  if (lecture.state == RosterLecture::State::kOpen) judge_open(watch, verdict);
+  if (!lecture.fault.empty()) {
+    const bool cannot_begin = verdict.state == State::kWaiting;
+    verdict.troubles.push_back({"capacity", cannot_begin ? kBad : kWarning, lecture.fault});
+  }
+  std::ranges::stable_sort(verdict.troubles, std::greater{}, [](const Finding& each) {
+    return std::pair(each.level, each.area != "students");
+  });
+  return verdict;
+}
+
+}  // namespace holdfast::inline service

@@ -1,0 +1,69 @@
+#pragma once
+
+#include <chrono>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "core/base/ids.h"
+#include "core/base/time.h"
+
+// What the control service knows of a campus, for the operator's pages. What it does not know is empty.
+namespace holdfast::inline service {
+
+struct RosterHost {
+  enum class Role : std::uint8_t { kControl, kRelay, kAgent, kIngest, kRecorder };
+
+  Role role{};
+  std::uint32_t id = 0;
+  std::string site;
+  std::string address;
+  bool is_retired = false;
+  std::optional<Duration> silence;  // since its last report, if there has been one
+  // The rest is by that report.
+  std::uint64_t life = 0;  // differs from one process to the next
+  std::string version;
+  std::uint64_t revision = 0;  // of its plans
+  bool is_draining = false;
+  bool is_overloaded = false;
+  std::string fault;  // a sentence, if it cannot do its work
+  // A relay's seats at its lectures' rates, or an agent's leaders, of which a standby is a part.
+  double capacity = 0;
+  double booked = 0;  // for the lectures that are open
+  double used = 0;    // in Mbit/s, or in cores
+  std::uint32_t viewers = 0;
+  std::size_t presenters = 0;  // on an ingest host's line
+  Duration clock_error{};      // against this control host's, either way
+};
+
+struct RosterEncoder {
+  std::uint32_t agent = 0;
+  std::string admin;  // HOST:PORT, as the control service reaches it
+  std::string fault;  // why it last stopped, if it does not run
+};
+
+struct RosterLecture {
+  enum class State : std::uint8_t { kPlanned, kOpen, kEnded };
+
+  LectureId id{};
+  std::string stream;
+  std::string title;
+  std::chrono::sys_seconds from;
+  std::chrono::sys_seconds until;
+  State state{};
+  std::uint32_t class_size = 0;
+  std::vector<std::uint32_t> relays;
+  std::vector<RosterEncoder> encoders;  // those that should run now, by their agents' last reports
+  std::string fault;                    // a sentence, if it cannot be given the hosts that it needs
+  std::optional<std::vector<std::uint32_t>> recorders;  // while it is open, if it is to be recorded
+};
+
+struct Roster {
+  std::uint64_t revision = 0;
+  std::string public_key;               // of the key that this control host signs with
+  std::string fault;                    // a sentence, if the database fails
+  std::vector<RosterHost> hosts;        // a control host's `silence` is left empty, if it is to be asked
+  std::vector<RosterLecture> lectures;  // from those that ended an hour ago to those that start within a day
+};
+
+}  // namespace holdfast::inline service

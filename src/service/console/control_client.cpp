@@ -1,0 +1,73 @@
+#include "service/console/control_client.h"
+
+#include <boost/url/encode.hpp>
+#include <boost/url/rfc/unreserved_chars.hpp>
+#include <nlohmann/json.hpp>
+#include <thread>
+
+#include "transport/net/clock.h"
+#include "transport/net/server_error.h"
+
+namespace holdfast::inline service {
+
+using nlohmann::json;
+
+constexpr std::string_view kJson = "application/json";
+
+ControlClient::ControlClient(const Settings& settings)
+    : token_(settings.control.token.empty() ? "none" : settings.control.token) {
+  const ServerSettings& server = settings.control.server;
+  if (!server.is_of_campus())
+    throw std::invalid_argument("this needs control.address, and `holdfast control` running there");
+  for (const std::string& address : server.control) hosts_.emplace_back(address, server.admin_token);
+}
+
+json ControlClient::get(const std::string& path) {
+  return json::parse(call(path, "", kJson, false));
+}
+
+json ControlClient::post(const std::string& path, const std::string& body) {
+  return json::parse(call(path, body, kJson, true));
+}
+
+// No request does harm if it is repeated.
+std::string ControlClient::call(const std::string& path, const std::string& body, std::string_view type,
+                                bool is_post) {
+  std::string troubles;
+  for (std::size_t tried = 0; tried < hosts_.size(); ++tried) {
+    const AdminPort& host = hosts_.front();
+    Call call = host.call(path, token_, body);
+    call.post = is_post;
+    if (path == "/timetable") call.timeout = 60s;
+    const auto reply = client_.fetch(call);
+    std::string trouble = host.address();
+    if (!reply) {
+      trouble += reply.error() == kOtherKey ? " has another fleet.admin_token"
+                                            : " does not answer: " + reply.error();
+    } else if (reply->status != 200) {
+      trouble += " says " + first_line_of(*reply);
+      if (reply->status != 503) throw ServerError(trouble);
+    } else if (type == kJson ? reply->body.starts_with('{') && json::accept(reply->body)
+                             : reply->content_type.starts_with(type)) {
+      return reply->body;
+    } else {
+      trouble += " is not a Holdfast control service";
+    }
+    troubles += (troubles.empty() ? "" : "; ") + trouble;
+    std::ranges::rotate(hosts_, hosts_.begin() + 1);
+  }
+  throw ServerError(troubles);
+}
+
+std::string percent_encoded(std::string_view text) {
+  return boost::urls::encode(text, boost::urls::unreserved_chars);
+}
+
+bool comes_true(Duration within, const std::function<bool()>& condition) {
+  for (const Instant end = monotonic_now() + within; !condition(); std::this_thread::sleep_for(100ms)) {
+    if (monotonic_now() >= end) return false;
+  }
+  return true;
+}
+
+}  // namespace holdfast::inline service

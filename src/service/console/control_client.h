@@ -1,0 +1,32 @@
+#pragma once
+
+#include <nlohmann/json_fwd.hpp>
+
+#include "service/config/load.h"
+#include "service/fetch/admin_call.h"
+
+namespace holdfast::inline service {
+
+// Calls the control service's API, at whichever of its hosts answers. Throws ServerError if none does, or if
+// the request is refused.
+class ControlClient {
+ public:
+  explicit ControlClient(const Settings& settings);
+
+  nlohmann::json get(const std::string& path);
+  nlohmann::json post(const std::string& path, const std::string& body = "");
+  std::string get_csv(const std::string& path) { return call(path, "", "text/csv", false); }
+
+ private:
+  std::string call(const std::string& path, const std::string& body, std::string_view type, bool is_post);
+
+  std::string token_;
+  std::vector<AdminPort> hosts_;  // the last that answered is first
+  HttpClient client_;
+};
+
+std::string percent_encoded(std::string_view text);
+// Asks again and again, for at most that long.
+bool comes_true(Duration within, const std::function<bool()>& condition);
+
+}  // namespace holdfast::inline service

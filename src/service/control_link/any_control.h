@@ -1,0 +1,23 @@
+#pragma once
+
+#include <deque>
+#include <optional>
+
+#include "service/control_link/poster.h"
+
+namespace holdfast::inline service {
+
+// Posts to whichever control host answers, beginning with the last that did.
+class AnyControl {
+ public:
+  explicit AnyControl(const ServerSettings& settings);
+
+  // Blocks. Gives the body, or nothing if no host has done as it was asked.
+  std::optional<std::string> post(const std::string& path, const std::string& body);
+
+ private:
+  std::deque<Poster> hosts_;
+  std::size_t next_ = 0;
+};
+
+}  // namespace holdfast::inline service

@@ -1,0 +1,214 @@
+#include "service/control_link/control_link.h"
+
+#include <fstream>
+#include <mutex>
+#include <sstream>
+
+#include "control/bulletin/control_key.h"
+#include "control/plan/durable_file.h"
+#include "service/control_link/poster.h"
+#include "service/server/log.h"
+#include "service/server/server_basics.h"
+#include "transport/net/clock.h"
+
+namespace holdfast::inline service {
+namespace {
+
+constexpr std::size_t kLongestCause = 400;
+constexpr unsigned kUpToDate = 204;
+constexpr unsigned kUnreadable = 400;
+constexpr unsigned kControlIsBehind = 409;
+
+std::filesystem::path file_of(const ServerSettings& settings, HostId id) {
+  if (settings.state_dir.empty()) return {};
+  return std::filesystem::path(settings.state_dir) / (format_host_id(id) + ".bulletin");
+}
+
+}  // namespace
+
+struct ControlLink::Shared {
+  Shared(const ServerSettings& own, HostId id) : settings(own), file(file_of(own, id)) {}
+
+  void load() try {
+    if (!std::filesystem::exists(file)) return;
+    std::ostringstream text;
+    text << std::ifstream(file, std::ios::binary).rdbuf();
+    newest = std::make_shared<Bulletin>(open_bulletin(text.str(), settings.control_keys));
+    set_recalled(true);
+    newest_text = text.str();
+    stored = followed = newest->revision;
+  } catch (const std::exception& error) {
+    log_event(LogLevel::kWarn, "stored bulletin not read",
+              {{"cause", error.what()}, {"effect", "it waits for the control service"}});
+  }
+
+  // False if that changes no plan.
+  bool set_recalled(bool is_recalled) {
+    const std::scoped_lock lock(mutex);
+    if (newest->lectures.empty() || newest->lectures.begin()->second.plan.is_recalled == is_recalled)
+      return false;
+    auto marked = std::make_shared<Bulletin>(*newest);
+    marked->set_recalled(is_recalled);
+    newest = std::move(marked);
+    return true;
+  }
+
+  // Gives why it could not.
+  [[nodiscard]] std::string store(const std::string& text) const try {
+    if (!file.empty()) replace_file(file, {reinterpret_cast<const std::uint8_t*>(text.data()), text.size()});
+    return "";
+  } catch (const std::runtime_error& error) {
+    return std::string("It cannot store its plans in fleet.state_dir: ") + error.what();
+  }
+
+  bool would_lose_revocations(const Bulletin& next) {
+    std::unique_lock lock(mutex);
+    const std::shared_ptr<const Bulletin> own = newest;
+    lock.unlock();
+    return next.revision > own->revision && !own->revocations.news_to(next.revocations, next.made_at).empty();
+  }
+
+  // False if it is not newer. One that cannot be stored is still followed.
+  bool take(const std::string& text, Poster& control) {
+    auto bulletin = std::make_shared<const Bulletin>(open_bulletin(text, settings.control_keys));
+    // Control was restored, and went on before it heard of a revocation. Its next bulletin will have that.
+    if (would_lose_revocations(*bulletin) && control.post("/bulletin", this->text()).status != kUnreadable)
+      return false;
+    const std::scoped_lock disks_turn(disk);
+    if (const std::scoped_lock lock(mutex); bulletin->revision <= newest->revision) return false;
+    const std::string fault = store(text);
+    const std::scoped_lock lock(mutex);
+    if (fault.empty()) stored = bulletin->revision;
+    if (std::exchange(disk_fault, fault).empty() && !fault.empty())
+      log_event(LogLevel::kError, "bulletin not stored", {{"cause", fault}});
+    newest = std::move(bulletin);
+    newest_text = text;
+    return true;
+  }
+
+  std::optional<HostReport> next_report() {
+    const std::scoped_lock lock(mutex);
+    std::optional<HostReport> next = report;
+    if (!next) return next;
+    next->version = HOLDFAST_VERSION;
+    next->life = life;
+    next->clock_ms = static_cast<std::uint64_t>(std::chrono::system_clock::now().time_since_epoch() / 1ms);
+    next->revision = newest->revision;
+    next->revoked = newest->revocations.newest_stamp();
+    next->kept = std::min(stored, followed);
+    if (next->fault.empty()) next->fault = disk_fault;
+    return next;
+  }
+
+  // Whether it has brought a newer bulletin, or the word that the stored one still holds.
+  bool call(const std::string& address, Poster& control) try {
+    const std::optional<HostReport> said = next_report();
+    if (!said) return false;
+    Poster::Answer reply = control.post("/reports", write_report(*said));
+    if (reply.status == kControlIsBehind) reply = control.post("/bulletin", text());
+    if (reply.status != 200 && reply.status != kUpToDate)
+      throw std::runtime_error(reply.body.substr(0, std::min(reply.body.find('\n'), kLongestCause)));
+    const bool is_newer = reply.status == 200 && take(reply.body, control);
+    note(address, "");
+    return is_newer || set_recalled(false);
+  } catch (const std::exception& error) {
+    note(address, error.what());
+    return false;
+  }
+
+  std::string text() {
+    const std::scoped_lock lock(mutex);
+    return newest_text;
+  }
+
+  void note(const std::string& address, const std::string& trouble) {
+    const std::scoped_lock lock(mutex);
+    const bool is_news = !troubles.contains(address) || troubles[address].empty() != trouble.empty();
+    troubles[address] = trouble;
+    if (trouble.empty()) answered_at = monotonic_now();
+    if (!is_news) return;
+    trouble.empty()
+        ? log_event(LogLevel::kInfo, "control reached", {{"address", address}})
+        : log_event(LogLevel::kWarn, "control not reached", {{"address", address}, {"cause", trouble}});
+  }
+
+  const ServerSettings settings;
+  const std::filesystem::path file;
+  const std::uint64_t life = draw_seed();
+  std::mutex disk;
+  std::mutex mutex;  // guards what follows, and is never held while the disk or the network is waited for
+  std::optional<HostReport> report;
+  std::shared_ptr<const Bulletin> newest = std::make_shared<Bulletin>();
+  std::string newest_text;
+  std::uint64_t stored = 0;
+  std::uint64_t followed = 0;
+  std::string disk_fault;
+  Instant answered_at = monotonic_now();
+  std::map<std::string, std::string> troubles;  // by control host
+};
+
+ControlLink::ControlLink(EventLoop& loop, const ServerSettings& settings, HostId id,
+                         std::function<void()> on_bulletin)
+    : shared_(std::make_shared<Shared>(settings, id)), on_bulletin_(std::move(on_bulletin)) {
+  shared_->load();
+  bulletin_ = shared_->newest;
+  for (const std::string& address : settings.control) {
+    callers_.emplace_back(loop, kHostReportPeriod,
+                          [this, shared = shared_, address,
+                           poster = std::make_shared<Poster>(address, settings)](bool /*is_asked*/) {
+                            return shared->call(address, *poster) ? [this] { follow(); }
+                                                                  : SideThread::Sequel();
+                          });
+  }
+}
+
+ControlLink::~ControlLink() = default;
+
+void ControlLink::follow() {
+  if (const std::scoped_lock lock(shared_->mutex);
+      std::exchange(bulletin_, shared_->newest) == shared_->newest)
+    return;
+  on_bulletin_();
+  {
+    const std::scoped_lock lock(shared_->mutex);
+    shared_->followed = bulletin_->revision;
+  }
+  hurry();
+}
+
+void ControlLink::report(HostReport report) {
+  std::unique_lock lock(shared_->mutex);
+  const bool is_news = !shared_->report || shared_->report->is_draining != report.is_draining ||
+                       shared_->report->encoders != report.encoders ||
+                       shared_->report->carried != report.carried;
+  shared_->report = std::move(report);
+  lock.unlock();
+  if (is_news) hurry();
+}
+
+void ControlLink::hurry() {
+  for (SideThread& caller : callers_) caller.ask();
+}
+
+bool ControlLink::is_current() const {
+  if (!trouble().empty()) return false;
+  const std::scoped_lock lock(shared_->mutex);
+  return bulletin_ == shared_->newest;
+}
+
+Duration ControlLink::silence() const {
+  const std::scoped_lock lock(shared_->mutex);
+  return monotonic_now() - shared_->answered_at;
+}
+
+std::string ControlLink::trouble() const {
+  const std::scoped_lock lock(shared_->mutex);
+  std::string last = "no control host has answered yet";
+  for (const auto& [address, trouble] : shared_->troubles) {
+    if (trouble.empty()) return "";
+    last.assign(address).append(": ").append(trouble);
+  }
+  return last;
+}
+
+}  // namespace holdfast::inline service

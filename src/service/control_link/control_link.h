@@ -1,0 +1,49 @@
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <memory>
+
+#include "control/bulletin/bulletin.h"
+#include "service/server/side_thread.h"
+#include "service/settings/server_settings.h"
+
+namespace holdfast::inline service {
+
+// A relay's or an agent's side of the control service. On threads of its own it reports to every control
+// host, checks the signature of each new bulletin, and keeps the newest on disk. It belongs to the loop's
+// thread.
+class ControlLink {
+ public:
+  // It reads the stored bulletin at once, whose plans are recalled ones until control answers. `on_bulletin`
+  // is called on the loop then, and for each newer one. Control takes that one to be in force once it has
+  // returned.
+  ControlLink(EventLoop& loop, const ServerSettings& settings, HostId id, std::function<void()> on_bulletin);
+  ~ControlLink();
+
+  // Of revision 0 if it has never had one.
+  [[nodiscard]] const Bulletin& bulletin() const { return *bulletin_; }
+  // For other threads to keep.
+  [[nodiscard]] std::shared_ptr<const Bulletin> share() const { return bulletin_; }
+  // What it says from now on. It says nothing before the first.
+  void report(HostReport report);
+  // Why no control host answers. Empty if one does.
+  [[nodiscard]] std::string trouble() const;
+  // A control host answers, and has no newer bulletin.
+  [[nodiscard]] bool is_current() const;
+  // Since any control host last answered, or since this was made.
+  [[nodiscard]] Duration silence() const;
+
+ private:
+  struct Shared;
+
+  void follow();
+  void hurry();
+
+  std::shared_ptr<Shared> shared_;
+  std::shared_ptr<const Bulletin> bulletin_;
+  std::function<void()> on_bulletin_;
+  std::deque<SideThread> callers_;
+};
+
+}  // namespace holdfast::inline service

@@ -1,0 +1,33 @@
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include "service/settings/server_settings.h"
+
+namespace holdfast::inline service {
+
+// Posts to one control host as a host of its campus, and keeps the connection. It does without libcurl, which
+// would load twenty more libraries into every relay.
+class Poster {
+ public:
+  struct Answer {
+    unsigned status = 0;
+    std::string body;
+  };
+
+  // `address` is HOST:PORT. Beyond loopback the server must have the certificate that follows from the admin
+  // token.
+  Poster(const std::string& address, const ServerSettings& settings);
+  ~Poster();
+
+  // Blocks, and throws std::runtime_error with the cause.
+  Answer post(const std::string& path, std::string body);
+
+ private:
+  struct Line;
+
+  std::unique_ptr<Line> line_;
+};
+
+}  // namespace holdfast::inline service

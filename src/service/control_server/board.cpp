@@ -1,0 +1,38 @@
+#include "service/control_server/board.h"
+
+#include "transport/net/clock.h"
+
+namespace holdfast::inline service {
+
+Board::Board(const ControlKey& key) : key_(key), roll_(monotonic_now()) {}
+
+std::optional<Board::Posted> Board::hear(HostReport report) {
+  const std::scoped_lock lock(mutex_);
+  return roll_.hear(monotonic_now(), std::move(report)) ? std::optional(posted_) : std::nullopt;
+}
+
+void Board::post(CampusView view) {
+  Posted posted = posted_;
+  if (view.bulletin != view_.bulletin) {
+    posted = {view.bulletin->revision, std::make_shared<std::string>(sign_bulletin(*view.bulletin, key_)),
+              view.bulletin->revocations.newest_stamp()};
+  }
+  const std::scoped_lock lock(mutex_);
+  posted_ = std::move(posted);
+  std::swap(view_, view);
+}
+
+CampusView Board::view() const {
+  const std::scoped_lock lock(mutex_);
+  CampusView view = view_;
+  view.hosts = roll_.hosts(monotonic_now(), *view.bulletin);
+  return view;
+}
+
+std::optional<HeardHosts> Board::hosts_to_steer(const Bulletin& bulletin) const {
+  const std::scoped_lock lock(mutex_);
+  const Instant now = monotonic_now();
+  return roll_.knows_enough(now, bulletin) ? std::optional(roll_.hosts(now, bulletin)) : std::nullopt;
+}
+
+}  // namespace holdfast::inline service

@@ -1,0 +1,50 @@
+#pragma once
+
+#include <memory>
+#include <mutex>
+
+#include "control/bulletin/control_key.h"
+#include "control/steering/host_roll.h"
+
+namespace holdfast::inline service {
+
+// The campus as one control host sees it at one moment.
+struct CampusView {
+  std::shared_ptr<const Bulletin> bulletin = std::make_shared<Bulletin>();
+  // From an hour ago until a day ahead, in no order.
+  std::shared_ptr<const std::vector<BookedLecture>> bookings = std::make_shared<std::vector<BookedLecture>>();
+  std::map<LectureId, std::string> faults;  // of open lectures that lack a host
+  std::string database_fault;
+  bool steers = false;  // and no other control host does
+  HeardHosts hosts;
+};
+
+// What a control host's threads share. Nothing here waits for the database, so hosts are heard and served
+// while that is down. Thread-safe.
+class Board {
+ public:
+  struct Posted {
+    std::uint64_t revision = 0;
+    std::shared_ptr<const std::string> signed_bulletin;
+    std::uint64_t revoked = 0;  // as in a HostReport
+  };
+
+  explicit Board(const ControlKey& key);
+
+  // Nothing if it would be one host too many.
+  std::optional<Posted> hear(HostReport report);
+  // All of it but the hosts. From one thread only.
+  void post(CampusView view);
+  [[nodiscard]] CampusView view() const;
+  // Nothing while it is too soon to act on them.
+  [[nodiscard]] std::optional<HeardHosts> hosts_to_steer(const Bulletin& bulletin) const;
+
+ private:
+  const ControlKey key_;
+  mutable std::mutex mutex_;
+  HostRoll roll_;
+  CampusView view_;
+  Posted posted_;
+};
+
+}  // namespace holdfast::inline service

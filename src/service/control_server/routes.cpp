@@ -1,0 +1,179 @@
+#include "service/control_server/routes.h"
+
+#include <nlohmann/json.hpp>
+#include <random>
+
+#include "control/timetable/times.h"
+#include "control/timetable/timetable_file.h"
+#include "core/wire/lecture_id.h"
+#include "service/access/ticket.h"
+#include "service/control_server/descriptions.h"
+#include "service/control_server/requests.h"
+#include "service/control_server/student_routes.h"
+#include "service/server/log.h"
+
+namespace holdfast::inline service {
+namespace {
+
+using nlohmann::ordered_json;
+
+constexpr std::chrono::hours kListedAfterItsEnd{24};
+constexpr std::size_t kLecturesOnAPage = 5000;
+
+class Exchange {
+ public:
+  Exchange(const ControlSettings& settings, Catalogue& catalogue, const CampusView& view,
+           const HttpRequest& request)
+      : settings_(settings), catalogue_(catalogue), view_(view), request_(request) {}
+
+  HttpResponse answer() {
+    std::string route = request_.method + ' ' + std::string(request_.path());
+    if (const std::size_t slash = route.find('/', route.find('/') + 1); slash != std::string::npos) {
+      subject_ = route.substr(slash + 1, route.find('/', slash + 1) - slash - 1);
+      route.replace(slash + 1, subject_.size(), "*");
+    }
+    if (route == "POST /bulletin") return catch_up();
+    return api_response(answer(route));
+  }
+
+ private:
+  ordered_json answer(const std::string& route) {
+    using enum BookedLecture::State;
+    if (route == "GET /lectures") return list();
+    if (route == "POST /lectures") return book();
+    if (route == "POST /timetable") return book_timetable();
+    if (route == "GET /lectures/*") return describe_.lecture(find(subject_));
+    if (route == "POST /lectures/*/end")
+      return describe_.lecture(catalogue_.advance(find(subject_).id, kEnded).value());
+    if (route == "POST /lectures/*/remove")
+      return describe_.lecture(catalogue_.advance(find(subject_).id, kRemoved).value());
+    if (route == "POST /lectures/*/keys") return describe_.keys(find(subject_), settings_);
+    if (route == "POST /tickets") return ticket();
+    if (route == "GET /hosts") return hosts();
+    if (route == "POST /hosts/*/retire") return set_retired(true);
+    if (route == "POST /hosts/*/admit") return set_retired(false);
+    throw ApiRefusal(404, "no such page");
+  }
+
+  BookedLecture find(const std::string& id) {
+    std::optional<BookedLecture> booking = catalogue_.find(LectureId{parse_hex_id(id).value_or(0)});
+    if (!booking) throw ApiRefusal(404, "no such lecture was booked");
+    return *std::move(booking);
+  }
+
+  ordered_json list() {
+    Catalogue::Selection selection{.stream = request_.query("stream"),
+                                   .ends_after = now_ - kListedAfterItsEnd,
+                                   .most = kLecturesOnAPage};
+    if (!selection.stream.empty()) require_stream_name(selection.stream);
+    if (const std::string text = request_.query("since"); !text.empty())
+      selection.ends_after = parse_time("since", text);
+    if (const std::string text = request_.query("before"); !text.empty())
+      selection.starts_before = parse_time("before", text);
+    if (const std::string text = request_.query("after"); !text.empty()) selection.after = find(text).id;
+    const std::vector<BookedLecture> page = catalogue_.list(selection);
+    ordered_json body{{"lectures", ordered_json::array()}};
+    for (const BookedLecture& booking : page) body["lectures"].push_back(describe_.lecture(booking));
+    if (page.size() == kLecturesOnAPage) body["after"] = format_lecture_id(page.back().id);
+    return body;
+  }
+
+  ordered_json book() {
+    const BookedLecture booking = read_booking(read_object(request_.body, kBookingFields));
+    const BookingOutcome outcome = catalogue_.book(now_, view_.hosts, {&booking, 1}).front();
+    if (!outcome.refusal.empty()) throw ApiRefusal(409, outcome.refusal);
+    return describe_.lecture(outcome.booking);
+  }
+
+  ordered_json book_timetable() {
+    const std::vector<TimetableRow> rows = parse_timetable(request_.body);
+    std::vector<BookedLecture> bookings(rows.size());
+    std::ranges::transform(rows, bookings.begin(), &TimetableRow::booking);
+    const std::vector<BookingOutcome> outcomes = catalogue_.book(now_, view_.hosts, bookings);
+    ordered_json refused = ordered_json::array();
+    for (std::size_t at = 0; at < rows.size(); ++at) {
+      if (!outcomes[at].refusal.empty())
+        refused.push_back({{"line", rows[at].line}, {"reason", outcomes[at].refusal}});
+    }
+    const auto booked = static_cast<std::size_t>(std::ranges::count_if(outcomes, &BookingOutcome::is_change));
+    return {{"booked", booked}, {"unchanged", rows.size() - booked - refused.size()}, {"refused", refused}};
+  }
+
+  ordered_json ticket() {
+    constexpr std::array<std::string_view, 5> kFields{"stream", "lecture", "for", "from", "until"};
+    const Cell cell = read_object(request_.body, kFields);
+    Ticket ticket{.stream = cell("stream"), .holder = cell("for"), .serial = std::random_device()()};
+    if (cell("lecture").empty()) {
+      require_stream_name(ticket.stream);
+      if (!catalogue_.has_stream(ticket.stream))
+        throw ApiRefusal(404, "no lecture was ever booked for the stream " + ticket.stream);
+    } else {
+      const BookedLecture booking = find(cell("lecture"));
+      if (booking.is_over(now_)) throw ApiRefusal(409, "that lecture has ended");
+      ticket.lecture = booking.id;
+      ticket.stream = booking.stream;
+      ticket.expires = booking.from + kLongestLecture;
+    }
+    if (ticket.holder.size() > kMaxHolderBytes) throw std::invalid_argument("for: must be at most 255 bytes");
+    if (!cell("from").empty()) ticket.starts = parse_time("from", cell("from"));
+    if (!cell("until").empty() || ticket.lecture == LectureId{})
+      ticket.expires = parse_time("until", cell("until"));
+    return {{"ticket", sign_ticket(ticket, ControlKey(settings_.signing_keys.front()))}};
+  }
+
+  [[nodiscard]] ordered_json hosts() const {
+    ordered_json hosts = ordered_json::array();
+    for (const auto& [id, host] : view_.hosts) hosts.push_back(describe_.host(host));
+    return {{"hosts", hosts}, {"revision", view_.bulletin->revision}, {"steers", view_.steers}};
+  }
+
+  ordered_json set_retired(bool is_retired) {
+    const std::optional<HostId> id = parse_host_id(subject_);
+    Bulletin bulletin;
+    do {
+      bulletin = catalogue_.bulletin();
+      if (!id || !bulletin.hosts.contains(*id) || !view_.hosts.contains(*id))
+        throw ApiRefusal(404, "the campus has no such host");
+      bulletin.hosts[*id].is_retired = is_retired;
+      ++bulletin.revision;
+    } while (!catalogue_.publish(bulletin.revision - 1, bulletin));
+    HeardHost host = view_.hosts.at(*id);
+    host.is_retired = is_retired;
+    log_event(LogLevel::kInfo, is_retired ? "host retired" : "host admitted", {{"host", subject_}});
+    return describe_.host(host);
+  }
+
+  HttpResponse catch_up() {
+    const Bulletin theirs = open_bulletin(request_.body, settings_.server.control_keys);
+    if (catalogue_.catch_up(theirs)) {
+      log_event(
+          LogLevel::kWarn, "catalogue was behind",
+          {{"revision", theirs.revision}, {"cure", "book again what was booked since the copy was made"}});
+    }
+    return {.status = 204};
+  }
+
+  const ControlSettings& settings_;
+  Catalogue& catalogue_;
+  const CampusView& view_;
+  const HttpRequest& request_;
+  sys_seconds now_ = std::chrono::floor<std::chrono::seconds>(std::chrono::system_clock::now());
+  Descriptions describe_{now_, view_};
+  std::string subject_;  // the id in the path
+};
+
+}  // namespace
+
+HttpResponse route(const ControlSettings& settings, Catalogue& catalogue, const CampusView& view,
+                   const HttpRequest& request) try {
+  if (is_about_students(request)) return route_students(catalogue, view, request);
+  return Exchange(settings, catalogue, view, request).answer();
+} catch (const ApiRefusal& refusal) {
+  return plain(refusal.status, refusal.line);
+} catch (const std::invalid_argument& error) {
+  return plain(400, error.what());
+} catch (const std::runtime_error& error) {
+  return plain(503, error.what());
+}
+
+}  // namespace holdfast::inline service

@@ -1,0 +1,3 @@
+find_package(nlohmann_json REQUIRED)
+holdfast_library(holdfast_campus holdfast_control_link holdfast_fetch holdfast_pool holdfast_server holdfast_srt
+  PRIVATE nlohmann_json::nlohmann_json)

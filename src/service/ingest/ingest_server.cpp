@@ -1,0 +1,102 @@
+#include "service/ingest/ingest_server.h"
+
+#include "service/server/certificate_files.h"
+#include "service/server/input_log.h"
+#include "transport/net/places.h"
+#include "transport/srt/srt_log.h"
+
+namespace holdfast::inline service {
+namespace {
+
+constexpr Duration kCertificatePeriod = 2s;
+
+HostPort page_listen(const IngestSettings& settings) {
+  return parse_host_port(settings.page_listen.empty() ? settings.listen : settings.page_listen).value();
+}
+
+// No key may cross a network in the clear.
+bool takes_pages(const IngestSettings& settings) {
+  return !settings.certificate.empty() || is_loopback(page_listen(settings));
+}
+
+HostPort advertised_place(const IngestSettings& settings) {
+  const std::string& named = settings.advertise.empty() ? settings.listen : settings.advertise;
+  return parse_advertised(named, parse_host_port(settings.listen).value().port).value();
+}
+
+HostOffer offer_of(const IngestSettings& settings) {
+  const HostPort place = advertised_place(settings);
+  const std::string web = settings.certificate.empty() ? "http://" : "https://";
+  const auto url = [&](const std::string& scheme, const std::string& listen) {
+    return listen.empty() ? ""
+                          : scheme + format_host_port({place.host, parse_host_port(listen).value().port});
+  };
+  const std::string page =
+      settings.page_listen.empty() ? web + format_host_port(place) : url(web, settings.page_listen);
+  return {.id = {HostKind::kIngest, settings.id.value_or(1)},
+          .contact = format_host_port(place),
+          .entrances = {.page = takes_pages(settings) ? page : "",
+                        .rtmp = url("rtmp://", settings.rtmp_listen),
+                        .rtmps = url("rtmps://", settings.rtmps_listen),
+                        .whip = url(web, settings.whip_listen)}};
+}
+
+}  // namespace
+
+IngestServer::IngestServer(const IngestSettings& settings, ServerClock& clock)
+    : offer_(offer_of(settings)),
+      basics_(settings.server, clock, {},
+              [this](int signal) {
+                if (signal == SIGTERM) basics_.loop().stop();
+              }),
+      // Two hosts may both have been left with no number.
+      reception_(settings.id ? format_host_id(offer_.id) : "", settings.server.fleet_secret),
+      control_(basics_.loop(), settings.server, offer_.id, [this] { informed_reception(); }),
+      calls_(basics_.loop(), settings.server.state_dir + '/' + format_host_id(offer_.id) + ".calls"),
+      srt_(parse_host_port(settings.listen).value(), informed_reception(), calls_.kept()) {
+  route_srt_log(log_input);
+  if (settings.needs_gateway()) gateway_.emplace(settings, reception_);
+  if (takes_pages(settings)) {
+    open_page_entrance(settings);
+  } else {
+    log_event(LogLevel::kInfo, "presenter's page not taken", {{"cure", "set ingest.certificate"}});
+  }
+}
+
+void IngestServer::open_page_entrance(const IngestSettings& settings) {
+  const auto listen = resolve_address(page_listen(settings));
+  if (!listen) throw std::runtime_error("ingest.page_listen: " + listen.error());
+  std::optional<CertificateFiles> files;
+  if (!settings.certificate.empty())
+    files.emplace(settings.certificate, settings.private_key, std::vector{advertised_place(settings).host});
+  page_.emplace(*listen, files ? files->current().https : nullptr, settings.server, reception_);
+  if (!files) return;
+  certificate_watch_.emplace(basics_.loop(), kCertificatePeriod,
+                             [this, own = *files](bool /*is_asked*/) mutable -> SideThread::Sequel {
+                               try {
+                                 if (own.refresh(/*reread=*/false))
+                                   return [this, next = own.current().https] { page_->set_identity(next); };
+                               } catch (const std::runtime_error& error) {
+                                 log_event(LogLevel::kError, "certificate not reloaded",
+                                           {{"cause", error.what()}});
+                               }
+                               return {};
+                             });
+}
+
+Reception& IngestServer::informed_reception() {
+  reception_.follow(control_.share());
+  return reception_;
+}
+
+void IngestServer::run() {
+  log_event(LogLevel::kInfo, "ingest started", {{"address", offer_.contact}});
+  basics_.loop().run([&](Instant now) {
+    control_.report({.offer = offer_, .carried = reception_.lectures_with_a_call()});
+    calls_.keep(srt_.served());
+    return now + kHousekeepingPeriod;
+  });
+  log_event(LogLevel::kInfo, "ingest stopped");
+}
+
+}  // namespace holdfast::inline service

@@ -1,0 +1,38 @@
+#pragma once
+
+#include "service/control_link/control_link.h"
+#include "service/ingest/gateway_entrance.h"
+#include "service/ingest/page_entrance.h"
+#include "service/ingest/srt_entrance.h"
+#include "service/server/call_file.h"
+#include "service/server/server_basics.h"
+#include "service/settings/pool_settings.h"
+
+namespace holdfast::inline service {
+
+// Takes the calls of a campus's presenters. It is a process of its own, so that no restart of an agent or a
+// relay drops one. It takes over the process's signals.
+class IngestServer {
+ public:
+  // Listens at once, or throws with one line that names the cause.
+  IngestServer(const IngestSettings& settings, ServerClock& clock);
+
+  // Until SIGINT or SIGTERM.
+  void run();
+
+ private:
+  Reception& informed_reception();
+  void open_page_entrance(const IngestSettings& settings);
+
+  HostOffer offer_;
+  ServerBasics basics_;
+  Reception reception_;
+  ControlLink control_;
+  CallFile calls_;
+  SrtEntrance srt_;
+  std::optional<GatewayEntrance> gateway_;
+  std::optional<PageEntrance> page_;
+  std::optional<SideThread> certificate_watch_;
+};
+
+}  // namespace holdfast::inline service

@@ -1,0 +1,102 @@
+#include "service/ingest/lecture_desk.h"
+
+#include <nlohmann/json.hpp>
+
+#include "core/wire/lecture_id.h"
+#include "service/access/secrets.h"
+#include "transport/net/clock.h"
+
+namespace holdfast::inline service {
+namespace {
+
+constexpr Duration kRound = 100ms;
+constexpr Duration kLookPeriod = 1s;
+constexpr Duration kMemory = 5s;
+
+}  // namespace
+
+std::string LectureDesk::describe(LectureId lecture) {
+  const std::shared_ptr<const Bulletin> bulletin = reception_.bulletin();
+  nlohmann::ordered_json json{{"time_ms", std::chrono::system_clock::now().time_since_epoch() / 1ms},
+                              {"hosts", page_entrances(*bulletin)},
+                              {"state", bulletin->has_ended(lecture) ? "ended" : "planned"}};
+  const auto open = bulletin->lectures.find(lecture);
+  if (open == bulletin->lectures.end()) return json.dump();
+  const BookedLecture& booking = open->second.booking;
+  json["state"] = booking.input.empty() ? "open" : "own-input";
+  json["title"] = booking.title.empty() ? booking.stream : booking.title;
+  json["until"] = booking.until.time_since_epoch().count();
+  if (booking.record) json["recording"] = open->second.recorders.empty() ? "failing" : "on";
+
+  const std::scoped_lock lock(mutex_);
+  Watched& watched = watched_[lecture];
+  watched.wanted_at = monotonic_now();
+  const std::vector<Finding>& findings = watched.summary.findings;
+  const auto students = std::ranges::find(findings, "students", &Finding::area);
+  if (watched.heard_at > watched.wanted_at - kMemory && watched.summary.viewers &&
+      students != findings.end()) {
+    json["viewers"] = *watched.summary.viewers;
+    json["reception"] = kLevelNames.at(raw(students->level));
+  }
+  return json.dump(-1, ' ', false, nlohmann::ordered_json::error_handler_t::replace);
+}
+
+void LectureDesk::try_to_end(LectureId lecture) {
+  const std::scoped_lock lock(mutex_);
+  Watched& watched = watched_[lecture];
+  watched.wanted_at = monotonic_now();
+  watched.is_to_end = true;
+}
+
+const AdminPort& LectureDesk::port_at(const std::string& address) {
+  return ports_.try_emplace(address, address, settings_.admin_token).first->second;
+}
+
+void LectureDesk::ask_encoders(HttpCalls& calls, LectureId lecture) {
+  const std::shared_ptr<const Bulletin> bulletin = reception_.bulletin();
+  const auto open = bulletin->lectures.find(lecture);
+  if (open == bulletin->lectures.end()) return;
+  for (const EncoderSlot& slot : open->second.plan.encoders) {
+    if (slot.address == Address{}) continue;
+    Call call = port_at(format_address(slot.address)).call("/summary");
+    call.timeout = 2 * kLookPeriod;
+    calls.start(std::move(call), [this, lecture, stream = open->second.booking.stream](const auto& reply) {
+      auto summary = read_summary(reply ? reply->body : "");
+      if (!summary || !summary->leads || summary->stream != stream) return;
+      const std::scoped_lock lock(mutex_);
+      watched_[lecture].summary = *std::move(summary);
+      watched_[lecture].heard_at = monotonic_now();
+    });
+  }
+}
+
+void LectureDesk::ask_control_to_end(HttpCalls& calls, LectureId lecture) {
+  const std::string id = format_lecture_id(lecture);
+  const std::string proof = lecture_proof(settings_.fleet_secret, "end", id);
+  for (const std::string& control : settings_.control) {
+    calls.start(port_at(control).call("/lectures/" + id + "/end", proof),
+                [lecture, control](const auto& reply) {
+                  if (reply && reply->status == 200) return log_call(lecture, "has ended the lecture");
+                  log_call(lecture, "cannot end the lecture at " + control + ": " +
+                                        (reply ? first_line_of(*reply) : reply.error()));
+                });
+  }
+}
+
+void LectureDesk::run(const std::stop_token& stop) {
+  HttpCalls calls(2 * Reception::kMaxCalls);
+  while (!stop.stop_requested()) {
+    calls.run(kRound);
+    const Instant now = monotonic_now();
+    const std::scoped_lock lock(mutex_);
+    std::erase_if(watched_, [&](const auto& each) { return each.second.wanted_at < now - kMemory; });
+    for (auto& [lecture, watched] : watched_) {
+      if (now < watched.next_look_at) continue;
+      watched.next_look_at = now + kLookPeriod;
+      ask_encoders(calls, lecture);
+      if (std::exchange(watched.is_to_end, false)) ask_control_to_end(calls, lecture);
+    }
+  }
+}
+
+}  // namespace holdfast::inline service

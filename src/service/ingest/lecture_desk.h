@@ -1,0 +1,46 @@
+#pragma once
+
+#include <thread>
+
+#include "service/campus/lecture_summary.h"
+#include "service/fetch/admin_call.h"
+#include "service/ingest/lecture_feed.h"
+#include "service/settings/server_settings.h"
+
+namespace holdfast::inline service {
+
+// Does for a presenter's page what takes the fleet's credentials: it asks the encoders how the class fares,
+// and control to end a lecture. No method waits. Thread-safe.
+class LectureDesk {
+ public:
+  LectureDesk(ServerSettings settings, const Reception& reception)
+      : settings_(std::move(settings)), reception_(reception) {}
+
+  // As JSON. It knows of the class only from a moment after the first call.
+  std::string describe(LectureId lecture);
+  // The bulletin shows whether it did.
+  void try_to_end(LectureId lecture);
+
+ private:
+  struct Watched {
+    Instant wanted_at;
+    Instant next_look_at = kLongAgo;
+    Instant heard_at = kLongAgo;
+    LectureSummary summary;  // the leader's
+    bool is_to_end = false;
+  };
+
+  void ask_encoders(HttpCalls& calls, LectureId lecture);
+  void ask_control_to_end(HttpCalls& calls, LectureId lecture);
+  const AdminPort& port_at(const std::string& address);
+  void run(const std::stop_token& stop);
+
+  ServerSettings settings_;
+  const Reception& reception_;
+  std::map<std::string, AdminPort> ports_;
+  std::mutex mutex_;
+  std::map<LectureId, Watched> watched_;
+  std::jthread thread_{[this](const std::stop_token& stop) { run(stop); }};
+};
+
+}  // namespace holdfast::inline service

@@ -1,0 +1,123 @@
+#include "service/ingest/lecture_feed.h"
+
+#include "control/pool/pool_placement.h"
+#include "core/wire/lecture_id.h"
+#include "service/access/secrets.h"
+#include "service/server/log.h"
+#include "transport/net/clock.h"
+
+namespace holdfast::inline service {
+namespace {
+
+using enum Reception::Refusal;
+
+constexpr Duration kLookPeriod = 50ms;
+
+std::optional<Reception::Refusal> refusal_by(const Bulletin& bulletin, LectureId lecture) {
+  if (bulletin.has_ended(lecture)) return kEnded;
+  const auto open = bulletin.lectures.find(lecture);
+  if (open != bulletin.lectures.end() && !open->second.booking.input.empty()) return kHasOwnInput;
+  return std::nullopt;
+}
+
+bool is_full(const std::multiset<LectureId>& calls, LectureId lecture) {
+  return calls.size() >= Reception::kMaxCalls || calls.count(lecture) >= Reception::kMaxCallsOfALecture;
+}
+
+}  // namespace
+
+std::optional<CalledName> parse_called_name(std::string_view name) {
+  const std::size_t dash = name.find('-');
+  const bool has_mark = dash != std::string_view::npos;
+  const std::optional<std::uint64_t> id = parse_hex_id(name.substr(0, dash));
+  if (!id || (has_mark && name.substr(dash + 1) != kBackupMark)) return std::nullopt;
+  return CalledName{LectureId{*id}, {.is_backup = has_mark}};
+}
+
+void log_call(LectureId lecture, const std::string& notice) {
+  log_event(LogLevel::kInfo, "call", {{"lecture", format_lecture_id(lecture)}, {"notice", notice}});
+}
+
+std::string_view Reception::explain(Refusal refusal) {
+  constexpr std::array kCauses{"the lecture has ended", "the lecture is booked with an input of its own",
+                               "there are too many calls", "the lecture has another presenter"};
+  return kCauses.at(raw(refusal));
+}
+
+void Reception::follow(std::shared_ptr<const Bulletin> bulletin) {
+  const std::scoped_lock lock(mutex_);
+  bulletin_.swap(bulletin);
+}
+
+std::shared_ptr<const Bulletin> Reception::bulletin() const {
+  const std::scoped_lock lock(mutex_);
+  return bulletin_;
+}
+
+std::string Reception::key_of(LectureId lecture) const {
+  return presenter_key(fleet_secret_, lecture);
+}
+
+std::optional<Reception::Refusal> Reception::screen(LectureId lecture) const {
+  const std::scoped_lock lock(mutex_);
+  return is_full(calls_, lecture) ? kTooManyCalls : refusal_by(*bulletin_, lecture);
+}
+
+std::vector<LectureId> Reception::lectures_with_a_call() const {
+  const std::scoped_lock lock(mutex_);
+  std::vector<LectureId> lectures;
+  std::ranges::unique_copy(calls_, std::back_inserter(lectures));
+  return lectures;
+}
+
+LectureFeed::LectureFeed(Reception& reception, LectureId lecture, const Address& presenter,
+                         const CallKind& kind)
+    : reception_(reception),
+      lecture_(lecture),
+      key_(reception.key_of(lecture)),
+      copies_({presenter, std::bind_front(log_call, lecture), reception.copier_, kind}) {
+  const std::scoped_lock lock(reception_.mutex_);
+  if (is_full(reception_.calls_, lecture)) refusal_ = kTooManyCalls;
+  reception_.calls_.insert(lecture);
+}
+
+LectureFeed::~LectureFeed() {
+  log_call(lecture_,
+           refusal_ ? "is hung up on: " + std::string(Reception::explain(*refusal_)) : "has dropped");
+  const std::scoped_lock lock(reception_.mutex_);
+  reception_.calls_.extract(lecture_);
+}
+
+std::optional<Reception::Refusal> LectureFeed::pass_on(ByteView bytes) {
+  if (const Instant now = monotonic_now(); !refusal_ && now >= next_look_at_) {
+    next_look_at_ = now + kLookPeriod;
+    const std::shared_ptr<const Bulletin> bulletin = reception_.bulletin();
+    refusal_ = copies_.is_turned_away() ? kHasPresenter : refusal_by(*bulletin, lecture_);
+    aim(*bulletin);
+  }
+  if (!refusal_ && !bytes.empty()) copies_.put(bytes);
+  return refusal_;
+}
+
+bool LectureFeed::pass_on_all(const std::stop_token& stop, SrtCall& call) {
+  std::array<std::uint8_t, kLargestSrtMessage> message{};
+  for (std::optional<std::size_t> bytes = 0; bytes && !stop.stop_requested(); bytes = call.read(message)) {
+    if (pass_on(ByteView(message).first(*bytes))) break;
+  }
+  return !refusal_;
+}
+
+void LectureFeed::aim(const Bulletin& bulletin) {
+  const auto open = bulletin.lectures.find(lecture_);
+  if (open == bulletin.lectures.end()) return copies_.aim_at({});
+  // An encoder that the plan has dropped serves until its successor is ready, and then hangs up.
+  std::vector<EncoderInlet> inlets = copies_.takers();
+  for (const EncoderSlot& slot : open->second.plan.encoders) {
+    if (slot.address == Address{}) continue;
+    const Address inlet = source_port_of(slot.address);
+    inlets.push_back({inlet, key_, std::string(kSrtScheme) + format_address(inlet)});
+  }
+  copies_.aim_at(inlets);
+}
+
+}  // namespace holdfast::inline service

@@ -1,0 +1,77 @@
+#pragma once
+
+#include <set>
+
+#include "control/bulletin/bulletin.h"
+#include "transport/srt/call_copies.h"
+
+namespace holdfast::inline service {
+
+// What all the entrances of an ingest host share, whatever their protocols. Thread-safe.
+class Reception {
+ public:
+  static constexpr std::size_t kMaxCalls = 256;
+  // A presenter who calls again may leave a dead call behind for some seconds.
+  static constexpr std::size_t kMaxCallsOfALecture = 4;
+
+  enum class Refusal : std::uint8_t { kEnded, kHasOwnInput, kTooManyCalls, kHasPresenter };
+  static std::string_view explain(Refusal refusal);
+
+  // `copier` is as for draw_copy_name().
+  Reception(std::string copier, std::string fleet_secret)
+      : copier_(std::move(copier)), fleet_secret_(std::move(fleet_secret)) {}
+
+  void follow(std::shared_ptr<const Bulletin> bulletin);
+  [[nodiscard]] std::shared_ptr<const Bulletin> bulletin() const;
+  // What its presenter must show.
+  [[nodiscard]] std::string key_of(LectureId lecture) const;
+  // Why a new call would be in vain, even with that key.
+  [[nodiscard]] std::optional<Refusal> screen(LectureId lecture) const;
+  [[nodiscard]] std::vector<LectureId> lectures_with_a_call() const;
+
+ private:
+  friend class LectureFeed;
+
+  std::string copier_;
+  std::string fleet_secret_;
+  mutable std::mutex mutex_;
+  std::shared_ptr<const Bulletin> bulletin_ = std::make_shared<Bulletin>();
+  std::multiset<LectureId> calls_;
+};
+
+// The stream of one caller who has shown a lecture's key. It goes to that lecture's encoders wherever they
+// are, and nowhere while there are none. It belongs to one thread.
+class LectureFeed {
+ public:
+  LectureFeed(Reception& reception, LectureId lecture, const Address& presenter, const CallKind& kind);
+  ~LectureFeed();
+  LectureFeed(const LectureFeed&) = delete;
+  LectureFeed& operator=(const LectureFeed&) = delete;
+
+  // Takes at most 1,456 bytes. Call it with none while the caller is silent. Gives why the call must end.
+  std::optional<Reception::Refusal> pass_on(ByteView bytes);
+  std::vector<Bytes> take_replies() { return copies_.take_replies(); }
+  // Until the call ends, or must. False if it must.
+  bool pass_on_all(const std::stop_token& stop, SrtCall& call);
+
+ private:
+  void aim(const Bulletin& bulletin);
+
+  Reception& reception_;
+  LectureId lecture_;
+  std::string key_;
+  CallCopies copies_;
+  std::optional<Reception::Refusal> refusal_;
+  Instant next_look_at_ = kLongAgo;
+};
+
+// What a hall calls: a lecture's id, to which its second output adds "-backup".
+struct CalledName {
+  LectureId lecture{};
+  CallKind kind;
+};
+std::optional<CalledName> parse_called_name(std::string_view name);
+
+void log_call(LectureId lecture, const std::string& notice);
+
+}  // namespace holdfast::inline service

@@ -1,0 +1,2 @@
+find_package(nlohmann_json REQUIRED)
+holdfast_library(holdfast_access holdfast_http PRIVATE nlohmann_json::nlohmann_json)

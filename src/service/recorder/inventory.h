@@ -1,0 +1,48 @@
+#pragma once
+
+#include <map>
+
+#include "media/archive/archive_files.h"
+
+namespace holdfast::inline service {
+
+// Which entries one archive has, in stretches of a few seconds, so that two recorders can find what one of
+// them lacks. Its calls wait for the disk, and throw what ArchiveFiles throws.
+class Inventory {
+ public:
+  // The epoch, and above it the stretch's number. All captions are in one more.
+  using Stretch = std::uint64_t;
+  struct Totals {
+    std::uint64_t digest = 0;
+    std::uint64_t bytes = 0;
+    ArchiveWallTime first = ArchiveWallTime::max();
+    ArchiveWallTime last;
+  };
+
+  explicit Inventory(const std::filesystem::path& folder) : files_({folder}) {}
+
+  // Takes in what has been written since the last call.
+  const Totals& refresh();
+
+  // These three are a conversation: one recorder's summary, the other's request, and the first one's answer.
+  [[nodiscard]] std::string summary() const;
+  [[nodiscard]] std::vector<std::string> requests(std::string_view summary) const;
+  // A few megabytes at most. It leaves out what came after `until`, which the other is about to write anyway.
+  [[nodiscard]] Bytes answer(std::string_view request, ArchiveWallTime until) const;
+
+ private:
+  struct Item {
+    std::uint64_t identity = 0;
+    EntryPlace place;
+  };
+  struct Items {
+    std::vector<Item> sorted;
+    std::uint64_t digest = 0;
+  };
+
+  ArchiveFiles files_;
+  std::map<Stretch, Items> stretches_;
+  Totals totals_;
+};
+
+}  // namespace holdfast::inline service

@@ -1,0 +1,47 @@
+#pragma once
+
+#include <algorithm>
+
+#include "service/recorder/copy_maker.h"
+#include "service/settings/recorder_settings.h"
+
+namespace holdfast::inline service {
+
+// What the recorder's loop knows, for its other threads.
+struct RecorderNews {
+  std::vector<RecordingNote> taped;  // the lectures that it is taking
+  std::function<bool(LectureId)> has_ended = [](LectureId /*lecture*/) { return false; };
+  std::vector<ListedRecorder> others;
+
+  [[nodiscard]] bool tapes(LectureId lecture) const {
+    return std::ranges::count(taped, lecture, &RecordingNote::lecture) > 0;
+  }
+};
+
+// Keeps the library in order: the notes, the copies that seek, and the time for which recordings are kept. It
+// waits for the disk, and belongs to one thread.
+class Librarian {
+ public:
+  struct Report {
+    std::string fault;
+    std::size_t recordings = 0;
+    std::uint64_t free_bytes = 0;
+  };
+
+  // `program` is holdfast-encoder.
+  Librarian(std::shared_ptr<Library> library, std::filesystem::path program, double keep_days)
+      : library_(std::move(library)), program_(std::move(program)), keep_days_(keep_days) {}
+
+  Report tidy(const RecorderNews& news);
+
+ private:
+  void tend(const std::shared_ptr<Recording>& recording, const RecorderNews& news, Report& report);
+
+  std::shared_ptr<Library> library_;
+  std::filesystem::path program_;
+  double keep_days_;
+  std::map<LectureId, CopyMaker> makers_;
+  std::set<LectureId> cleared_;  // deleted, with all their copies
+};
+
+}  // namespace holdfast::inline service

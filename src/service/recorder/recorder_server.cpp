@@ -1,0 +1,312 @@
+#include "service/recorder/recorder_server.h"
+
+#include <future>
+#include <thread>
+
+#include "core/wire/lecture_id.h"
+#include "service/access/secrets.h"
+#include "service/admin/answers.h"
+#include "service/admin/guard.h"
+#include "service/admin/metric_sheet.h"
+#include "service/recorder/twins.h"
+#include "service/server/log.h"
+#include "transport/net/file_limit.h"
+#include "transport/net/places.h"
+
+namespace holdfast::inline service {
+namespace {
+
+// Relays go on for a second after a lecture's end, and may hear of it later.
+constexpr Duration kLinger = 3s;
+constexpr Duration kCallerMemory = 30s;
+constexpr Duration kLongestCatchUp = 2s;
+constexpr Duration kLastWrite = 3s;
+constexpr Duration kTidyPeriod = 500ms;
+constexpr Duration kTwinPeriod = 2s;
+constexpr Duration kCertificatePeriod = 1min;
+constexpr int kMostErrands = 64;
+constexpr std::size_t kMostStudentConnections = 8192;
+
+HttpsIdentity load_identity(const RecorderSettings& settings) {
+  if (settings.certificate.empty()) return nullptr;
+  const auto certificate = load_certificate(settings.certificate, settings.private_key);
+  if (!certificate) throw std::runtime_error("recorder.certificate: " + certificate.error());
+  return make_https_identity(*certificate);
+}
+
+HttpResponse once_ready(const std::shared_future<HttpResponse>& response) {
+  if (response.wait_for(0s) == std::future_status::ready) return response.get();
+  return {.later = [response] { return once_ready(response); }};
+}
+
+}  // namespace
+
+RecorderServer::Tape::Tape(RecordingNote its_note, std::uint32_t recorder, ServerPort& fleet,
+                           const Library& library)
+    : note(std::move(its_note)),
+      port(fleet, note.lecture),
+      spool(library.folder_of(note.lecture), note.lecture),
+      tap(note.stream, recorder, draw_seed(), port, [this](ArchiveEntry entry) {
+        entry.received = std::chrono::floor<Duration>(std::chrono::system_clock::now());
+        if (!spool.add(std::move(entry))) ++dropped;
+      }) {}
+
+RecorderServer::RecorderServer(const RecorderSettings& settings, ServerClock& clock,
+                               const std::filesystem::path& program, Reload reload)
+    : settings_(settings),
+      offer_{{HostKind::kRecorder, settings.id.value()},
+             settings.site,
+             resolve_setting("recorder.address", settings.address),
+             settings.url},
+      basics_(settings.server, clock, {},
+              [this](int signal) {
+                if (signal == SIGTERM) basics_.loop().stop();
+                if (signal == SIGHUP) side_threads_.back().ask();
+              }),
+      library_(std::make_shared<Library>(std::filesystem::absolute(settings.dir))),
+      fleet_(basics_.loop(), offer_.address, settings.server.fleet_secret,
+             [this](const Address& from, ByteView datagram) { on_datagram(from, datagram); }) {
+  desk_.publish(std::make_shared<ReplayDesk>(settings, *library_));
+  raise_file_limit();
+  if (settings.server.is_of_campus()) {
+    control_.emplace(basics_.loop(), settings.server, offer_.id, [this] { follow_bulletin(); });
+    follow_bulletin();
+  } else {
+    keeper_.emplace(
+        basics_.loop(), settings.server, format_host_id(offer_.id), fleet_,
+        LectureKeeper::Hooks{
+            [this](const Address& to, ByteView message) { send_in_session(*keeper_, to, {}, message); },
+            [] { return std::vector<Address>(); }, [this] { follow_own_fleet(monotonic_now()); }});
+    bulletin_.publish(std::make_shared<Bulletin>());
+    // A fleet that has lost all its state would otherwise give a new class the id of an old recording.
+    LecturePlan next{.stream = settings.server.stream};
+    for (const RecordingNote& note : library_->notes_of(next.stream)) {
+      if (note.has_ended) next.id = next_lecture(note.lecture);
+    }
+    basics_.loop().post([this, next] { keeper_->adopt(next); });
+  }
+  students_.emplace(
+      HttpServerConfig{.listen = bindable(resolve_setting("recorder.listen", settings.listen)),
+                       .handler = [this](const HttpRequest& request) { return answer_student(request); },
+                       .identity = load_identity(settings),
+                       .max_connections = kMostStudentConnections});
+  students_->limit_downloads(settings.egress_mbps);
+  ServerSettings own = settings.server;
+  own.admin_listen = settings.address;
+  HttpServerConfig config = admin_listener_config(
+      own, guarded(own.admin_token, [this](const HttpRequest& request) { return answer_operator(request); }));
+  config.may_send_much = [proof = archive_proof(own.fleet_secret)](const HttpRequest& request) {
+    return same_secret(request.header("x-holdfast-command"), proof);
+  };
+  operators_.emplace(std::move(config));
+  start_side_threads(program, std::move(reload));
+}
+
+void RecorderServer::start_side_threads(const std::filesystem::path& program, Reload reload) {
+  using Sequel = SideThread::Sequel;
+  const auto librarian = std::make_shared<Librarian>(library_, program, settings_.keep_days);
+  side_threads_.emplace_back(basics_.loop(), kTidyPeriod, [this, librarian, news = news_](bool /*is_asked*/) {
+    return [this, report = librarian->tidy(news->get())] { shelves_ = report; };
+  });
+  const auto twins = std::make_shared<Twins>(library_, settings_);
+  side_threads_.emplace_back(basics_.loop(), kTwinPeriod, [this, twins, news = news_](bool /*is_asked*/) {
+    return [this, filled = twins->visit_all([&] { return news->get(); })] { filled_ += filled; };
+  });
+  side_threads_.emplace_back(basics_.loop(), kCertificatePeriod,
+                             [this, settings = settings_, library = library_,
+                              load = std::move(reload)](bool is_asked) mutable -> Sequel {
+                               try {
+                                 if (is_asked) settings = load();
+                                 return
+                                     [this, is_asked, desk = std::make_shared<ReplayDesk>(settings, *library),
+                                      identity = load_identity(settings)] {
+                                       if (identity) students_->set_identity(identity);
+                                       if (is_asked) desk_.publish(desk);
+                                     };
+                               } catch (const std::exception& error) {
+                                 log_event(LogLevel::kError, "reload failed", {{"cause", error.what()}});
+                                 return {};
+                               }
+                             });
+}
+
+RecorderServer::Tape& RecorderServer::tape_of(const RecordingNote& note) {
+  const auto [place, is_new] = tapes_.try_emplace(note.lecture, note, offer_.id.number, fleet_, *library_);
+  if (is_new) log_event(LogLevel::kInfo, "recording opened", {{"lecture", format_lecture_id(note.lecture)}});
+  Tape& tape = place->second;
+  tape.note = note;
+  tape.closes_at = kNever;
+  tape.due_at = kLongAgo;
+  return tape;
+}
+
+void RecorderServer::follow_bulletin() {
+  const Bulletin& bulletin = control_->bulletin();
+  for (auto& [id, tape] : tapes_) {
+    // Of a lecture that goes on, it keeps nothing more once it has been told not to.
+    tape.closes_at =
+        std::min(tape.closes_at, monotonic_now() + (bulletin.lectures.contains(id) ? 0s : kLinger));
+  }
+  for (const auto& [id, lecture] : bulletin.lectures) {
+    if (std::ranges::count(lecture.recorders, offer_.id.number) == 0) continue;
+    std::vector<Address> relays;
+    for (const PlannedRelay& relay : lecture.plan.relays) relays.push_back(relay.address);
+    // So that recorders differ in their relays, if there are many.
+    if (!relays.empty()) {
+      std::ranges::rotate(relays,
+                          relays.begin() + (2 * std::ptrdiff_t{offer_.id.number} % std::ssize(relays)));
+    }
+    for (const RelayId reserve : lecture.plan.reserves) {
+      if (bulletin.hosts.contains(host_of(reserve)))
+        relays.push_back(bulletin.hosts.at(host_of(reserve)).offer.address);
+    }
+    std::erase(relays, Address{});
+    tape_of({id,
+             lecture.booking.stream,
+             lecture.booking.title,
+             {lecture.recorders.begin(), lecture.recorders.end()}})
+        .tap.set_relays(std::move(relays));
+  }
+  publish_news();
+}
+
+// The relays keep telling it of their lecture, and so of where they are.
+void RecorderServer::follow_own_fleet(Instant now) {
+  std::erase_if(callers_, [now](const auto& each) { return now - each.second > kCallerMemory; });
+  for (auto& [id, tape] : tapes_) tape.closes_at = std::min(tape.closes_at, now + kLinger);
+  RecordingNote note{keeper_->plan().id, settings_.server.stream};
+  for (const ListedRecorder& recorder : settings_.listed) note.recorders.insert(recorder.id);
+  std::vector<Address> relays;
+  for (const auto& [relay, heard_at] : callers_)
+    relays.insert(offer_.id.number % 2 == 0 ? relays.begin() : relays.end(), relay);
+  tape_of(note).tap.set_relays(std::move(relays));
+}
+
+void RecorderServer::on_datagram(const Address& from, ByteView datagram) {
+  const Instant now = monotonic_now();
+  const std::optional<LectureDatagram> opened = LectureDatagram::open(datagram);
+  if (!opened || (keeper_ && keeper_->sort(from, datagram).is_foreign)) return;
+  if (keeper_ && callers_.insert_or_assign(from, now).second) follow_own_fleet(now);
+  if (const auto found = tapes_.find(opened->lecture); found != tapes_.end()) {
+    found->second.tap.on_message(now, from, opened->rest);
+    found->second.due_at = kLongAgo;
+  }
+}
+
+void RecorderServer::publish_news() {
+  RecorderNews news;
+  for (const auto& [id, tape] : tapes_) news.taped.push_back(tape.note);
+  if (control_) {
+    news.has_ended = [bulletin = control_->share()](LectureId id) { return bulletin->has_ended(id); };
+    for (const auto& [id, host] : control_->bulletin().hosts) {
+      if (id.kind == HostKind::kRecorder)
+        news.others.push_back({id.number, format_address(host.offer.address)});
+    }
+    if (control_->is_current() || monotonic_now() - started_at_ > kLongestCatchUp)
+      bulletin_.publish(control_->share());
+  } else {
+    news.has_ended = [current = keeper_->plan().id](LectureId id) {
+      return !are_of_one_stream(id, current) || id < current;
+    };
+    news.others = settings_.listed;
+  }
+  std::erase_if(news.others, [this](const ListedRecorder& other) { return other.id == offer_.id.number; });
+  news_->publish(std::move(news));
+}
+
+void RecorderServer::keep_house(Instant now) {
+  if (keeper_) follow_own_fleet(now);
+  std::erase_if(tapes_, [now](const auto& each) {
+    return now >= each.second.closes_at && each.second.spool.is_empty();
+  });
+  HostReport report{.offer = offer_, .fault = shelves_.fault};
+  for (auto& [id, tape] : tapes_) {
+    if (tape.tap.feeders() > 0) report.carried.push_back(id);
+    std::string fault = tape.spool.fault();
+    tape.has_hole = tape.has_hole || tape.dropped > 0;
+    dropped_ += std::exchange(tape.dropped, 0);
+    if (!fault.empty()) {
+      report.fault = std::move(fault);
+    } else if (std::exchange(tape.has_hole, false)) {
+      tape.tap.mend();
+    }
+  }
+  if (std::exchange(fault_, report.fault) != report.fault) {
+    log_event(fault_.empty() ? LogLevel::kInfo : LogLevel::kError,
+              fault_.empty() ? "recorder well" : "recorder failing", {{"cause", fault_}});
+  }
+  const auto unfed = std::ranges::count_if(tapes_, [](const auto& each) {
+    return each.second.closes_at == kNever && each.second.tap.feeders() == 0;
+  });
+  const auto figure = [](const char* name, const char* help, auto value) {
+    return Figure{name, help, static_cast<double>(value)};
+  };
+  figures_.publish(
+      {figure("recorder_lectures", "Lectures that relays feed it", report.carried.size()),
+       figure("recorder_unfed_lectures", "Lectures that it should record, and no relay feeds it", unfed),
+       figure("recorder_failing", "1 if its disk is full, slow or failing, or a copy cannot be made",
+              !fault_.empty()),
+       figure("recorder_free_bytes", "What is left on its disk", shelves_.free_bytes),
+       figure("recorder_recordings", "Recordings that it keeps", shelves_.recordings),
+       figure("recorder_dropped_entries_total", "Frames, packets and captions that its disk did not take",
+              dropped_),
+       figure("recorder_filled_entries_total", "Those that it got from another recorder", filled_),
+       refused_datagrams_figure(fleet_.refused_datagrams())});
+  if (control_) control_->report(std::move(report));
+  publish_news();
+}
+
+HttpResponse RecorderServer::answer_student(const HttpRequest& request) const {
+  const std::shared_ptr<const Bulletin> bulletin = bulletin_.get();
+  if (!bulletin)
+    return {.status = 503, .body = "starting\n", .headers = {{"Access-Control-Allow-Origin", "*"}}};
+  return desk_.get()->answer(std::chrono::floor<std::chrono::seconds>(basics_.clock().wall()), *bulletin,
+                             request);
+}
+
+HttpResponse RecorderServer::answer_operator(const HttpRequest& request) const {
+  if (request.path() == "/healthz") return answer(200, "ok");
+  if (request.path().starts_with("/archives")) {
+    if (errands_.use_count() > kMostErrands) return answer(503, "Its disk does not keep up.");
+    // The alert about a slow disk must not wait for that disk.
+    std::packaged_task<HttpResponse()> errand(
+        [library = library_, secret = settings_.server.fleet_secret, news = news_->get(), request] {
+          try {
+            return answer_for_archives(*library, secret, news, request);
+          } catch (const std::exception& error) {
+            return answer(500, error.what());
+          }
+        });
+    const std::shared_future<HttpResponse> response = errand.get_future();
+    std::thread([work = std::move(errand), counted = errands_]() mutable { work(); }).detach();
+    return once_ready(response);
+  }
+  if (request.path() != "/metrics") return answer(404, "not found");
+  MetricSheet sheet("recorder", settings_.server.is_of_campus() ? "" : settings_.server.stream);
+  for (const Figure& figure : figures_.get()) sheet.add(figure.name, figure.help, figure.value);
+  return answer(kMetrics, sheet.text());
+}
+
+void RecorderServer::run() {
+  log_event(LogLevel::kInfo, "recorder started", {{"url", settings_.url}, {"dir", settings_.dir}});
+  Instant house_at = kLongAgo;
+  basics_.loop().set_round_spacing(2ms);
+  basics_.loop().run([&](Instant now) {
+    if (now >= house_at) {
+      keep_house(now);
+      house_at = now + kHousekeepingPeriod;
+    }
+    Instant due = house_at;
+    for (auto& [id, tape] : tapes_) {
+      if (now >= tape.due_at) tape.due_at = now < tape.closes_at ? tape.tap.poll(now) : kNever;
+      due = std::min(due, tape.due_at);
+    }
+    fleet_.flush();
+    return due;
+  });
+  const Instant deadline = monotonic_now() + kLastWrite;
+  for (auto& [id, tape] : tapes_) tape.spool.close(deadline);
+  log_event(LogLevel::kInfo, "recorder stopped");
+}
+
+}  // namespace holdfast::inline service

@@ -1,0 +1,78 @@
+#pragma once
+
+#include "service/control_link/control_link.h"
+#include "service/recorder/librarian.h"
+#include "service/recorder/replay_desk.h"
+#include "service/recorder/spool.h"
+#include "service/recorder/tap.h"
+#include "service/server/fleet_socket.h"
+#include "service/server/lecture_keeper.h"
+#include "service/server/server_basics.h"
+
+namespace holdfast::inline service {
+
+// Records the lectures that the control service gives it, or with no campus each lecture of its fleet, and
+// serves them. Its loop never waits for the disk. It takes over the process's signals.
+class RecorderServer {
+ public:
+  // Gives the settings anew at SIGHUP, of which it takes [access] and the certificate.
+  using Reload = std::function<RecorderSettings()>;
+
+  // Listens at once, or throws with one line that names the cause. `program` is holdfast-encoder.
+  RecorderServer(const RecorderSettings& settings, ServerClock& clock, const std::filesystem::path& program,
+                 Reload reload);
+
+  // Until SIGINT or SIGTERM.
+  void run();
+
+ private:
+  // One lecture on its way to the disk.
+  struct Tape {
+    Tape(RecordingNote its_note, std::uint32_t recorder, ServerPort& fleet, const Library& library);
+
+    RecordingNote note;
+    LecturePort port;
+    Spool spool;
+    Tap tap;
+    Instant due_at = kLongAgo;
+    Instant closes_at = kNever;
+    std::uint64_t dropped = 0;
+    bool has_hole = false;
+  };
+
+  Tape& tape_of(const RecordingNote& note);
+  void follow_bulletin();
+  void follow_own_fleet(Instant now);
+  void on_datagram(const Address& from, ByteView datagram);
+  void keep_house(Instant now);
+  void publish_news();
+  void start_side_threads(const std::filesystem::path& program, Reload reload);
+  [[nodiscard]] HttpResponse answer_student(const HttpRequest& request) const;
+  [[nodiscard]] HttpResponse answer_operator(const HttpRequest& request) const;
+
+  RecorderSettings settings_;
+  HostOffer offer_;
+  ServerBasics basics_;
+  std::shared_ptr<Library> library_;
+  FleetSocket fleet_;
+  std::map<LectureId, Tape> tapes_;
+  std::optional<ControlLink> control_;
+  std::optional<LectureKeeper> keeper_;  // with no campus
+  std::map<Address, Instant> callers_;   // the same: when each relay was last heard
+  Instant started_at_ = monotonic_now();
+  Librarian::Report shelves_;
+  std::string fault_;
+  std::uint64_t dropped_ = 0;
+  std::uint64_t filled_ = 0;
+  // For other threads.
+  std::shared_ptr<Snapshot<RecorderNews>> news_ = std::make_shared<Snapshot<RecorderNews>>();
+  Snapshot<std::shared_ptr<const Bulletin>> bulletin_;  // none while it may lack a revocation
+  Snapshot<std::vector<Figure>> figures_;
+  Snapshot<std::shared_ptr<const ReplayDesk>> desk_;
+  std::shared_ptr<int> errands_ = std::make_shared<int>();  // each request that waits for the disk holds it
+  std::optional<HttpServer> students_;
+  std::optional<HttpServer> operators_;
+  std::deque<SideThread> side_threads_;
+};
+
+}  // namespace holdfast::inline service

@@ -1,0 +1,182 @@
+#include "service/recorder/replay_desk.h"
+
+#include <fcntl.h>
+#include <sys/mman.h>
+#include <sys/stat.h>
+
+#include <nlohmann/json.hpp>
+#include <ranges>
+#include <sstream>
+
+#include "core/wire/lecture_id.h"
+#include "service/access/jwt.h"
+#include "transport/net/places.h"
+
+namespace holdfast::inline service {
+namespace {
+
+using nlohmann::json;
+
+constexpr auto kTypes =
+    std::to_array<std::pair<std::string_view, const char*>>({{".m3u8", "application/vnd.apple.mpegurl"},
+                                                             {".vtt", "text/vtt; charset=utf-8"},
+                                                             {".json", "application/json"},
+                                                             {".mp4", "video/mp4"},
+                                                             {".m4s", "video/mp4"},
+                                                             {".jpg", "image/jpeg"}});
+
+// It goes before the stream's name in a pass. No stream has such a name, so no relay gives a seat for it.
+constexpr std::string_view kReplayOf = "replay of ";
+
+HttpResponse json_response(int status, const json& body) {
+  return {status, "application/json", body.dump(-1, ' ', false, json::error_handler_t::replace)};
+}
+
+HttpResponse refusal(TicketFault fault) {
+  return json_response(http_status(fault), {{"error", explain(fault)}, {"code", name(fault)}});
+}
+
+HttpResponse not_found() {
+  return {.status = 404, .body = "not found\n"};
+}
+
+// Zero if the text has none. It is not verified.
+sys_seconds claimed_time(const std::string& ticket, const char* name) {
+  const std::optional<Jwt> jwt = ticket.size() > kMaxTicketBytes ? std::nullopt : Jwt::parse(ticket);
+  const json claim = jwt ? jwt->claims().value(name, json()) : json();
+  return sys_seconds(std::chrono::seconds(claim.is_number_unsigned() ? claim.get<std::uint32_t>() : 0));
+}
+
+// Loopback alone keeps no secret: any site that the user opens can connect to it.
+bool is_from_this_machine(const HttpRequest& request) {
+  const auto host = parse_advertised(request.header("host"), 1);
+  const auto origin = parse_page_url(request.header("origin"));
+  return host && is_loopback(*host) && (request.header("origin").empty() || (origin && is_loopback(*origin)));
+}
+
+// It is mapped, so that a thousand slow downloads cost no memory. Its maker only ever renames over it.
+HttpResponse respond_with(const std::filesystem::path& path, const char* type, const HttpRequest& request) {
+  const Descriptor opened(::open(path.c_str(), O_RDONLY | O_CLOEXEC));
+  struct stat status{};
+  if (::fstat(opened.get(), &status) != 0) return not_found();
+  const auto size = static_cast<std::size_t>(status.st_size);
+  const std::string tag = '"' + std::to_string(size) + '-' + std::to_string(status.st_mtim.tv_nsec) + '"';
+  const bool is_fixed =
+      std::string_view(type).starts_with("video") || std::string_view(type).starts_with("image");
+  HttpResponse response{
+      .status = request.header("if-none-match") == tag ? 304 : 200,
+      .content_type = type,
+      .headers = {{"Cache-Control", is_fixed ? "private, max-age=3600" : "private, no-cache"},
+                  {"ETag", tag}}};
+  if (response.status == 304 || size == 0) return response;
+  void* bytes = ::mmap(nullptr, size, PROT_READ, MAP_PRIVATE, opened.get(), 0);
+  check_system(bytes == MAP_FAILED ? -1 : 0, path);
+  response.file_owner = std::shared_ptr<void>(bytes, [size](void* mapped) { ::munmap(mapped, size); });
+  response.file = {static_cast<const char*>(bytes), size};
+  return response;
+}
+
+}  // namespace
+
+HttpResponse ReplayDesk::answer(sys_seconds now, const Bulletin& bulletin, const HttpRequest& request) const {
+  HttpResponse response;
+  if (request.method != "GET") {
+    response = {.status = 405, .body = "only GET and HEAD are served\n", .headers = {{"Allow", "GET, HEAD"}}};
+  } else if (!keys_.settings().asks_for_tickets() && !is_from_this_machine(request)) {
+    response = json_response(
+        403, {{"error", "Without tickets, only pages of this machine may watch."}, {"code", "origin"}});
+  } else {
+    response = request.path() == "/recordings" ? list(now, bulletin, request) : file(now, bulletin, request);
+  }
+  response.headers.insert({{"Access-Control-Allow-Origin", "*"},
+                           {"Cache-Control", "no-store"},
+                           {"X-Content-Type-Options", "nosniff"}});
+  return response;
+}
+
+bool ReplayDesk::is_own_link(const VerifiedTicket& verified) const {
+  return !verified.ticket.is_pass &&
+         (verified.is_of_control || std::ranges::count(keys_.settings().signing_keys, verified.pass_key) > 0);
+}
+
+// A link goes on playing what it let its holder watch. But on a campus one for a whole stream opens all of
+// the course's recordings, and so only while it is valid.
+ReplayDesk::Verdict ReplayDesk::verify(sys_seconds now, const Bulletin& bulletin, const std::string& text,
+                                       const std::string& stream) const {
+  if (!keys_.settings().asks_for_tickets()) return VerifiedTicket{{.is_pass = true}};
+  Verdict verdict = keys_.verify(text, stream, {}, now);
+  if (!verdict && verdict.error() == TicketFault::kExpired) {
+    const Verdict then = keys_.verify(text, stream, {}, claimed_time(text, "exp"));
+    if (then && is_own_link(*then) && (then->ticket.lecture != LectureId{} || !server_.is_of_campus()))
+      verdict = then;
+  }
+  // A student may be revoked in one stream.
+  if (verdict && stream.starts_with(kReplayOf)) verdict->ticket.stream = stream.substr(kReplayOf.size());
+  const auto is_in_file = [this](RevocationId id) {
+    return std::ranges::count(keys_.settings().revoked, raw(id), parse_hex_id) > 0;
+  };
+  if (verdict && (is_revoked(verdict->ticket, bulletin.revocations) ||
+                  std::ranges::any_of(ids_of(verdict->ticket), is_in_file)))
+    return tl::unexpected(TicketFault::kRevoked);
+  return verdict;
+}
+
+std::string ReplayDesk::url_of(sys_seconds now, const RecordingNote& note,
+                               const VerifiedTicket& verified) const {
+  Ticket pass = verified.ticket;
+  if (!pass.is_pass) pass.expires = now + std::chrono::hours(keys_.settings().visit_hours);
+  pass.is_pass = true;
+  pass.stream = std::string(kReplayOf) + note.stream;
+  pass.starts = pass.given_at = {};
+  pass.lecture = note.lecture;
+  return "/replay/" + format_lecture_id(note.lecture) + '/' +
+         (verified.pass_key.empty() ? "-" : sign_ticket(pass, verified.pass_key)) + '/' +
+         std::to_string(note.copy) + '/';
+}
+
+HttpResponse ReplayDesk::list(sys_seconds now, const Bulletin& bulletin, const HttpRequest& request) const {
+  const std::string text = request.query("ticket");
+  const std::string stream = server_.is_of_campus() ? claimed_stream(text).value_or("") : server_.stream;
+  const Verdict verdict = verify(now, bulletin, text, stream);
+  if (!verdict) return refusal(verdict.error());
+  const Ticket& ticket = verdict->ticket;
+  const LectureId named{parse_hex_id(request.query("lecture")).value_or(0)};
+  // With no campus the stream is a hall, and its other lectures are those of other classes.
+  const bool is_of_a_span = !server_.is_of_campus() && is_own_link(*verdict) && ticket.lecture == LectureId{};
+  const sys_seconds since = ticket.starts != sys_seconds{} ? ticket.starts : claimed_time(text, "iat");
+  json recordings = json::array();
+  for (const RecordingNote& note : library_.notes_of(stream) | std::views::reverse) {
+    const auto allows = [&](LectureId only) { return only == LectureId{} || only == note.lecture; };
+    if (note.stream != stream || note.copy == 0 || !allows(ticket.lecture) || !allows(named)) continue;
+    if (is_of_a_span && (note.from > ticket.expires || (note.has_ended && note.until < since))) continue;
+    recordings.push_back({{"lecture", format_lecture_id(note.lecture)},
+                          {"title", note.title},
+                          {"started", note.from.time_since_epoch().count()},
+                          {"ended", note.has_ended},
+                          {"seconds", note.seconds},
+                          {"url", url_of(now, note, *verdict)}});
+  }
+  return json_response(200, {{"recordings", recordings}});
+}
+
+HttpResponse ReplayDesk::file(sys_seconds now, const Bulletin& bulletin, const HttpRequest& request) const {
+  std::array<std::string, 7> parts;
+  std::istringstream path{std::string(request.path())};
+  for (std::string& part : parts) std::getline(path, part, '/');
+  const auto& [root, route, lecture, pass, copy, name, rest] = parts;
+  const std::shared_ptr<Recording> recording = library_.find(LectureId{parse_hex_id(lecture).value_or(0)});
+  if (route != "replay" || !rest.empty() || !recording) return not_found();
+  const RecordingNote note = recording->note();
+  const Verdict verdict = verify(now, bulletin, pass, std::string(kReplayOf) + note.stream);
+  if (!verdict) return refusal(verdict.error());
+  if (keys_.settings().asks_for_tickets() &&
+      (!verdict->ticket.is_pass || verdict->ticket.lecture != note.lecture))
+    return refusal(TicketFault::kWrongStream);
+  const std::string extension = std::filesystem::path(name).extension();
+  const auto* type = std::ranges::find(kTypes, extension, &decltype(kTypes)::value_type::first);
+  if (note.is_deleted || type == kTypes.end() || name.find('\0') != std::string::npos) return not_found();
+  const auto number = static_cast<std::uint32_t>(std::strtoul(copy.c_str(), nullptr, 10));
+  return respond_with(recording->copy_folder(number) / name, type->second, request);
+}
+
+}  // namespace holdfast::inline service

@@ -1,0 +1,39 @@
+#pragma once
+
+#include "control/bulletin/bulletin.h"
+#include "service/access/ticket.h"
+#include "service/recorder/library.h"
+#include "transport/http/message.h"
+
+namespace holdfast::inline service {
+
+// Every request to a recorder's public port: /recordings, and the files under /replay/.
+class ReplayDesk {
+ public:
+  // Throws as Keyring does.
+  ReplayDesk(const RecorderSettings& settings, const Library& library)
+      : server_(settings.server), keys_(settings.access, settings.server.fleet_secret), library_(library) {}
+
+  // With no campus the bulletin is an empty one.
+  [[nodiscard]] HttpResponse answer(sys_seconds now, const Bulletin& bulletin,
+                                    const HttpRequest& request) const;
+
+ private:
+  using Verdict = tl::expected<VerifiedTicket, TicketFault>;
+
+  [[nodiscard]] Verdict verify(sys_seconds now, const Bulletin& bulletin, const std::string& text,
+                               const std::string& stream) const;
+  [[nodiscard]] HttpResponse list(sys_seconds now, const Bulletin& bulletin,
+                                  const HttpRequest& request) const;
+  [[nodiscard]] HttpResponse file(sys_seconds now, const Bulletin& bulletin,
+                                  const HttpRequest& request) const;
+  [[nodiscard]] bool is_own_link(const VerifiedTicket& verified) const;
+  [[nodiscard]] std::string url_of(sys_seconds now, const RecordingNote& note,
+                                   const VerifiedTicket& verified) const;
+
+  ServerSettings server_;
+  Keyring keys_;
+  const Library& library_;
+};
+
+}  // namespace holdfast::inline service

@@ -1,0 +1,169 @@
+#include "service/recorder/tap.h"
+
+#include <utility>
+
+#include "core/fleet/timing.h"
+
+namespace holdfast::inline service {
+namespace {
+
+// When a leader dies, its last frame may have reached only one relay.
+constexpr std::size_t kFeeds = 3;
+constexpr std::size_t kMarksKept = 4096;
+
+std::uint64_t mark_of(const wire::FrameTag& tag) {
+  constexpr std::uint64_t kSpread = 0x9e3779b97f4a7c15;
+  return raw(tag.id) + (((std::uint64_t{tag.epoch} << 8) + raw(tag.kind)) * kSpread);
+}
+
+}  // namespace
+
+bool Tap::Seen::add(std::uint64_t mark) {
+  if (!marks_.insert(mark).second) return false;
+  order_.push_back(mark);
+  for (; order_.size() > kMarksKept; order_.pop_front()) marks_.erase(order_.front());
+  return true;
+}
+
+// A relay whose link is short serves its children in the order of their ids, so a recorder comes last.
+Tap::Tap(std::string stream, std::uint32_t recorder, std::uint64_t seed, ServerPort& port, Sink sink)
+    : attach_{.nonce = seed,
+              .stream = std::move(stream),
+              .relay = RelayId{raw(kRoot) - recorder},
+              .role = wire::ChildRole::kRecorder},
+      port_(port),
+      sink_(std::move(sink)),
+      captions_(seed, port) {}
+
+void Tap::on_message(Instant now, const Address& from, ByteView datagram) {
+  const std::optional<Envelope> envelope = Envelope::open(datagram);
+  if (!envelope) return;
+  const ByteView message = envelope->message;
+  if (envelope->session == SessionId{}) on_captions(now, from, message);
+  for (auto& each : feeds_) {
+    Feed& feed = each.second;
+    if (feed.link.on_answer(now, from, *envelope)) return;
+    if (!feed.link.owns(*envelope)) continue;
+    wire::dispatch<wire::Beacon>(message, [&](const wire::Beacon& beacon) { on_beacon(now, feed, beacon); });
+    wire::dispatch<wire::Piece>(message, [&](const wire::Piece& piece) { on_piece(now, feed, piece); });
+    wire::dispatch<wire::Sound>(message, [&](const wire::Sound& sound) { on_sound(now, feed, sound); });
+    bool is_over = false;
+    wire::dispatch<wire::Dismissal>(message,
+                                    [&](wire::Dismissal dismissal) { is_over = !dismissal.handover; });
+    if (is_over) feeds_.erase(Address(each.first));
+    return;
+  }
+}
+
+void Tap::on_beacon(Instant now, Feed& feed, const wire::Beacon& beacon) {
+  const wire::StreamStatus& status = beacon.stream_status;
+  if (!feed.link.on_beacon(now, beacon) || status.run.epoch == Epoch{}) return;
+  if (status.run.epoch != epoch_ && (!beacon.place.starved || epoch_ == Epoch{})) {
+    epoch_ = status.run.epoch;
+    clock_ = {};
+  }
+  if (status.run.epoch == epoch_) clock_.observe(now, status.source_now);
+}
+
+void Tap::on_piece(Instant now, Feed& feed, const wire::Piece& piece) {
+  feed.link.discard(now, piece);
+  if (frames_.has(mark_of(piece.frame))) return;
+  const std::optional<Frame> frame = assembler_.add(piece);
+  if (!frame) return;
+  frames_.add(mark_of(piece.frame));
+  lines_[frame->header().epoch].add(now, *frame);
+  sink_({.kind = EntryKind::kFrame,
+         .epoch = piece.frame.epoch,
+         .captured = frame->header().captured,
+         .body = Bytes(frame->sealed().begin(), frame->sealed().end())});
+}
+
+void Tap::on_sound(Instant now, Feed& feed, const wire::Sound& sound) {
+  if (std::exchange(feed.sound_epoch, sound.epoch) != sound.epoch) feed.sound = {};
+  if (feed.sound.add(now, sound, {}).has_hole) feed.link.request_receipt(now);
+  for (const wire::Sound::Packet& packet : sound.packets) {
+    ArchiveEntry entry{
+        .kind = EntryKind::kSound, .epoch = sound.epoch, .captured = packet.captured, .body = packet.opus};
+    if (sounds_.add(entry.identity())) sink_(std::move(entry));
+  }
+}
+
+void Tap::on_captions(Instant now, const Address& from, ByteView message) {
+  wire::dispatch<wire::FleetCaptions>(message, [&](const wire::FleetCaptions& captions) {
+    if (const auto request = captions_.follow(now, captions)) send_message(port_, from, {}, *request);
+  });
+  wire::dispatch<wire::TranscriptSummary, wire::TranscriptPage>(message, [&](const auto& part) {
+    if (const auto request = captions_.transcript().on_message(now, part))
+      send_message(port_, from, {}, *request);
+  });
+}
+
+void Tap::give_captions(Instant now) {
+  while (epoch_ != Epoch{} && captions_given_ < captions_.transcript().size()) {
+    const wire::CaptionLine line = captions_.transcript().line(now, captions_given_++);
+    const std::uint32_t epoch = wire::epoch_tag(epoch_);
+    sink_({.kind = EntryKind::kCaption,
+           .epoch = epoch,
+           .captured = line.epoch == epoch ? line.posted : std::max(clock_.at(now) - line.age, 0us),
+           .body = caption_body(line.id, line.text)});
+  }
+}
+
+void Tap::dial(Instant now) {
+  std::erase_if(failed_at_, [&](const auto& each) { return std::ranges::count(relays_, each.first) == 0; });
+  std::vector<Address> relays = relays_;
+  std::ranges::stable_sort(relays, {}, [&](const Address& relay) {
+    return failed_at_.contains(relay) ? failed_at_.at(relay) : kLongAgo;
+  });
+  for (const Address& relay : relays) {
+    if (feeds_.size() == kFeeds || feeds_.contains(relay)) continue;
+    ++attach_.nonce;
+    Feed& feed = feeds_.try_emplace(relay, now, relay, attach_, port_).first->second;
+    feed.epoch = epoch_;
+    feed.settled = lines_[epoch_].settled();
+  }
+}
+
+void Tap::send_receipt(Instant now, Feed& feed) {
+  const wire::StreamStatus status =
+      feed.link.beacon() ? feed.link.beacon()->stream_status : wire::StreamStatus{.run = {feed.epoch}};
+  const Continuity& line = lines_[status.run.epoch];
+  wire::Progress progress{
+      .run = {status.run.epoch},
+      .newest_key = term_of(line.newest_key()) <= status.run.term ? line.newest_key() : FrameId{},
+      .newest_spine = status.run.epoch == feed.epoch ? feed.settled : FrameId{}};
+  if (status.source_now != SourceTime{}) {
+    // Whatever the relay still has, and not only what could be played.
+    const SourceTime from =
+        std::max(status.source_now - (wire::SoundHeld::kSpan - 1) * kAudioPacketTime, 1us);
+    progress.sound = {from, feed.sound.describe(from).bits};
+  }
+  feed.link.poll(now, {.checkpoint = line.wants_checkpoint(now)}, progress);
+}
+
+Instant Tap::poll(Instant now) {
+  std::erase_if(feeds_, [&](const auto& each) {
+    if (now < each.second.link.lease_end()) return false;
+    failed_at_[each.first] = now;
+    return true;
+  });
+  if (feeds_.size() < std::min(kFeeds, relays_.size())) dial(now);
+  give_captions(now);
+  Instant due = kNever;
+  for (auto& [relay, feed] : feeds_) {
+    if (now >= feed.link.deadline()) send_receipt(now, feed);
+    due = std::min({due, feed.link.deadline(), feed.link.lease_end()});
+  }
+  return due;
+}
+
+void Tap::mend() {
+  for (auto& [epoch, line] : lines_) line.doubt();
+}
+
+std::size_t Tap::feeders() const {
+  return static_cast<std::size_t>(
+      std::ranges::count_if(feeds_, [](const auto& each) { return each.second.link.is_granted(); }));
+}
+
+}  // namespace holdfast::inline service

@@ -1,0 +1,84 @@
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <set>
+
+#include "core/captions/caption_exchange.h"
+#include "core/fleet/parent_link.h"
+#include "media/archive/entry.h"
+#include "service/recorder/continuity.h"
+
+namespace holdfast::inline service {
+
+// Takes one lecture's frames, sound and captions from several of its relays at once, and gives each once. It
+// takes every leader's, since students on both sides of a split saw theirs. Like the cores it does no I/O.
+class Tap {
+ public:
+  using Sink = std::function<void(ArchiveEntry entry)>;
+
+  // `seed` must differ at each start.
+  Tap(std::string stream, std::uint32_t recorder, std::uint64_t seed, ServerPort& port, Sink sink);
+
+  // The fleet ports of those that may carry the lecture, the likeliest first.
+  void set_relays(std::vector<Address> relays) { relays_ = std::move(relays); }
+  void on_message(Instant now, const Address& from, ByteView datagram);
+  // Returns when to call it again if no message comes first.
+  Instant poll(Instant now);
+  // Some of what it gave was lost, so it gets a new picture to go on from.
+  void mend();
+
+  // The relays that feed it.
+  [[nodiscard]] std::size_t feeders() const;
+
+ private:
+  struct Feed {
+    Feed(Instant now, const Address& relay, const wire::Attach& attach, ServerPort& port)
+        : upward(port, unrecorded), link(now, {relay}, attach, upward) {}
+
+    NullRecorder unrecorded;
+    Upward upward;
+    ParentLink link;
+    // What was settled when it was dialed. Any later frame is wanted, however late it comes.
+    Epoch epoch{};
+    FrameId settled{};
+    std::uint32_t sound_epoch = 0;
+    SoundTrack sound;
+  };
+
+  // The last few thousand.
+  class Seen {
+   public:
+    [[nodiscard]] bool has(std::uint64_t mark) const { return marks_.contains(mark); }
+    bool add(std::uint64_t mark);
+
+   private:
+    std::set<std::uint64_t> marks_;
+    std::deque<std::uint64_t> order_;
+  };
+
+  void dial(Instant now);
+  void on_beacon(Instant now, Feed& feed, const wire::Beacon& beacon);
+  void on_piece(Instant now, Feed& feed, const wire::Piece& piece);
+  void on_sound(Instant now, Feed& feed, const wire::Sound& sound);
+  void on_captions(Instant now, const Address& from, ByteView message);
+  void give_captions(Instant now);
+  void send_receipt(Instant now, Feed& feed);
+
+  wire::Attach attach_;
+  ServerPort& port_;
+  Sink sink_;
+  std::vector<Address> relays_;
+  std::map<Address, Instant> failed_at_;
+  std::map<Address, Feed> feeds_;
+  Assembler assembler_;
+  Seen frames_;
+  Seen sounds_;
+  std::map<Epoch, Continuity> lines_;
+  Epoch epoch_{};  // that was live last
+  SourceClock clock_;
+  CaptionExchange captions_;
+  std::uint32_t captions_given_ = 0;
+};
+
+}  // namespace holdfast::inline service

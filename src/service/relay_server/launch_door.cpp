@@ -1,0 +1,70 @@
+#include "service/relay_server/launch_door.h"
+
+#include <boost/asio/post.hpp>
+#include <boost/asio/thread_pool.hpp>
+#include <nlohmann/json.hpp>
+
+#include "service/control_link/any_control.h"
+#include "service/server/once_ready.h"
+#include "transport/net/clock.h"
+
+namespace holdfast::inline service {
+namespace {
+
+constexpr std::size_t kCallsAtOnce = 8;
+constexpr int kMostSignInsWaiting = 1024;
+constexpr Duration kLongestWaitForATurn = 10s;
+
+HttpResponse unavailable() {
+  return {.status = 503,
+          .body = "Nobody can sign in just now. Open the lecture again from your course page in a minute.\n"};
+}
+
+class LaunchDoor {
+ public:
+  explicit LaunchDoor(ServerSettings settings) : settings_(std::move(settings)) {}
+
+  HttpResponse answer(const HttpRequest& request) {
+    const std::string step(request.path().substr(std::string_view("/lti/").size()));
+    // Platforms ask for a tool's keys, though this one signs nothing for them.
+    if (step == "keys") return {.content_type = "application/json", .body = R"({"keys":[]})"};
+    if (step != "login" && step != "launch") return {.status = 404, .body = "not found\n"};
+    if (waiting_ >= kMostSignInsWaiting) return unavailable();
+    const std::string form = request.method == "POST" || step == "launch"
+                                 ? request.body
+                                 : request.target.substr(request.target.find('?') + 1);
+    std::packaged_task<HttpResponse()> task(
+        [this, step, call = std::string(request.header("cookie")) + '\n' + form, came_at = monotonic_now()] {
+          --waiting_;
+          return monotonic_now() > came_at + kLongestWaitForATurn ? unavailable() : pass_on(step, call);
+        });
+    HttpResponse response = once_ready(task.get_future());
+    ++waiting_;
+    if (!callers_) callers_.emplace(kCallsAtOnce);
+    boost::asio::post(*callers_, [own = std::move(task)]() mutable { own(); });
+    return response;
+  }
+
+ private:
+  [[nodiscard]] HttpResponse pass_on(const std::string& step, const std::string& call) const try {
+    thread_local AnyControl control(settings_);
+    const auto answer = nlohmann::json::parse(control.post("/launches?step=" + step, call).value_or(""));
+    return {answer.at("status"), answer.at("type"), answer.at("body"), answer.at("headers")};
+  } catch (const std::exception&) {
+    return unavailable();
+  }
+
+  const ServerSettings settings_;
+  std::atomic<int> waiting_ = 0;
+  std::optional<boost::asio::thread_pool> callers_;
+};
+
+}  // namespace
+
+HttpHandler launch_door(const ServerSettings& settings) {
+  return [door = std::make_shared<LaunchDoor>(settings)](const HttpRequest& request) {
+    return door->answer(request);
+  };
+}
+
+}  // namespace holdfast::inline service

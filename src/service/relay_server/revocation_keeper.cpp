@@ -1,0 +1,104 @@
+#include "service/relay_server/revocation_keeper.h"
+
+#include "core/wire/lecture_id.h"
+#include "core/wire/server_messages.h"
+
+namespace holdfast::inline service {
+namespace {
+
+constexpr Duration kAskPeriod = 1s;
+constexpr std::size_t kAskedAtOnce = 3;
+// With nobody to ask, its disk is all that there is to go by.
+constexpr Duration kLongestCatchUp = 2s;
+constexpr std::size_t kWordsInAMessage = 40;
+
+struct RevocationQuestion {
+  static constexpr std::uint8_t kType = 58;
+  std::uint64_t after = 0;  // a stamp
+
+  static void fields(auto& io, auto& self) { io.fixed(self.after); }
+};
+
+// The oldest of those that were asked for.
+struct RevocationNews {
+  static constexpr std::uint8_t kType = 59;
+  std::vector<Revocation> words;
+
+  static void fields(auto& io, auto& self) {
+    io.list(self.words, kWordsInAMessage, [&](auto& word) {
+      io.fixed(word.id);
+      io.fixed(word.stamp);
+      io.number(word.until);
+      io.flags(word.is_undone);
+    });
+  }
+};
+
+RevocationNews news_after(std::uint64_t stamp, const Revocations& known) {
+  std::vector<Revocation> later;
+  std::ranges::copy_if(known.words(), std::back_inserter(later),
+                       [stamp](const Revocation& word) { return word.stamp > stamp; });
+  RevocationNews news{std::vector<Revocation>(std::min(later.size(), kWordsInAMessage))};
+  std::ranges::partial_sort_copy(later, news.words, {}, &Revocation::stamp, &Revocation::stamp);
+  return news;
+}
+
+}  // namespace
+
+void RevocationKeeper::take(const AccessSettings& settings) {
+  std::vector<Revocation> words(settings.revoked.size());
+  std::ranges::transform(settings.revoked, words.begin(), [](const std::string& id) {
+    return Revocation{RevocationId{parse_hex_id(id).value_or(0)}};
+  });
+  of_file_ = Revocations(std::move(words));
+  publish();
+}
+
+void RevocationKeeper::take(const Bulletin& bulletin) {
+  peers_.clear();
+  for (const auto& [id, host] : bulletin.hosts) {
+    if (id.kind == HostKind::kRelay && id != host_of(id_)) peers_.push_back(host.offer.address);
+  }
+  of_campus_.forget_lapsed(bulletin.made_at);
+  learn(bulletin.revocations);
+}
+
+void RevocationKeeper::learn(const Revocations& more) {
+  if (more.words().empty() || more == of_campus_) return;
+  of_campus_.merge(more);
+  publish();
+}
+
+void RevocationKeeper::publish() {
+  Revocations all = of_campus_;
+  all.merge(of_file_);
+  all_ = std::make_shared<Revocations>(std::move(all));
+}
+
+void RevocationKeeper::ask(const Address& relay) {
+  fleet_.send_to_server(relay, wire::write(RevocationQuestion{of_campus_.newest_stamp()}).view(), {});
+}
+
+void RevocationKeeper::keep_house(Instant now, bool is_current) {
+  behind_until_ = std::min(behind_until_, is_current ? now : now + kLongestCatchUp);
+  if (is_current || (now < ask_at_ && !is_behind(now))) return;
+  ask_at_ = now + kAskPeriod;
+  for (std::size_t count = std::min(kAskedAtOnce, peers_.size()); count > 0; --count)
+    ask(peers_[(raw(id_) + asked_++) % peers_.size()]);
+}
+
+void RevocationKeeper::on_message(Instant now, const Address& from, ByteView message) {
+  wire::dispatch<RevocationQuestion>(message, [&](const RevocationQuestion& question) {
+    const RevocationNews news = news_after(question.after, of_campus_);
+    if (!news.words.empty() || !is_behind(now)) fleet_.send_to_server(from, wire::write(news).view(), {});
+  });
+  wire::dispatch<RevocationNews>(message, [&](const RevocationNews& news) {
+    if (news.words.empty()) behind_until_ = std::min(behind_until_, now);
+    if (news.words.empty() || news.words.back().stamp <= of_campus_.newest_stamp()) return;
+    learn(Revocations(news.words));
+    ask(from);
+    if (is_behind(now)) behind_until_ = now + kLongestCatchUp;
+  });
+}
+
+}  // namespace holdfast::inline service

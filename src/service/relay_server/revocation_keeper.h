@@ -1,0 +1,44 @@
+#pragma once
+
+#include <memory>
+
+#include "control/bulletin/bulletin.h"
+#include "core/fleet/lecture_port.h"
+#include "service/settings/access_settings.h"
+
+namespace holdfast::inline service {
+
+// All the revocations that a relay knows of: from its file, from the bulletin, and while control is out of
+// reach from other relays. So neither an old disk nor a cut line to control lets anyone back in.
+class RevocationKeeper {
+ public:
+  RevocationKeeper(RelayId id, ServerPort& fleet) : id_(id), fleet_(fleet, LectureId{}) {}
+
+  void take(const AccessSettings& settings);
+  void take(const Bulletin& bulletin);
+  // Call it a few times a second. `is_current` is as ControlLink's.
+  void keep_house(Instant now, bool is_current);
+  void on_message(Instant now, const Address& from, ByteView message);
+
+  // Another object after each change.
+  [[nodiscard]] const std::shared_ptr<const Revocations>& all() const { return all_; }
+  // It has just started, and may yet hear of some.
+  [[nodiscard]] bool is_behind(Instant now) const { return now < behind_until_; }
+
+ private:
+  void learn(const Revocations& more);
+  void publish();
+  void ask(const Address& relay);
+
+  RelayId id_;
+  LecturePort fleet_;
+  Revocations of_file_;
+  Revocations of_campus_;
+  std::shared_ptr<const Revocations> all_ = std::make_shared<Revocations>();
+  std::vector<Address> peers_;
+  std::size_t asked_ = 0;
+  Instant ask_at_ = kLongAgo;
+  Instant behind_until_ = kNever;
+};
+
+}  // namespace holdfast::inline service

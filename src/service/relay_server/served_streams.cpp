@@ -1,0 +1,190 @@
+#include "service/relay_server/served_streams.h"
+
+#include "core/wire/lecture_id.h"
+#include "service/access/secrets.h"
+#include "service/relay_server/launch_door.h"
+#include "service/server/log.h"
+#include "transport/net/places.h"
+
+namespace holdfast::inline service {
+ServedStreams::ServedStreams(const RelaySettings& settings, const ServedStream::Server& server)
+    : settings_(settings), server_(server) {
+  revocations_.take(settings.access);
+  if (!settings.server.is_of_campus()) {
+    front_ = streams_.try_emplace({}, settings, server).first->second.router();
+    front_->verifier().refuse(revocations_.all());
+    switchboard_.connect({.front = front_, .recorders = settings.recorders});
+    return;
+  }
+  switchboard_.open_launch_door(launch_door(settings.server));
+  settings_.encoders.clear();
+  settings_.recorders.clear();
+  // No captioner has it.
+  settings_.access.caption_token = make_secret();
+  front_ = std::make_shared<RequestRouter>(settings_, server.basics.clock());
+  control_.emplace(server.basics.loop(), settings.server, host_of(server.id), [this] { follow_bulletin(); });
+  switchboard_.connect({front_, std::make_shared<Bulletin>()});
+}
+
+Address ServedStreams::farthest_peer() const {
+  if (control_) {
+    const bool is_local = is_loopback(parse_host_port(settings_.listen).value()) &&
+                          is_loopback(parse_host_port(settings_.server.control.front()).value());
+    return is_local || !settings_.fleet_listen.empty() ? loopback_address(1) : Address{.port = 1};
+  }
+  std::vector<Address> encoders = streams_.begin()->second.encoders();
+  std::erase(encoders, Address{});
+  return std::ranges::max(encoders, {}, [](const Address& encoder) {
+    return std::pair(!is_ipv4(encoder), !is_loopback(encoder));
+  });
+}
+
+void ServedStreams::start(const std::string& contact, const Address& fleet_address) {
+  contact_ = contact;
+  fleet_address_ = fleet_address;
+  if (!control_) return streams_.begin()->second.start(contact, fleet_address);
+  if (is_wildcard(fleet_address)) {
+    const std::string& name = settings_.advertise.empty() ? settings_.listen : settings_.advertise;
+    fleet_address_ =
+        resolve_address({parse_advertised(name, 1).value().host, fleet_address.port}).value_or(Address{});
+  }
+  front_->set_contacts({contact});
+  follow_bulletin();
+}
+
+ServedStream& ServedStreams::serve(const LecturePlan& plan) {
+  if (ServedStream* known = find(plan.id)) return *known;
+  RelaySettings own = settings_;
+  own.server.stream = plan.stream;
+  own.server.lecture = plan.id;
+  own.access.caption_token = caption_key(own.server.fleet_secret, plan.id);
+  own.is_listed = false;
+  ServedStream& stream = streams_.try_emplace(plan.id, own, server_, &front_->verifier()).first->second;
+  stream.start(contact_, fleet_address_);
+  return stream;
+}
+
+void ServedStreams::follow_bulletin() {
+  const Bulletin& bulletin = control_->bulletin();
+  revocations_.take(bulletin);
+  shut_out_revoked();
+  server_.host->set_listed_contacts(contacts_in(bulletin));
+  for (auto& [id, stream] : streams_) {
+    if (!bulletin.lectures.contains(id)) server_.host->end(server_.basics.clock().now(), id);
+  }
+  Switchboard::Lines lines{front_, control_->share()};
+  for (const auto& [id, lecture] : bulletin.lectures) {
+    if (!lecture.is_placed() && !streams_.contains(id)) continue;
+    ServedStream& stream = serve(lecture.plan);
+    if (lecture.is_placed()) stream.follow(lecture, bulletin);
+    lines.by_stream[lecture.plan.stream] = stream.router();
+  }
+  switchboard_.connect(std::move(lines));
+}
+
+ServedStream* ServedStreams::find(LectureId lecture) {
+  const auto found = control_ ? streams_.find(lecture) : streams_.begin();
+  return found == streams_.end() ? nullptr : &found->second;
+}
+
+void ServedStreams::shut_out_revoked() {
+  front_->verifier().refuse(revocations_.all());
+  server_.ports->expel_revoked(revocations_.all());
+  switchboard_.hold_viewers(control_ && control_->bulletin().revision > 0 &&
+                            revocations_.is_behind(server_.basics.clock().now()));
+}
+
+void ServedStreams::keep_seats_for_later(const HostOffer& offer) {
+  const auto listed = control_->bulletin().hosts.find(host_of(server_.id));
+  const double part = listed == control_->bulletin().hosts.end() ? 0 : listed->second.kept_percent / 100.0;
+  later_classes_.post({.seat = {.seats = std::llround(part * offer.max_viewers),
+                                .bytes_per_s = std::llround(part * offer.egress_mbps * 1e6 / 8),
+                                .cpu = std::llround(part * Ledger::Claim::kWholeCpu)},
+                       .booked = 1});
+}
+
+void ServedStreams::take_attendance(Instant now) {
+  if (!control_->bulletin().takes_attendance || now < roll_call_at_) return;
+  roll_call_at_ = now + kRollCallPeriod;
+  if (!attendance_) attendance_.emplace(server_.basics.loop(), settings_.server, server_.id);
+  const auto second = std::chrono::floor<std::chrono::seconds>(server_.basics.clock().wall());
+  std::vector<Stay> seen;
+  for (const LectureId lecture : server_.host->carried()) {
+    for (const ConnectionId seat : server_.host->relay(lecture)->seats()) {
+      std::string holder = server_.ports->holder_of(seat);
+      if (!holder.empty() && holder.size() <= kMaxHolderBytes)
+        seen.push_back({lecture, std::move(holder), second, second + 1s});
+    }
+  }
+  attendance_->add(std::move(seen));
+}
+
+void ServedStreams::on_datagram(const Address& from, ByteView datagram) {
+  const auto [lecture, rest] = LectureDatagram::open(datagram).value_or(LectureDatagram{});
+  if (ServedStream* stream = find(lecture)) return stream->on_datagram(from, datagram);
+  if (lecture == LectureId{}) revocations_.on_message(server_.basics.clock().now(), from, rest);
+}
+
+Instant ServedStreams::poll(Instant machine_now) {
+  Instant due = kNever;
+  for (auto& [id, stream] : streams_) due = std::min(due, stream.poll(machine_now));
+  return due;
+}
+
+void ServedStreams::keep_house(Instant now, HostReport report, bool has_lapsed_certificate) {
+  contact_ = report.offer.contact;
+  const Duration control_silence = control_ ? control_->silence() : Duration{};
+  for (auto each = streams_.begin(); each != streams_.end();) {
+    auto& [id, stream] = *each;
+    if (control_ && !control_->bulletin().lectures.contains(id) && server_.host->relay(id) == nullptr) {
+      ended_caption_lines_ += stream.caption_lines();
+      ended_caption_refusals_ += stream.router()->desk().refusals();
+      each = streams_.erase(each);
+    } else {
+      stream.keep_house(now, contact_, has_lapsed_certificate, control_silence);
+      ++each;
+    }
+  }
+  if (control_) revocations_.keep_house(now, control_->is_current());
+  shut_out_revoked();
+  if (!control_) return;
+  take_attendance(now);
+  keep_seats_for_later(report.offer);
+  front_->set_contacts({contact_});
+  report.offer.id = host_of(server_.id);
+  report.offer.site = settings_.site;
+  report.offer.address = fleet_address_;
+  report.carried = server_.host->carried();
+  if (has_lapsed_certificate) report.fault = "Its certificate has expired.";
+  control_->report(std::move(report));
+}
+
+void ServedStreams::use_keys(const Keyring& keys) {
+  front_->verifier().reload(keys);
+  revocations_.take(keys.settings());
+  shut_out_revoked();
+  if (!control_) front_->desk().reload(keys.settings());
+}
+
+std::vector<Figure> ServedStreams::figures() {
+  std::uint64_t lines = ended_caption_lines_;
+  std::uint64_t refusals = ended_caption_refusals_ + (control_ ? front_->desk().refusals() : 0);
+  for (auto& [id, stream] : streams_) {
+    lines += stream.caption_lines();
+    refusals += stream.router()->desk().refusals();
+  }
+  std::vector<Figure> sums{
+      {"relay_caption_lines_total", "Lines of captions that have reached it from the encoders",
+       static_cast<double>(lines)},
+      {"relay_caption_refusals_total", "Posts of captions that it has refused",
+       static_cast<double>(refusals)}};
+  if (control_) {
+    sums.push_back(
+        {"relay_lectures", "Lectures that it carries", static_cast<double>(server_.host->carried().size())});
+    sums.push_back(
+        {"relay_control_reached", "1 if a control host answers it", control_->trouble().empty() ? 1.0 : 0.0});
+  }
+  return sums;
+}
+
+}  // namespace holdfast::inline service

@@ -1,0 +1,229 @@
+#include "service/ingest/srt_entrance.h"
+
+#include <gtest/gtest.h>
+
+#include "core/wire/lecture_id.h"
+#include "service/server/snapshot.h"
+#include "transport/net/clock.h"
+#include "transport/srt/copy_name.h"
+#include "transport/srt/srt_listener.h"
+#include "transport/srt/srt_socket.h"
+
+namespace holdfast {
+namespace {
+
+constexpr sys_seconds kNine{500'000h};
+
+Address free_address() {
+  return UdpSocket(loopback_address(0)).local_address();
+}
+
+bool eventually(const std::function<bool()>& holds) {
+  for (const Instant end = monotonic_now() + 60s; !holds(); std::this_thread::sleep_for(5ms)) {
+    if (monotonic_now() > end) return false;
+  }
+  return true;
+}
+
+// Sends its mark and a count, a hundred times a second.
+class Presenter {
+ public:
+  Presenter(const Address& port, const std::string& stream_id, const std::string& key,
+            std::uint32_t mark = 0) {
+    socket.set(SRTO_STREAMID, stream_id);
+    socket.set(SRTO_PASSPHRASE, key);
+    if (!socket.connect(port, {})) return;
+    sender = std::jthread([this, mark](const std::stop_token& stop) {
+      for (std::array<std::uint32_t, 2> message{mark, 0}; !stop.stop_requested(); ++message[1]) {
+        srt_send(socket.id(), reinterpret_cast<const char*>(message.data()), sizeof message);
+        std::this_thread::sleep_for(10ms);
+      }
+    });
+  }
+
+  SrtSocket socket{SRT_EPOLL_OUT};
+  std::jthread sender;
+};
+
+// An encoder's port for its source.
+class Inlet {
+ public:
+  struct Heard {
+    int calls = 0;
+    int messages = 0;
+    std::set<std::uint32_t> marks;
+  };
+
+  explicit Inlet(const std::string& key)
+      : listener_(SrtListener::open({.place = {"127.0.0.1", address.port}, .options = {{"passphrase", key}}},
+                                    [](const std::string& /*line*/) {})
+                      .value()) {}
+  explicit Inlet(std::unique_ptr<SrtListener> listener) : listener_(std::move(listener)) {}
+
+  std::unique_ptr<SrtListener> open_for_backup() {
+    return listener_->open_for_backup([](const std::string& /*line*/) {});
+  }
+  [[nodiscard]] EncoderSlot slot() const { return {loopback_address(address.port - 1)}; }
+  [[nodiscard]] Heard heard() const { return heard_.get(); }
+  [[nodiscard]] bool hears_more() const {
+    return eventually([this, before = heard().messages] { return heard().messages > before + 30; });
+  }
+
+  const Address address = free_address();
+
+ private:
+  void listen(const std::stop_token& stop) {
+    Heard heard;
+    while (const std::unique_ptr<SrtCall> call = listener_->answer(stop)) {
+      ++heard.calls;
+      std::array<std::uint8_t, SRT_LIVE_MAX_PLSIZE> message{};
+      for (std::optional<std::size_t> bytes = 0; bytes && !stop.stop_requested();
+           bytes = call->read(message)) {
+        if (*bytes == 0) continue;
+        ++heard.messages;
+        heard.marks.insert(message[0]);
+        heard_.publish(heard);
+      }
+    }
+  }
+
+  std::unique_ptr<SrtListener> listener_;
+  Snapshot<Heard> heard_;
+  std::jthread thread_{[this](const std::stop_token& stop) { listen(stop); }};
+};
+
+class Entrance : public testing::Test {
+ protected:
+  Entrance() { publish(); }
+
+  void publish() { reception.follow(std::make_shared<Bulletin>(bulletin)); }
+  void plan(LectureId lecture, const std::vector<EncoderSlot>& slots) {
+    bulletin.lectures[lecture].plan.encoders = slots;
+    publish();
+  }
+  Presenter call(LectureId lecture, std::uint32_t mark = 0) {
+    return {port, format_lecture_id(lecture), reception.key_of(lecture), mark};
+  }
+
+  const LectureId physics = lecture_id_at("hall", kNine);
+  const LectureId maths = lecture_id_at("hall", kNine + 1h);
+  Bulletin bulletin{.revision = 1, .made_at = kNine};
+  Reception reception{"ingest-1", "a fleet's secret"};
+  const Address port = free_address();
+  SrtEntrance entrance{{"127.0.0.1", port.port}, reception, {}};
+};
+
+TEST_F(Entrance, TakesACallOnlyWithItsOwnLecturesKey) {
+  const std::string id = format_lecture_id(physics);
+  EXPECT_FALSE(Presenter(port, id, reception.key_of(maths)).socket.is_connected());
+  EXPECT_FALSE(Presenter(port, id, "").socket.is_connected());
+  for (const std::string& stream_id : {std::string(), std::string("hall"), id + "0", std::string(512, 'f')}) {
+    EXPECT_FALSE(Presenter(port, stream_id, reception.key_of(physics)).socket.is_connected());
+    EXPECT_FALSE(Presenter(port, stream_id, "").socket.is_connected());
+  }
+  EXPECT_TRUE(call(physics).socket.is_connected());
+}
+
+TEST_F(Entrance, RefusesALectureThatHasAnInputOfItsOwn) {
+  bulletin.lectures[physics].booking.input = "demo";
+  publish();
+  EXPECT_FALSE(call(physics).socket.is_connected());
+}
+
+TEST_F(Entrance, KeepsAnEarlyPresenterOutOfTheLectureThatIsOn) {
+  const Inlet of_physics(reception.key_of(physics));
+  const Inlet of_maths(reception.key_of(maths));
+  plan(physics, {of_physics.slot(), {}});
+  const Presenter early = call(maths, 2);
+  const Presenter lecturer = call(physics, 1);
+  ASSERT_TRUE(of_physics.hears_more());
+
+  bulletin.lectures.clear();
+  bulletin.ended[physics] = kNine + 2h;
+  plan(maths, {of_maths.slot(), {}});
+  EXPECT_TRUE(of_maths.hears_more());
+  EXPECT_TRUE(eventually([&] { return !lecturer.socket.is_connected(); }));
+  EXPECT_FALSE(call(physics).socket.is_connected());
+  EXPECT_EQ(of_physics.heard().marks, std::set{1U});
+  EXPECT_EQ(of_maths.heard().marks, std::set{2U});
+}
+
+TEST_F(Entrance, FeedsAReplacedEncoderBesideItsSuccessor) {
+  const std::string key = reception.key_of(physics);
+  const std::array inlets{Inlet(key), Inlet(key), Inlet(key)};
+  plan(physics, {inlets[0].slot(), inlets[1].slot()});
+  const Presenter lecturer = call(physics);
+  ASSERT_TRUE(inlets[0].hears_more());
+  plan(physics, {inlets[2].slot(), inlets[1].slot()});
+  ASSERT_TRUE(inlets[2].hears_more());
+  for (const Inlet& inlet : inlets) {
+    EXPECT_TRUE(inlet.hears_more());
+    EXPECT_EQ(inlet.heard().calls, 1);
+  }
+}
+
+TEST_F(Entrance, LetsOneLecturesKeyHoldOnlyAFewCalls) {
+  const std::array calls{call(maths), call(maths), call(maths), call(maths)};
+  EXPECT_TRUE(eventually([&] { return reception.screen(maths) == Reception::Refusal::kTooManyCalls; }));
+  EXPECT_FALSE(call(maths).socket.is_connected());
+  EXPECT_TRUE(call(physics).socket.is_connected());
+  for (const Presenter& each : calls) EXPECT_TRUE(each.socket.is_connected());
+}
+
+// The first still sends here, so only its name can show that it is dead.
+TEST(AnEncoder, LeavesACopyOnlyForOneFromItsCopiersNextLife) {
+  const Inlet inlet("");
+  const auto copy = [&](const std::string& from, std::uint32_t mark) {
+    return Presenter(inlet.address, std::string(kCopyPrefix) + from + "/127.0.0.1:1", "", mark);
+  };
+  const Presenter first = copy("ingest-1@a.1", 1);
+  ASSERT_TRUE(inlet.hears_more());
+  for (const char* rival : {"ingest-1@a.2", "ingest-12@b.3", "@b.4"}) {
+    const Presenter second = copy(rival, 2);
+    EXPECT_TRUE(eventually([&] { return !second.socket.is_connected(); }));
+  }
+  const Presenter next = copy("ingest-1@b.5", 3);
+  EXPECT_TRUE(eventually([&] { return inlet.heard().marks == std::set{1U, 3U}; }));
+  EXPECT_FALSE(has_copier_restarted(draw_copy_name({}, "ingest-1"), draw_copy_name({}, "ingest-1")));
+  EXPECT_FALSE(has_copier_restarted("holdfast-copy/@a.1/127.0.0.1:1", "holdfast-copy/@b.2/127.0.0.1:1"));
+  EXPECT_FALSE(has_copier_restarted("", ""));
+}
+
+// Its other path is well.
+TEST(AnEncoder, KeepsAPageWhoseFirstHostHasRestartedAndBringsAStranger) {
+  const Inlet inlet("");
+  const Presenter page(inlet.address, draw_copy_name(loopback_address(1), "ingest-1", {.page_run = 1}), "",
+                       1);
+  ASSERT_TRUE(inlet.hears_more());
+  const Presenter stranger(inlet.address, "holdfast-copy/ingest-1@b.2/127.0.0.1:1", "", 2);
+  EXPECT_TRUE(eventually([&] { return !stranger.socket.is_connected() || inlet.heard().calls > 1; }));
+  EXPECT_EQ(inlet.heard().marks, std::set{1U});
+}
+
+TEST(AnEncoder, RefusesASecondDialOfTheCopyThatItHas) {
+  const Inlet inlet("");
+  const std::string name = draw_copy_name(loopback_address(1));
+  const Presenter first(inlet.address, name, "");
+  ASSERT_TRUE(inlet.hears_more());
+  EXPECT_FALSE(Presenter(inlet.address, name, "").socket.is_connected());
+  EXPECT_TRUE(inlet.hears_more());
+}
+
+TEST(AnEncoder, TakesABackupOnlyFromItsPresentersAddress) {
+  Inlet inlet("");
+  const Inlet backups(inlet.open_for_backup());
+  const auto copy = [&](const char* from, const CallKind& kind, std::uint32_t mark) {
+    return Presenter(inlet.address, draw_copy_name(parse_address(from).value(), "", kind), "", mark);
+  };
+  const Presenter first = copy("127.0.0.1:1", {}, 1);
+  ASSERT_TRUE(inlet.hears_more());
+  const Presenter stranger = copy("127.0.0.2:1", {.is_backup = true}, 2);
+  EXPECT_TRUE(eventually([&] { return !stranger.socket.is_connected(); }));
+  const Presenter own = copy("127.0.0.1:2", {.is_backup = true}, 3);
+  ASSERT_TRUE(backups.hears_more());
+  EXPECT_EQ(backups.heard().marks, std::set{3U});
+  EXPECT_EQ(inlet.heard().marks, std::set{1U});
+}
+
+}  // namespace
+}  // namespace holdfast

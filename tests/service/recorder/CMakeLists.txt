@@ -1,0 +1,1 @@
+holdfast_test(holdfast_core_kit holdfast_recorder)

@@ -1,0 +1,128 @@
+#include "service/recorder/tap.h"
+
+#include <gmock/gmock.h>
+
+#include "kits/core_kit/mini_fleet.h"
+#include "media/archive/archive_reader.h"
+#include "media/archive/archive_writer.h"
+
+namespace holdfast {
+namespace {
+
+using testing::IsEmpty;
+using testing::SizeIs;
+
+// A recorder on the real cores, with two encoders, three relays and a viewer.
+class Tapped : public testing::TestWithParam<std::uint32_t>, private ServerPort {
+ protected:
+  static constexpr std::size_t kRecorder = 500;
+
+  Tapped() {
+    for (int relay = 0; relay < 3; ++relay) fleet.add_relay();
+    fleet.add_viewer(1);
+    fleet.tamper = [this](const Packet& packet) {
+      if (packet.to == kRecorder && passes()) inbox_.push_back(packet);
+      return true;
+    };
+  }
+  void TearDown() override { std::filesystem::remove_all(folder_); }
+
+  void start() {
+    tap.emplace("lecture", 1, random_.next(), static_cast<ServerPort&>(*this),
+                [this](ArchiveEntry entry) { entries.push_back(std::move(entry)); });
+    tap->set_relays({MiniFleet::address_of(9), MiniFleet::address_of(2), MiniFleet::address_of(3)});
+  }
+
+  void run(Duration span) {
+    for (const Instant end = fleet.now() + span; fleet.now() < end; fleet.run(5ms)) {
+      const std::vector<Packet> packets = std::exchange(inbox_, {});
+      if (!tap) continue;
+      for (const Packet& packet : packets)
+        tap->on_message(fleet.now(), MiniFleet::address_of(packet.from), packet.bytes);
+      EXPECT_GT(tap->poll(fleet.now()), fleet.now());
+    }
+  }
+
+  // The frames that the viewer has shown since then, and a player of the archive would not.
+  std::vector<FrameId> missed_since(Instant since) {
+    ArchiveWriter(folder_, LectureId{1}).write(entries);
+    ArchiveReader reader({folder_});
+    reader.read_to_end();
+    std::set<std::uint64_t> pictures;
+    while (const auto played = reader.next()) pictures.insert(played->frame.value().picture_checksum());
+    const auto displayed = fleet.events(EventKind::kDisplayed, since);
+    EXPECT_GT(displayed.size(), 30U);
+    std::vector<FrameId> missed;
+    for (const auto& [at, event] : displayed) {
+      if (!pictures.contains(event.checksum)) missed.push_back(event.frame);
+    }
+    return missed;
+  }
+
+  MiniFleet fleet{steady_screen(GetParam()), 2};
+  std::optional<Tap> tap;
+  std::vector<ArchiveEntry> entries;
+  std::uint64_t loss_percent = 0;
+
+ private:
+  bool passes() { return random_.below(100) >= loss_percent; }
+  void send_to_server(const Address& to, ByteView head, ByteView /*body*/) override {
+    if (passes()) {
+      fleet.send({.hop = Hop::kServerToRelay,
+                  .from = kRecorder,
+                  .to = to.port,
+                  .bytes = Bytes(head.begin(), head.end())});
+    }
+  }
+
+  Random random_{1};
+  std::vector<Packet> inbox_;
+  std::filesystem::path folder_ =
+      std::filesystem::temp_directory_path() / ("tap-test-" + std::to_string(getpid()));
+};
+
+// A still screen is made of anchors.
+INSTANTIATE_TEST_SUITE_P(BytesOfChange, Tapped, testing::Values(20, 4000), testing::PrintToStringParamName());
+
+TEST_P(Tapped, GetsEveryPictureThroughLossAnOutageATakeoverAndAChangeOfSize) {
+  start();
+  loss_percent = 10;
+  run(6s);
+  loss_percent = 100;
+  run(3s);
+  loss_percent = 10;
+  run(3s);
+  fleet.pause_encoder(1h, fleet.events(EventKind::kLed).back().event.count);
+  run(6s);
+  fleet.resize_screen();
+  run(5s);
+  loss_percent = 0;
+  run(1s);
+  EXPECT_THAT(missed_since(kLongAgo), IsEmpty());
+}
+
+TEST_P(Tapped, BeginsInMidLectureBehindAHubWithACheckpointAndCostsTheClassNoKey) {
+  const std::size_t leaf = fleet.add_relay(3);
+  run(45s);
+  const Instant began = fleet.now();
+  start();
+  tap->set_relays({MiniFleet::address_of(leaf)});
+  run(15s);
+  EXPECT_THAT(missed_since(began + 2s), IsEmpty());
+  EXPECT_THAT(fleet.events(EventKind::kKeyAccepted, began), IsEmpty());
+  EXPECT_THAT(fleet.events(EventKind::kCheckpointed, began), SizeIs(1));
+  EXPECT_THAT(fleet.events(EventKind::kDisplayed, began), SizeIs(testing::Ge(449)));
+}
+
+TEST_P(Tapped, GoesOnFromACheckpointWhenItsDiskHasLostFrames) {
+  start();
+  run(10s);
+  entries.resize(entries.size() / 2);
+  tap->mend();
+  const Instant mended = fleet.now();
+  run(5s);
+  EXPECT_THAT(missed_since(mended + 2s), IsEmpty());
+}
+
+}  // namespace
+}  // namespace holdfast
