@@ -28,7 +28,7 @@ class EncoderJudge {
   void take(TrueTime at, const Event& event) {
     if (event.kind == EventKind::kVerified) {
       take_verified(at, event);
-    } else if (event.kind == EventKind::kMade) {
+    } else if (event.kind == EventKind::kMade || event.kind == EventKind::kCheckpointed) {
       leads_ = true;
       take_made(at, event);
     } else if (event.kind == EventKind::kSteppedDown) {
@@ -62,7 +62,7 @@ class EncoderJudge {
     if (index == kNoFrame) {
       return;
     }
-    if (event.frame_kind == FrameKind::kJoinKey) {
+    if (event.frame_kind == FrameKind::kJoinKey || event.kind == EventKind::kCheckpointed) {
       if (!holds(index)) {
         findings_.add(Rule::kBrokenChain, at,
                       "an encoder made a join key of frame {}, which it had not verified", event.frame);
@@ -100,6 +100,8 @@ class EncoderJudge {
   }
 
   static bool is_as_made(const Event& event, const Frame& frame) {
+    if (event.frame_kind == FrameKind::kCheckpoint)
+      return event.checksum == frame.checksum && frame.has_checkpoint;
     return event.checksum == frame.checksum &&
            (event.frame_kind == FrameKind::kJoinKey ? frame.join_key_bytes != 0
                                                     : is_key(event.frame_kind) == is_key(frame.kind));

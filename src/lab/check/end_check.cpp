@@ -11,7 +11,7 @@ SpanSet blocked_at_the_end(const Watch& watch) {
                                                : watch.evidence.numbering.id_of(watch.pictures.back().relay);
   std::vector<Block> found = watch.blocks_via(relay);
   for (const FaultNote* fault : watch.subject.described->faults) {
-    if (blocks(fault->kind)) found.push_back({span_of(*fault), fault});
+    if (blocks(*fault)) found.push_back({span_of(*fault), fault});
   }
   std::vector<TimeSpan> spans;
   for (const auto& [span, fault] : found) {

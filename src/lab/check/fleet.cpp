@@ -186,7 +186,7 @@ void Fleet::follow(const std::vector<Citation>& cited, const Descent& descent, F
     below.round_trip += world_.round_trip(descent.parent, session->relay);
     below.parent = session->relay;
     ++below.depth;
-    session->countings.push_back({descent.declaration, report.view, below.round_trip});
+    session->countings.push_back({descent.declaration, &report, below.round_trip});
     follow(report.cited, below, findings);
   }
 }

@@ -16,7 +16,7 @@ struct Drop {
 
 bool cuts_off(const Block& block) {
   const FaultKind kind = block.fault->kind;
-  return kind == FaultKind::kKill || kind == FaultKind::kPause || kind == FaultKind::kPartition;
+  return kind == FaultKind::kKill || pauses(*block.fault) || kind == FaultKind::kPartition;
 }
 
 class CountingJudge {
@@ -41,7 +41,7 @@ class CountingJudge {
   void judge(const Membership& membership, std::vector<bool>& counted) {
     bool key_judged = false;
     for (const Counting& counting : membership.session->countings) {
-      if (counting.view < membership.first_view || counting.view >= membership.end_view) {
+      if (!counting.counts(membership)) {
         continue;
       }
       counted[counting.declaration] = true;
@@ -96,7 +96,7 @@ class CountingJudge {
   [[nodiscard]] bool had_left(const Membership& membership) const {
     const Session& session = *membership.session;
     return std::ranges::any_of(session.reports, [&](const auto& entry) {
-      return entry.second.view >= membership.end_view &&
+      return entry.second.view_of(membership.section) >= membership.end_view &&
              entry.second.heard < session.ended + evidence_.clock_error;
     });
   }

@@ -24,7 +24,7 @@ std::vector<Making> find_makings(const Evidence& evidence) {
     }
     makings.push_back({key.made, &key});
     for (const FaultNote* fault : evidence.world.faults_of(encoder_id(key.log->owner.encoder))) {
-      const bool is_pause = fault->kind == FaultKind::kPause || fault->kind == FaultKind::kStall;
+      const bool is_pause = pauses(*fault) || fault->kind == FaultKind::kStall;
       if (is_pause && key.made < fault->until && fault->until != kForever &&
           fault->from + evidence.clock_error < accepted) {
         makings.push_back({fault->until, &key});
@@ -108,8 +108,7 @@ void judge_common_age(const Evidence& evidence, Findings& findings) {
   std::set<std::uint32_t> lost_encoders;
   for (const FaultNote* fault : evidence.world.all_server_faults) {
     // A server that is lost for good is no longer one of the fleet's, unless it was the last encoder.
-    const bool is_lost =
-        fault->until == kForever && (fault->kind == FaultKind::kKill || fault->kind == FaultKind::kPause);
+    const bool is_lost = fault->until == kForever && (fault->kind == FaultKind::kKill || pauses(*fault));
     if (is_lost && fault->target == FaultTarget::kEncoder) {
       lost_encoders.insert(fault->id);
     }

@@ -69,7 +69,7 @@ void sort_runs(std::vector<MadeRun>& runs) {
 // What cannot be placed until every log has been read.
 struct Stream::Reading {
   std::vector<MadeRun> runs;
-  std::vector<std::pair<const StoredLog*, StampedEvent>> join_keys;
+  std::vector<std::pair<const StoredLog*, StampedEvent>> copies;
   std::vector<std::pair<Event, Declaration>> declarations;
   // Two encoders that both think they lead take the same captures, which a chain pays for once.
   std::set<std::pair<Epoch, std::uint32_t>> captures;
@@ -89,8 +89,8 @@ Stream::Stream(const Records& records, Findings& findings) {
   }
   lay_out(reading, findings);
   link_frames();
-  for (const auto& [log, made] : reading.join_keys) {
-    add_join_key(*log, made, findings);
+  for (const auto& [log, made] : reading.copies) {
+    add_copy(*log, made, findings);
   }
   add_declarations(reading, findings);
   std::ranges::stable_sort(keys, {}, &Key::made);
@@ -123,8 +123,9 @@ void Stream::read(const StoredLog& log, Reading& reading) {
       if (reading.captures.emplace(event.epoch, capture_of(event.frame)).second) {
         chain_.add(at - Duration{event.count}, event.bytes);
       }
-    } else if (event.kind == EventKind::kMade && event.frame_kind == FrameKind::kJoinKey) {
-      reading.join_keys.emplace_back(&log, stamped);
+    } else if (event.kind == EventKind::kCheckpointed ||
+               (event.kind == EventKind::kMade && event.frame_kind == FrameKind::kJoinKey)) {
+      reading.copies.emplace_back(&log, stamped);
     } else if (event.kind == EventKind::kMade) {
       const auto capture = captured.find({event.epoch, event.frame});
       if (capture == captured.end()) {
@@ -200,15 +201,18 @@ void Stream::link_frames() {
   }
 }
 
-void Stream::add_join_key(const StoredLog& log, const StampedEvent& made, Findings& findings) {
+void Stream::add_copy(const StoredLog& log, const StampedEvent& made, Findings& findings) {
   const FrameIndex index = find(made.event);
-  keys.push_back({.made = made.at, .frame = index, .is_join_key = true, .log = &log});
+  const bool is_checkpoint = made.event.kind == EventKind::kCheckpointed;
+  if (!is_checkpoint) keys.push_back({.made = made.at, .frame = index, .is_join_key = true, .log = &log});
   if (index == kNoFrame || frames[index].checksum != made.event.checksum) {
-    findings.add(Rule::kMismatch, made.at, "the join key of frame {} does not hold that frame's picture",
-                 made.event.frame);
-    return;
+    findings.add(Rule::kMismatch, made.at, "the {} of frame {} does not hold that frame's picture",
+                 is_checkpoint ? "checkpoint" : "join key", made.event.frame);
+  } else if (is_checkpoint) {
+    frames[index].has_checkpoint = true;
+  } else {
+    frames[index].join_key_bytes = std::max(made.event.bytes, 1U);
   }
-  frames[index].join_key_bytes = std::max(made.event.bytes, 1U);
 }
 
 void Stream::add_declarations(Reading& reading, Findings& findings) {

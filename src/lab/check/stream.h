@@ -29,6 +29,7 @@ struct Frame {
   TrueTime made{};
   std::uint32_t bytes = 0;
   std::uint32_t join_key_bytes = 0;  // zero if no join key holds its picture
+  bool has_checkpoint = false;
   bool starts_run = false;
 };
 
@@ -93,7 +94,7 @@ class Stream {
   void read(const StoredLog& log, Reading& reading);
   void lay_out(Reading& reading, Findings& findings);
   void link_frames();
-  void add_join_key(const StoredLog& log, const StampedEvent& made, Findings& findings);
+  void add_copy(const StoredLog& log, const StampedEvent& made, Findings& findings);
   void add_declarations(Reading& reading, Findings& findings);
 
   std::multimap<std::pair<Epoch, Term>, std::uint32_t> runs_by_term_;

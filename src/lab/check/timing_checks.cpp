@@ -22,8 +22,19 @@ bool is_late(const Watch& watch, TimeSpan wait) {
   return returns_from != kForever && overdue_return(watch, wait, returns_from) > Duration{};
 }
 
+bool is_slow(const Block* block) {
+  return block->fault->kind == FaultKind::kSlow;
+}
+
+// A slow server excuses no eviction.
 bool was_blocked_lately(const Watch& watch, TrueTime at) {
-  return !watch.touching({at - kSettled, at + 1us}).empty();
+  return !std::ranges::all_of(watch.touching({at - kSettled, at + 1us}), is_slow);
+}
+
+bool excuses_refusal(const Watch& watch, const Gap& gap) {
+  std::vector<const Block*> touched = watch.touching(gap.span);
+  return gap.is_return() &&
+         (std::erase_if(touched, is_slow) == 0 || watch.return_start(touched, gap.span) != kForever);
 }
 
 // Whether the relay seats anyone else at about that time, or has no other seat to give and is not draining.
@@ -72,6 +83,9 @@ void judge_gaps(const Watch& watch, Findings& findings) {
     const Gap& gap = watch.gaps[index];
     const TrueTime refused = watch.first_told_no(gap.span);
     findings.looked_at(gap.is_return() ? Check::kReturn : Check::kRecovery);
+    if (refused != kForever && !excuses_refusal(watch, gap)) {
+      findings.add(Rule::kEvicted, refused, "a viewer was evicted: {}", watch.describe_gap(index));
+    }
     if (gap.is_return()) {
       const TimeSpan wait = watch.up_to_refusal(gap.span);
       if (const Duration overdue = overdue_return(watch, gap); overdue > Duration{}) {
@@ -84,9 +98,6 @@ void judge_gaps(const Watch& watch, Findings& findings) {
     if (gap.net > kMaxNetGap + (gap.is_touched ? watch.evidence.clock_error : Duration{})) {
       findings.add(Rule::kGap, gap.span.from, "a net gap of {} ms: {}", whole_ms(gap.net),
                    watch.describe_gap(index));
-    }
-    if (refused != kForever) {
-      findings.add(Rule::kEvicted, refused, "a viewer was evicted: {}", watch.describe_gap(index));
     }
   }
 }

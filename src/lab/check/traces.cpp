@@ -106,8 +106,10 @@ class LogScan {
         out_.sent_away.emplace_back(event.viewer, at);
         break;
       case EventKind::kPromoted:
-        trace_of(event).memberships.push_back(
-            {.session = &session_of(at, event), .first_view = event.view, .span = {at, kForever}});
+        trace_of(event).memberships.push_back({.session = &session_of(at, event),
+                                               .section = event.count,
+                                               .first_view = event.view,
+                                               .span = {at, kForever}});
         break;
       case EventKind::kDemoted:
         take_demotion(at, event);
@@ -137,7 +139,9 @@ class LogScan {
       Session& last = session_of(at, event);
       (last.is_detached ? add_session(at, event) : last).parent = event.relay;
     } else if (event.kind == EventKind::kDetached) {
-      take_detachment(at, session_of(at, event));
+      take_detachment(at, event);
+    } else if (event.kind == EventKind::kCited && report_ != nullptr && event.count != 0) {
+      report_->other_views[event.count] = event.view;
     } else if (event.kind == EventKind::kCited && report_ != nullptr) {
       report_->cited.push_back({event.session, event.report});
     } else if (event.kind == EventKind::kReportSent) {
@@ -219,12 +223,16 @@ class LogScan {
     }
   }
 
-  void take_detachment(TrueTime at, Session& session) {
-    session.is_detached = true;
-    session.ended = std::min(session.ended, at);
+  // Another worker's section keeps its members until it has heard.
+  void take_detachment(TrueTime at, const Event& event) {
+    Session& session = session_of(at, event);
+    if (event.count == 0) {
+      session.is_detached = true;
+      session.ended = std::min(session.ended, at);
+    }
     for (auto& [viewer, trace] : out_.traces) {
       for (Membership& membership : trace.memberships) {
-        if (membership.session == &session) {
+        if (membership.session == &session && membership.section == event.count) {
           membership.span.until = std::min(membership.span.until, at);
         }
       }
@@ -249,6 +257,12 @@ class LogScan {
   // Only the encoder's word makes a frame a key.
   FrameIndex frame_as_made(Rule rule, TrueTime at, const Event& event) {
     const FrameIndex index = context_.stream.find(event);
+    if (event.frame_kind == FrameKind::kCheckpoint) {
+      findings_.add(Rule::kKeySpacing, at,
+                    "{}: {} the checkpoint of frame {}, which is thus a key with no turn",
+                    context_.world.name_of(event.viewer), event_name(event.kind), event.frame);
+      return kNoFrame;
+    }
     if (index != kNoFrame) {
       const Frame& frame = context_.stream.frames[index];
       if (event.kind == EventKind::kDisplayed ||

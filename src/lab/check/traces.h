@@ -2,6 +2,7 @@
 
 #include <limits>
 #include <map>
+#include <optional>
 #include <set>
 #include <unordered_map>
 #include <vector>
@@ -50,6 +51,7 @@ struct Membership {
   static constexpr std::uint32_t kNoView = std::numeric_limits<std::uint32_t>::max();
 
   const Session* session = nullptr;
+  std::uint32_t section = 0;  // each numbers its own views
   std::uint32_t first_view = 0;
   std::uint32_t end_view = kNoView;
   TimeSpan span;
@@ -74,13 +76,25 @@ struct SentReport {
   std::uint32_t view = 0;
   TrueTime heard = kForever;
   std::vector<Citation> cited;
+  std::map<std::uint32_t, std::uint32_t> other_views;  // by section, of those that it counts
+
+  [[nodiscard]] std::optional<std::uint32_t> view_of(std::uint32_t section) const {
+    if (section == 0) return view;
+    const auto found = other_views.find(section);
+    return found == other_views.end() ? std::nullopt : std::optional(found->second);
+  }
 };
 
-// A declaration that counts the members of one view.
+// A declaration that counts the members of one report.
 struct Counting {
   std::uint32_t declaration = 0;
-  std::uint32_t view = 0;
+  const SentReport* report = nullptr;
   Duration round_trip{};  // from the encoder to the relay
+
+  [[nodiscard]] bool counts(const Membership& membership) const {
+    const std::optional<std::uint32_t> view = report->view_of(membership.section);
+    return view && *view >= membership.first_view && *view < membership.end_view;
+  }
 };
 
 struct Session {

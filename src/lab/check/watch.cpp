@@ -353,7 +353,7 @@ void Watch::find_blocks() {
   };
   const TimeSpan always{-kForever, until};
   for (const FaultNote* fault : subject.described == nullptr ? Faults{} : subject.described->faults) {
-    if (check::blocks(fault->kind)) {
+    if (check::blocks(*fault)) {
       add({span_of(*fault), fault}, always);
     }
   }

@@ -48,7 +48,7 @@ void file(World& world, const FaultNote& note) {
   }
   if (note.target == FaultTarget::kViewer) {
     world.viewers[note.id].faults.push_back(&note);
-  } else if (blocks(note.kind)) {
+  } else if (blocks(note)) {
     world.server_faults[note.target == FaultTarget::kEncoder ? encoder_id(note.id) : RelayId{note.id}]
         .push_back(&note);
     world.all_server_faults.push_back(&note);
@@ -79,8 +79,14 @@ Duration between_sites(const World& world, RelayId one, RelayId other) {
 
 }  // namespace
 
-bool blocks(FaultKind kind) {
+bool blocks(const FaultNote& fault) {
+  const FaultKind kind = fault.kind;
+  if (kind == FaultKind::kSlow) return fault.share < 0.5;
   return kind != FaultKind::kClock && kind != FaultKind::kReplay && kind != FaultKind::kGroupRate;
+}
+
+bool pauses(const FaultNote& fault) {
+  return fault.kind == FaultKind::kPause || (fault.kind == FaultKind::kSlow && fault.share == 0);
 }
 
 bool has_peer(const FaultNote& fault, RelayId server) {

@@ -50,7 +50,9 @@ struct World {
   std::optional<std::uint64_t> server_sent_bytes;
 };
 
-bool blocks(FaultKind kind);
+bool blocks(const FaultNote& fault);
+// A pause, or a `slow` that leaves no time at all.
+bool pauses(const FaultNote& fault);
 // Whether it is a partition that has that server, or that viewer, on its other side.
 bool has_peer(const FaultNote& fault, RelayId server);
 bool parts_from(const FaultNote& fault, const ViewerNote* viewer);

@@ -3,9 +3,11 @@
 #include <fmt/core.h>
 
 #include <ostream>
+#include <span>
 
 #include "lab/demo/fleet_page.h"
 #include "lab/swarm/interrupt.h"
+#include "service/admin/finding.h"
 
 namespace holdfast::inline lab {
 
@@ -13,15 +15,27 @@ void run_demo(const DemoOptions& options, std::ostream& out) {
   catch_interrupts();
   Stage stage(options);
   const DemoFleetPage fleet_page(stage);
-  out << fmt::format(
-             "Holdfast is running on this machine: an encoder{}, {} relay{} and {} simulated viewer{}.\n\n",
-             stage.has_standby() ? ", a standby" : "", options.relays, options.relays == 1 ? "" : "s",
-             options.viewers, options.viewers == 1 ? "" : "s")
-      << fmt::format("  Watch       http://{}/\n", stage.page_address())
+  const DemoLecture& main = stage.lectures().front();
+  const auto link = [&](const DemoLecture& lecture) {
+    return fmt::format("http://{}/{}{}", stage.page_address(),
+                       lecture.ticket.empty() ? "" : "#ticket=", lecture.ticket);
+  };
+  std::uint32_t viewers = 0;
+  for (const DemoLecture& lecture : stage.lectures()) viewers += lecture.viewers;
+  out << fmt::format("Holdfast is running on this machine: {}, {}, {} and {}.\n\n", stage.studio().describe(),
+                     count_of(options.relays, "relay"), count_of(stage.lectures().size(), "lecture"),
+                     count_of(viewers, "simulated viewer"))
+      << fmt::format("  Watch       {}\n\n", link(main))
       << fmt::format("  Fleet page  http://127.0.0.1:{}/  (add loss, kill a relay or the encoder)\n\n",
-                     fleet_page.port())
-      << "Ctrl-C stops it all.\n"
-      << std::flush;
+                     fleet_page.port());
+  for (const DemoLecture& lecture : std::span(stage.lectures()).subspan(1)) {
+    out << fmt::format("  {:<11} {}\n\n", "Or " + lecture.stream, link(lecture));
+    if (!lecture.presenter_page.empty()) out << fmt::format("  Present it  {}\n\n", lecture.presenter_page);
+  }
+  if (main.is_recorded) out << "  The first lecture is recorded, so its player can rewind.\n";
+  if (!main.caption_token.empty())
+    out << fmt::format("  The first lecture's caption token is {}\n\n", main.caption_token);
+  out << "Ctrl-C stops it all.\n" << std::flush;
   for (; interrupt() == 0; std::this_thread::sleep_for(Stage::kTick)) stage.tend();
 }
 

@@ -18,7 +18,7 @@ struct DemoOptions {
   std::uint16_t port = 0;  // of the page; zero picks a free one
 };
 
-// Runs encoders, relays and simulated viewers on loopback, and says on `out` where to watch. It returns
+// Runs a campus and simulated viewers on loopback, and says on `out` where to watch. It returns
 // after SIGINT, SIGTERM or SIGHUP, and leaves no process behind however it ends.
 void run_demo(const DemoOptions& options, std::ostream& out);
 

@@ -14,7 +14,7 @@ struct AudiencePlan {
 // Simulated viewers on links that lose 1%, 3% and 8%, spread over the relays.
 class DemoAudience {
  public:
-  DemoAudience(const std::vector<std::string>& relays, const AudiencePlan& plan);
+  DemoAudience(const std::vector<std::string>& relays, const std::string& ticket, const AudiencePlan& plan);
 
   // False if nobody is watching.
   bool stall_one(Duration length);

@@ -5,7 +5,7 @@
 #include <nlohmann/json.hpp>
 
 #include "service/admin/guard.h"
-#include "service/console/http_client.h"
+#include "service/fetch/http_client.h"
 
 namespace holdfast::inline lab {
 namespace {
@@ -13,7 +13,7 @@ namespace {
 struct Button {
   std::string_view name;
   std::string_view label;
-  std::string (Stage::*act)();
+  std::string (Stage::*act)(const std::string& stream);
 };
 
 constexpr std::array<Button, 7> kButtons{{{"add-loss", "Add loss", &Stage::add_loss},
@@ -35,36 +35,41 @@ std::string DemoFleetPage::dress(const std::string& status_text) {
   nlohmann::json status = nlohmann::json::parse(status_text);
   for (const Button& button : kButtons)
     status["controls"].push_back({{"name", button.name}, {"label", button.label}});
+  if (status["role"] != "encoder") return status.dump();
   const int teller = status["encoder"]["id"];
   for (const char* name : {"anchors", "keys", "freezes", "refusals"}) {
-    Total& total = totals_[name];
+    Total& total = totals_[{status["stream"], name}];
     const std::uint64_t told = status[name];
-    if (teller == teller_) total.shown += told < total.last_told ? told : told - total.last_told;
-    total = {std::max(total.shown, told), told};
+    if (teller == total.teller) total.shown += told < total.last_told ? told : told - total.last_told;
+    total = {std::max(total.shown, told), told, teller};
     status[name] = total.shown;
   }
-  teller_ = teller;
   return status.dump();
 }
 
 HttpResponse DemoFleetPage::handle(const HttpRequest& request) {
   if (request.method != "GET") {
+    const std::vector<DemoLecture>& lectures = stage_.lectures();
+    const auto named = std::ranges::find(lectures, request.query("stream"), &DemoLecture::stream);
     for (const Button& button : kButtons) {
-      if (request.path() == std::string("/control/").append(button.name))
-        return {.body = (stage_.*button.act)() + '\n'};
+      if (request.path() == std::string("/control/").append(button.name)) {
+        return {.body = (stage_.*button.act)((named == lectures.end() ? lectures.front() : *named).stream) +
+                        '\n'};
+      }
     }
     return {.status = 404, .body = "no such button\n"};
   }
   if (!request.path().starts_with('/')) return {.status = 404, .body = "no such page\n"};
-  const auto reply = fetch({.url = stage_.leaders_admin_url().append(request.path())});
+  const auto reply = fetch({.url = stage_.studio().admin_url() + request.target});
   if (!reply) {
-    return {.status = 502,
-            .content_type = "text/html; charset=utf-8",
-            .body = R"(<!doctype html><meta http-equiv="refresh" content="1">No encoder is running.)"};
+    return {
+        .status = 502,
+        .content_type = "text/html; charset=utf-8",
+        .body = R"(<!doctype html><meta http-equiv="refresh" content="1">The page's server is not running.)"};
   }
   return {.status = static_cast<int>(reply->status),
           .content_type = reply->content_type,
-          .body = request.path() == "/status" ? dress(reply->body) : reply->body};
+          .body = request.path() == "/status" && reply->status == 200 ? dress(reply->body) : reply->body};
 }
 
 }  // namespace holdfast::inline lab

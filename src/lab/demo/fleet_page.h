@@ -7,8 +7,7 @@
 
 namespace holdfast::inline lab {
 
-// Shows the fleet page of whichever encoder leads, with buttons that act on the stage. So the page outlives
-// any encoder that its buttons kill.
+// Shows the fleet page, with buttons that act on the stage.
 class DemoFleetPage {
  public:
   explicit DemoFleetPage(Stage& stage);
@@ -23,11 +22,11 @@ class DemoFleetPage {
   struct Total {
     std::uint64_t shown = 0;
     std::uint64_t last_told = 0;
+    int teller = 0;  // the encoder that was last asked
   };
 
   Stage& stage_;
-  std::map<std::string, Total> totals_;
-  int teller_ = 0;  // the encoder that was last asked
+  std::map<std::pair<std::string, std::string>, Total> totals_;  // by stream and name
   HttpServer server_;
 };
 

@@ -19,7 +19,7 @@ struct EventRule {
 };
 
 // In the order of Disruption.
-constexpr std::array<EventRule, 17> kRules{{
+constexpr std::array<EventRule, 18> kRules{{
     {"outage", ActsOn::kViewers, Length::kRequired, {"direction"}},
     {"rate", ActsOn::kViewers, Length::kRequired, {"mbps"}},
     {"bloat", ActsOn::kViewers, Length::kRequired, {"direction", "delay_ms"}},
@@ -36,6 +36,7 @@ constexpr std::array<EventRule, 17> kRules{{
     {"replay", ActsOn::kAnything, Length::kRequired, {"direction", "delay_ms"}},
     {"clock", ActsOn::kAnything, Length::kOptional, {"step_ms", "drift_ppm"}},
     {"source", ActsOn::kServers, Length::kRequired, {"state"}},
+    {"slow", ActsOn::kServers, Length::kRequired, {"share"}},
     {"drain", ActsOn::kServers, Length::kNone, {}},
 }};
 
@@ -161,6 +162,9 @@ void read_details(const Field& field, const Scenario& scenario, FaultSpec& event
       event.source = static_cast<SourceFault>(field["state"].choice({"lost", "still", "ended"}));
       if (event.who.kind != Kind::kEncoder && event.who.kind != Kind::kStandby)
         field["who"].refuse("source acts only on encoders");
+      break;
+    case Disruption::kSlow:
+      event.share = field["share"].range({0, 1});
       break;
     case Disruption::kDrain:
       if (event.who.kind == Kind::kEncoder || event.who.kind == Kind::kStandby)

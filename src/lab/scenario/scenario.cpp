@@ -9,6 +9,7 @@
 
 #include "core/base/load.h"
 #include "core/base/terms.h"
+#include "core/base/tight_booking.h"
 #include "lab/scenario/sections.h"
 
 namespace holdfast::inline lab {
@@ -49,13 +50,25 @@ void read_stream(const Field& field, const std::vector<SiteSpec>& sites, auto& o
     return std::ranges::all_of(
         sites, [&](const SiteSpec& site) { return link_seats(site.egress_mbps, mbps, site.max_viewers); });
   });
+  owner.states_cap = cap.has_value();
   owner.playout_ms.reset();
   if (const auto delay = field.find("playout_ms"))
     owner.playout_ms = static_cast<std::uint32_t>(delay->number({0, kMaxPlayoutMs}));
 }
 
+// Its viewers are the class, and would fill the links if the largest relay were lost.
+bool is_tightly_booked(const Scenario& scenario) {
+  double egress_mbps = 0;
+  for (const SiteSpec& site : scenario.sites) egress_mbps += site.egress_mbps * site.relays.size();
+  egress_mbps -= std::ranges::max_element(scenario.sites, {}, &SiteSpec::egress_mbps)->egress_mbps;
+  std::uint32_t viewers = 0;
+  for (const CohortSpec& cohort : scenario.cohorts) viewers += cohort.count;
+  return scenario.max_mbps == kLeastDefaultMbps && !link_seats(egress_mbps, kLeastDefaultMbps, viewers);
+}
+
 LectureSpec top_lecture(const Scenario& scenario) {
-  return {"lecture", scenario.encoders, scenario.stream, scenario.max_mbps, scenario.playout_ms};
+  return {"lecture",         scenario.encoders,   scenario.stream,
+          scenario.max_mbps, scenario.playout_ms, scenario.states_cap};
 }
 
 template <typename Named>
@@ -86,12 +99,18 @@ LectureSpec read_lecture(const Field& field, const Scenario& scenario) {
 }
 
 SiteSpec read_site(const Field& field, const std::vector<SiteSpec>& earlier) {
-  field.allow({"name", "relays", "core_rtt_ms", "core_loss_pct", "max_viewers", "egress_mbps", "threads"});
+  field.allow({"name", "relays", "core_rtt_ms", "core_loss_pct", "max_viewers", "egress_mbps", "threads",
+               "cores", "uplink"});
   SiteSpec site{read_new_name(field["name"], earlier),     read_relay_span(field["relays"]),
                 field["core_rtt_ms"].range(kMilliseconds), field["core_loss_pct"].range(kPercent),
                 field["max_viewers"].whole({0, 1e9}),      field["egress_mbps"].number(kMbps)};
   if (site.name.size() > kMaxNameBytes) field["name"].refuse(fmt::format("is over {} bytes", kMaxNameBytes));
   if (const auto threads = field.find("threads")) site.threads = threads->whole({1, kMaxRelayThreads});
+  if (const auto cores = field.find("cores")) site.cores = cores->number({0.01, kMaxRelayThreads});
+  if (const auto uplink = field.find("uplink")) {
+    uplink->allow({"mbps", "queue_ms"});
+    site.uplink = {(*uplink)["mbps"].number(kMbps), (*uplink)["queue_ms"].number(kMilliseconds)};
+  }
   std::uint32_t relays = site.relays.size();
   for (const SiteSpec& other : earlier) {
     if (site.relays.first <= other.relays.last && other.relays.first <= site.relays.last) {
@@ -243,6 +262,9 @@ Scenario parse_scenario(std::string_view text) {
   for (const Field& cohort : top["cohorts"].items(0, kMaxCohorts)) {
     scenario.cohorts.push_back(read_cohort(cohort, scenario));
   }
+  if (!top.find("lectures") && !top["stream"].find("max_mbps") && !scenario.playout_ms &&
+      is_tightly_booked(scenario))
+    scenario.playout_ms = kTightPlayout / 1ms;
   for (const Field& event : top.optional_items("events", kMaxListEntries)) {
     scenario.events.push_back(read_event(event, scenario));
   }

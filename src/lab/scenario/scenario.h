@@ -51,6 +51,11 @@ struct EncoderLinkSpec {
   LossSpec loss;
 };
 
+struct UplinkSpec {
+  double mbps = 0;
+  double queue_ms = 0;
+};
+
 struct SiteSpec {
   std::string name;
   RelaySpan relays;
@@ -59,6 +64,8 @@ struct SiteSpec {
   std::uint32_t max_viewers = 0;
   double egress_mbps = 0;
   std::optional<std::uint32_t> threads;
+  std::optional<double> cores;  // of each relay
+  std::optional<UplinkSpec> uplink;
 };
 
 struct LectureSpec {
@@ -67,6 +74,7 @@ struct LectureSpec {
   ScreenModel stream;
   double max_mbps = kDefaultMaxMbps;  // the operator's cap on the stream
   std::optional<std::uint32_t> playout_ms;
+  bool states_cap = false;        // or else control chooses that of a named lecture
   std::uint32_t first_frame = 0;  // of its looping phases
   double from_s = 0;
   std::optional<double> to_s;
@@ -105,6 +113,7 @@ struct LinkSpec {
   Range duplicate_pct;
   Range mtu_bytes = 1500;
   bool udp_blocked = false;
+  double udp_mbps = 0;  // of a policer on the way down, if there is one
   std::vector<BreakSpec> breaks;
 };
 
@@ -154,6 +163,7 @@ enum class Disruption : std::uint8_t {
   kReplay,
   kClock,
   kSource,
+  kSlow,
   kDrain,
 };
 
@@ -218,6 +228,7 @@ struct FaultSpec {
   Range loss_pct;
   Range step_ms;
   Range drift_ppm;
+  Range share;
 };
 
 struct ChecksSpec {
@@ -246,6 +257,7 @@ struct Scenario {
   ScreenModel stream;
   double max_mbps = kDefaultMaxMbps;  // the operator's cap on the stream
   std::optional<std::uint32_t> playout_ms;
+  bool states_cap = false;
   std::vector<LectureSpec> lectures;  // none if the fields above describe the only one
   EncoderLinkSpec encoder_link;
   std::vector<SiteSpec> sites;  // their relay ids never overlap, and may leave holes

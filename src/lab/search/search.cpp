@@ -18,10 +18,12 @@
 #include "lab/search/failure_tally.h"
 #include "lab/search/masked_events.h"
 #include "lab/search/one_fault.h"
+#include "lab/search/other_lectures.h"
 #include "lab/search/random_events.h"
 #include "lab/search/random_fleet.h"
 #include "lab/search/relay_upkeep.h"
 #include "lab/search/shrink.h"
+#include "lab/search/slow_events.h"
 #include "lab/search/source_events.h"
 #include "lab/search/split_events.h"
 #include "lab/sim/simulation.h"
@@ -80,6 +82,8 @@ search::Json random_scenario(const SearchOptions& options, std::uint64_t seed,
   }
   if (options.wide && !shape.is_masked) search::add_relay_upkeep(search::Dice{Random(seed).fork(3)}, json);
   if (options.wide && !shape.is_masked) search::add_source_events(search::Dice{Random(seed).fork(2)}, json);
+  if (options.slow && !shape.is_masked) search::add_slow_events(search::Dice{Random(seed).fork(45)}, json);
+  if (options.lectures) search::add_other_lectures(search::Dice{Random(seed).fork(9)}, json);
   search::leave_time_to_settle(json);
   return json;
 }
@@ -112,6 +116,8 @@ std::string replay_command(const SearchOptions& options, std::uint64_t seed) {
     if (given) command += fmt::format(" --{}{}", *given ? "" : "no-", name);
   }
   if (options.wide) command += " --wide";
+  if (options.slow) command += " --slow";
+  if (options.lectures) command += " --lectures";
   if (options.one_fault) command += " --one-fault";
   if (options.safety_only) command += " --safety-only";
   return fmt::format("search --first {} --seeds 1 --write . --shrink{}", seed, command);

@@ -22,6 +22,8 @@ struct SearchOptions {
   std::filesystem::path folder;  // if given, takes the scenario of each seed that fails
   bool shrink = false;           // and that scenario is cut down to what the failure needs
   bool wide = false;       // each seed also draws sources that fail, drains and relays' own certificates
+  bool slow = false;       // each seed also has relays with little CPU, and servers that slow down
+  bool lectures = false;   // and other lectures that come and go, on relays with worker threads
   bool one_fault = false;  // each seed plays one everyday fault in a fixed fleet, and draws none of the rest
   // Each is drawn from the seed unless it is given.
   std::optional<int> encoders;

@@ -1,2 +1,2 @@
-holdfast_library(holdfast_world holdfast_check holdfast_host)
+holdfast_library(holdfast_world holdfast_check holdfast_host holdfast_carriage holdfast_steering)
 target_link_libraries(holdfast_sim PRIVATE holdfast_encoder holdfast_lab_viewer holdfast_quic Threads::Threads)

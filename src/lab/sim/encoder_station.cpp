@@ -51,19 +51,51 @@ void EncoderStation::start(std::uint64_t seed, Recorder& log) {
   const Duration shown_before = Duration{1s} * lecture_.first_frame / lecture_.stream.fps;
   source_.emplace(lecture_.stream, world.content_seed(self().lecture()), own_now(),
                   shown_before + now() - lecture_.from);
+  core_.emplace(own_now(), config_for(seed), *source_, port_, static_cast<Recorder&>(*this));
+  follow_bulletin();
+}
+
+EncoderConfig EncoderStation::config_for(std::uint64_t seed) const {
   EncoderConfig config{
       .seed = seed, .stream = lecture_.name, .max_mbps = lecture_.max_mbps, .index = self().slot()};
-  if (lecture_.playout_ms) config.playout = *lecture_.playout_ms * 1ms;
-  if (lecture_.encoders == 2) {
+  if (setting().world.names_lectures()) {
+    const Bulletin& known =
+        *(bulletin()->lectures.contains(lecture_.id) ? bulletin() : setting().first_bulletin);
+    const OpenLecture& open = known.lectures.at(lecture_.id);
+    config.max_mbps = open.plan.max_kbps / 1000.0;
+    if (open.playout_ms != 0) config.playout = open.playout_ms * 1ms;
+    config.is_replaceable = true;
+    config.peer = open.plan.encoders.at(1 - config.index).address;
+    config.voters.assign(open.plan.voters.begin(), open.plan.voters.end());
+  } else if (lecture_.encoders == 2) {
     config.peer = address_of(Party::encoder(1 - config.index, self().lecture()));
     config.voters = setting().timetable[self().lecture()].placement.voters;
   }
-  core_.emplace(own_now(), config, *source_, port_, static_cast<Recorder&>(*this));
+  if (lecture_.playout_ms) config.playout = *lecture_.playout_ms * 1ms;
+  return config;
+}
+
+void EncoderStation::follow_bulletin() {
+  const auto open = bulletin()->lectures.find(lecture_.id);
+  if (open == bulletin()->lectures.end()) return;
+  const LecturePlan& plan = open->second.plan;
+  core_->set_voters(plan.round());
+  followed_revision_ = plan.revision;
+}
+
+std::optional<HostReport> EncoderStation::report(TrueTime /*at*/) const {
+  return HostReport{
+      .offer = {.id = agent_of(self())},
+      .encoders = {{.lecture = lecture_.id, .slot = self().slot(), .revision = followed_revision_}},
+      .life = 1,
+      .revision = bulletin()->revision,
+      .kept = bulletin()->revision};
 }
 
 void EncoderStation::stop() {
   core_.reset();
   source_.reset();
+  followed_revision_ = 0;
 }
 
 void EncoderStation::handle(const Packet& packet) {

@@ -17,6 +17,8 @@ class EncoderStation final : public ServerStation, ServerPort, Recorder {
 
   void run(TrueTime horizon) override;
   void apply(const Fault& fault);
+  // That of its agent.
+  [[nodiscard]] std::optional<HostReport> report(TrueTime at) const override;
   // When the key frames since the last call were made.
   std::vector<TrueTime> take_key_frames() { return std::exchange(key_frames_, {}); }
   [[nodiscard]] TrueTime last_made() const { return last_made_; }
@@ -26,6 +28,7 @@ class EncoderStation final : public ServerStation, ServerPort, Recorder {
  private:
   void start(std::uint64_t seed, Recorder& log) override;
   void stop() override;
+  void follow_bulletin() override;
   void handle(const Packet& packet) override;
   TrueTime poll() override;
   void send_to_server(const Address& to, ByteView head, ByteView body) override {
@@ -35,6 +38,7 @@ class EncoderStation final : public ServerStation, ServerPort, Recorder {
   [[nodiscard]] bool is_retired() const override { return now() >= retires_at_; }
 
   void update_source();
+  [[nodiscard]] EncoderConfig config_for(std::uint64_t seed) const;
 
   const Lecture& lecture_;
   TrueTime retires_at_;
@@ -47,6 +51,7 @@ class EncoderStation final : public ServerStation, ServerPort, Recorder {
   std::vector<TrueTime> key_frames_;
   TrueTime started_at_{};
   TrueTime last_made_{};
+  std::uint64_t followed_revision_ = 0;
   std::chrono::nanoseconds busy_{};
 };
 

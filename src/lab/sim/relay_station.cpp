@@ -8,6 +8,8 @@
 namespace holdfast::inline lab::sim {
 namespace {
 
+constexpr Duration kHousekeepingPeriod = 250ms;
+
 std::uint64_t key_of(const Packet& from_viewer) {
   return (std::uint64_t{from_viewer.from.index} << 32) | from_viewer.connection;
 }
@@ -50,20 +52,25 @@ class RelayStation::Connection final : public EndpointHost {
   BodyCache& bodies() override { return station_.bodies(); }
 
   void on_opened() override {
+    // A relay that has lost its bulletin answers that it is behind, which is no refusal.
+    is_turned_away = station_.setting().world.names_lectures() && station_.bulletin()->revision == 0;
+    if (is_turned_away) return;
     known_to_core = true;
     // The request that opens a connection names the lecture.
     const World& world = station_.setting().world;
-    station_.core_->on_viewer_opened(station_.own_now(), world.lectures()[world.viewers()[viewer].lecture].id,
-                                     ConnectionId{id}, tcp ? Carrier::kWebSocket : Carrier::kWebTransport);
+    const LectureId lecture = world.lectures()[world.viewers()[viewer].lecture].id;
+    station_.on_wanted(lecture);
+    station_.crew_->on_viewer_opened(station_.own_now(), lecture, TabKey{viewer + 1}, ConnectionId{id},
+                                     tcp ? Carrier::kWebSocket : Carrier::kWebTransport);
   }
 
   void on_message(ByteView message) override {
-    if (known_to_core) station_.core_->on_viewer_message(station_.own_now(), ConnectionId{id}, message);
+    if (known_to_core) station_.crew_->on_viewer_message(station_.own_now(), ConnectionId{id}, message);
   }
 
   void on_closed() override {
     if (std::exchange(known_to_core, false))
-      station_.core_->on_viewer_closed(station_.own_now(), ConnectionId{id});
+      station_.crew_->on_viewer_closed(station_.own_now(), ConnectionId{id});
   }
 
   const std::uint32_t id;
@@ -72,6 +79,7 @@ class RelayStation::Connection final : public EndpointHost {
   const std::uint16_t first_address;
   const bool tcp;
   bool known_to_core = false;
+  bool is_turned_away = false;
   TrueTime scheduled = kForever;
   std::uint64_t sent_bytes = 0;
   const std::unique_ptr<Endpoint> endpoint;
@@ -99,10 +107,22 @@ RelayWork RelayStation::work(TrueTime at) const {
   return {status.children, status.own.members + status.own.guests};
 }
 
+std::optional<HostReport> RelayStation::report(TrueTime at) const {
+  if (!runs_at(at)) return std::nullopt;
+  HostReport report{.offer = setting().first_bulletin->hosts.at(host_of(id_)).offer,
+                    .is_draining = core_->drain().has_begun(),
+                    .carried = core_->carried(),
+                    .life = life(),
+                    .revision = bulletin()->revision,
+                    .kept = bulletin()->revision,
+                    .clock_ms = static_cast<std::uint64_t>(clock().wall(at).time_since_epoch() / 1ms)};
+  report.offer.contact = contact_of(id_, certificate_);
+  return report;
+}
+
 void RelayStation::start(std::uint64_t seed, Recorder& log) {
   const RelayPlan& plan = setting().world.relay(id_);
-  const bool makes_certificate = setting().world.scenario().own_certificates;
-  if (makes_certificate) certificate_ = certificate_ % UINT8_MAX + 1;
+  if (setting().world.scenario().own_certificates) certificate_ = certificate_ % UINT8_MAX + 1;
   only_log_ = &log;
   RelayConfig config{.seed = seed,
                      .id = id_,
@@ -110,46 +130,78 @@ void RelayStation::start(std::uint64_t seed, Recorder& log) {
                      .contact = contact_of(id_, certificate_),
                      .max_viewers = plan.max_viewers,
                      .egress_mbps = plan.egress_mbps};
-  for (const RelayPlan& each : setting().world.relays())
-    config.listed.push_back({each.id, setting().world.scenario().sites[each.site].name, contact_of(each.id)});
-  if (makes_certificate) {
-    for (ListedContact& each : config.listed) each.contact.erase(each.contact.find('#'));
+  for (const RelayPlan& each : setting().world.relays()) {
+    config.listed.push_back({each.id, setting().world.scenario().sites[each.site].name,
+                             listed_contact(setting().world, each.id)});
   }
-  core_.emplace(HostConfig{config}, static_cast<HostDriver&>(*this));
+  start_host(seed, config);
+  if (setting().world.names_lectures()) return follow_bulletin();
   std::vector<RelayId> ids;
   for (const RelayPlan& each : setting().world.relays()) ids.push_back(each.id);
   std::vector<Address> neighbours;
   for (const RelayId id : pick_neighbours(id_, ids)) neighbours.push_back(address_of(Party::relay(id)));
   core_->set_listed_relays(std::move(neighbours));
-  follow_timetable();
+  core_->follow(own_now(), plan_of_config());
 }
 
-LecturePlan RelayStation::plan_of(std::uint32_t lecture) const {
-  const Lecture& spec = setting().world.lectures()[lecture];
-  LecturePlan plan{.id = spec.id, .stream = spec.name};
-  for (std::uint32_t slot = 0; slot < spec.encoders; ++slot)
-    plan.encoders.push_back({address_of(Party::encoder(slot, lecture))});
-  if (!setting().world.names_lectures()) return plan;
-  const auto& [class_size, placement] = setting().timetable[lecture];
-  plan.booked_seats = class_size;
-  for (const RelayId relay : placement.relays)
-    plan.relays.push_back({relay, address_of(Party::relay(relay))});
+void RelayStation::start_host(std::uint64_t seed, const RelayConfig& config) {
+  const WorkerIndex workers =
+      setting().world.scenario().sites[setting().world.relay(id_).site].threads.value_or(1);
+  const HostConfig host{.relay = config, .dispatcher = std::make_shared<Dispatcher>(workers)};
+  // Until a gauge says otherwise, the operator has given it just the threads that its seats need.
+  for (WorkerIndex worker = 0; worker < workers; ++worker)
+    host.dispatcher->set_capacity(worker, (config.max_viewers + workers - 1) / workers);
+  std::vector<WorkerPause> pauses;
+  for (const auto& [relay, worker, from, until] : setting().stuck_workers) {
+    if (relay == id_) pauses.push_back({worker, own_now() + (from - now()), own_now() + (until - now())});
+  }
+  HostDriver& driver = *this;
+  core_.emplace(host, driver);
+  crew_.emplace(own_now(), seed, host, *core_, driver, pauses);
+}
+
+LecturePlan RelayStation::plan_of_config() const {
+  const Lecture& only = setting().world.lectures().front();
+  LecturePlan plan{.id = only.id, .stream = only.name};
+  for (std::uint32_t slot = 0; slot < only.encoders; ++slot)
+    plan.encoders.push_back({address_of(Party::encoder(slot))});
   return plan;
 }
 
-// Each relay has the whole timetable, as it has its config file.
-void RelayStation::follow_timetable() {
-  const std::vector<Lecture>& lectures = setting().world.lectures();
-  timetable_due_ = kForever;
-  for (std::uint32_t index = 0; index < lectures.size(); ++index) {
-    const Lecture& lecture = lectures[index];
-    if (lecture.is_on(now())) core_->follow(own_now(), plan_of(index));
-    if (now() >= lecture.until) {
+void RelayStation::follow_bulletin() {
+  const Bulletin& newest = *bulletin();
+  core_->set_listed_contacts(contacts_in(newest));
+  for (const Lecture& lecture : setting().world.lectures()) {
+    if (const auto open = newest.lectures.find(lecture.id); open != newest.lectures.end()) {
+      Carriage& carriage = carriages_.try_emplace(lecture.id, id_).first->second;
+      carriage.follow(open->second, newest);
+      core_->follow(own_now(), carriage.plan(own_now()));
+    } else if (newest.has_ended(lecture.id)) {
+      carriages_.erase(lecture.id);
       core_->end(own_now(), lecture.id);
-    } else {
-      timetable_due_ = std::min(timetable_due_, now() < lecture.from ? lecture.from : lecture.until);
     }
   }
+  housekeeping_at_ = std::min(housekeeping_at_, now() + kHousekeepingPeriod);
+}
+
+void RelayStation::keep_house() {
+  housekeeping_at_ = now() + kHousekeepingPeriod;
+  const auto wall = std::chrono::floor<std::chrono::seconds>(clock().wall(now()));
+  for (auto& [id, carriage] : carriages_) {
+    if (core_->relay(id) == nullptr) continue;
+    const RelayStatus status = core_->relay(id)->status(own_now());
+    LecturePort port(*this, id);
+    carriage.keep_house(own_now(), status, port);
+    core_->follow(own_now(), carriage.plan(own_now()));
+    if (carriage.has_run_out(wall, status.source, control_silence())) core_->end(own_now(), id);
+  }
+}
+
+void RelayStation::on_wanted(LectureId lecture) {
+  const auto found = carriages_.find(lecture);
+  if (found == carriages_.end()) return;
+  found->second.on_wanted(own_now());
+  if (core_->relay(lecture) == nullptr) core_->follow(own_now(), found->second.plan(own_now()));
 }
 
 Recorder& RelayStation::recorder_for(LectureId lecture) {
@@ -160,7 +212,10 @@ Recorder& RelayStation::recorder_for(LectureId lecture) {
 }
 
 void RelayStation::stop() {
+  crew_.reset();
   core_.reset();
+  carriages_.clear();
+  cpu_meter_.reset();
   logs_.clear();
   for (const auto& connection : connections_) {
     if (connection) drop(*connection);
@@ -171,8 +226,10 @@ void RelayStation::stop() {
 void RelayStation::handle(const Packet& packet) {
   if (packet.kind == PacketKind::kBetweenServers) {
     PayloadBuffer buffer;
-    if (const std::optional<LectureDatagram> datagram = LectureDatagram::open(packet.payload(buffer)))
-      core_->on_server_message(own_now(), datagram->lecture, address_of(packet.from), datagram->rest);
+    const std::optional<LectureDatagram> datagram = LectureDatagram::open(packet.payload(buffer));
+    if (!datagram) return;
+    if (Carriage::is_call(datagram->rest)) return on_wanted(datagram->lecture);
+    core_->on_server_message(own_now(), datagram->lecture, address_of(packet.from), datagram->rest);
     return;
   }
   if (pins_old_certificate(packet)) {
@@ -185,6 +242,7 @@ void RelayStation::handle(const Packet& packet) {
     if (packet.kind == PacketKind::kTcp) turn_away(packet, PacketKind::kTcpReset);
   } else if (!connection->endpoint->finished()) {
     connection->endpoint->on_packet(now(), packet);
+    if (std::exchange(connection->is_turned_away, false)) connection->endpoint->close(now());
     schedule(*connection);
   }
 }
@@ -196,6 +254,7 @@ RelayStation::Connection* RelayStation::find_or_accept(const Packet& packet) {
   } else if (const auto found = by_viewer_.find(key_of(packet)); found != by_viewer_.end()) {
     connection = found->second;
   } else {
+    shake_hands();
     connections_.push_back(std::make_unique<Connection>(*this, connections_.size(), packet));
     connection = by_viewer_[key_of(packet)] = connections_.back().get();
   }
@@ -222,13 +281,10 @@ void RelayStation::turn_away(const Packet& packet, PacketKind answer) {
 }
 
 TrueTime RelayStation::poll() {
-  if (now() >= timetable_due_) follow_timetable();
+  if (now() >= housekeeping_at_) keep_house();
   run_timers();
-  if (setting().gauge_cpu && now() >= next_gauging_at_) {
-    next_gauging_at_ = now() + 100ms;
-    core_->set_cpu_budget(setting().gauge_cpu(id_, now(), core_->status(own_now())));
-  }
-  const TrueTime core_due = std::min(when(core_->poll(own_now())), timetable_due_);
+  if (const auto budget = cpu_meter_.poll(now(), own_now(), *core_)) crew_->set_cpu_budget(*budget);
+  const TrueTime core_due = std::min(when(crew_->poll(own_now())), housekeeping_at_);
   return timers_.empty() ? core_due : std::min(core_due, timers_.top().first);
 }
 

@@ -4,6 +4,7 @@
 #include <cstring>
 
 #include "core/base/invariant.h"
+#include "lab/world/own_clock.h"
 #include "lab/world/tcp_model.h"
 
 namespace holdfast::inline lab::sim {
@@ -15,6 +16,12 @@ constexpr std::string_view kHostPrefix = "relay-";
 constexpr std::size_t kHashesBytes = 87;
 
 }  // namespace
+
+std::shared_ptr<const Bulletin> first_simulated_bulletin(const World& world) {
+  if (!world.names_lectures()) return std::make_shared<Bulletin>();
+  return std::make_shared<Bulletin>(first_bulletin(
+      world, kSimulatedStart, {address_of, [&](RelayId relay) { return listed_contact(world, relay); }}));
+}
 
 std::unique_ptr<Endpoint> Setting::make_endpoint(Side side, bool tcp, std::uint32_t viewer, RelayId relay,
                                                  TrueTime now, EndpointHost& host) const {
@@ -40,6 +47,11 @@ Party server_at(const Address& address) {
 std::string contact_of(RelayId relay, std::uint8_t certificate) {
   return std::string(kHostPrefix) + std::to_string(raw(relay)) + ":4433#" +
          std::string(kHashesBytes, static_cast<char>('h' + certificate));
+}
+
+std::string listed_contact(const World& world, RelayId relay) {
+  const std::string contact = contact_of(relay);
+  return world.scenario().own_certificates ? contact.substr(0, contact.find('#')) : contact;
 }
 
 std::uint8_t certificate_at(std::string_view contact) {

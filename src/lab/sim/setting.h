@@ -5,6 +5,7 @@
 #include "core/base/address.h"
 #include "lab/sim/endpoint.h"
 #include "lab/sim/simulation.h"
+#include "lab/world/campus.h"
 #include "lab/world/timetable.h"
 #include "service/records/record_store.h"
 
@@ -20,6 +21,9 @@ class StampClock final : public TrueClock {
   TrueTime now_{};
 };
 
+// Of revision 0 if the scenario names no lectures, and so has no control service.
+std::shared_ptr<const Bulletin> first_simulated_bulletin(const World& world);
+
 // What all nodes of one run share.
 struct Setting {
   const World& world;
@@ -27,7 +31,9 @@ struct Setting {
   Duration least_delay;
   bool real_quic = false;
   decltype(SimulationOptions::gauge_cpu) gauge_cpu;
+  std::vector<StuckWorker> stuck_workers;
   std::vector<PlacedLecture> timetable = place_timetable(world);
+  std::shared_ptr<const Bulletin> first_bulletin = first_simulated_bulletin(world);
 
   [[nodiscard]] Duration propagation(std::uint32_t viewer, RelayId relay) const {
     return std::max(world.propagation(world.viewers()[viewer], relay), least_delay);
@@ -46,6 +52,8 @@ inline constexpr std::uint8_t kAnyCertificate = 0;
 inline constexpr unsigned kCertificateShift = 24;
 
 std::string contact_of(RelayId relay, std::uint8_t certificate = kAnyCertificate);
+// As a config or a bulletin lists it.
+std::string listed_contact(const World& world, RelayId relay);
 std::uint8_t certificate_at(std::string_view contact);
 RelayId relay_at(std::string_view contact);
 

@@ -6,6 +6,7 @@
 
 #include "core/base/usable_cores.h"
 #include "lab/check/check.h"
+#include "lab/sim/control_service.h"
 #include "lab/sim/encoder_station.h"
 #include "lab/sim/relay_station.h"
 #include "lab/sim/viewer_station.h"
@@ -41,7 +42,12 @@ class Simulation final : Observer {
         options_(options),
         schedule_(world),
         network_(world),
-        setting_{world, store, network_.least_delay(), options.real_quic, options.gauge_cpu},
+        setting_{world,
+                 store,
+                 network_.least_delay(),
+                 options.real_quic,
+                 options.gauge_cpu,
+                 options.stuck_workers},
         viewers_(world.viewers().size()) {
     place_encoders();
     std::vector<std::vector<const ViewerPlan*>> by_home(world.relays().size());
@@ -50,6 +56,7 @@ class Simulation final : Observer {
       by_home[world.position(plan.contacts.front())].push_back(&plan);
     }
     for (const RelayPlan& relay : world.relays()) place_relay(relay.id, by_home[world.position(relay.id)]);
+    if (world.names_lectures()) place_control();
   }
 
   SimulationFigures run() {
@@ -59,8 +66,10 @@ class Simulation final : Observer {
     note_world(world_, {}, setting_.store);
     for (TrueTime next_progress = 1s; network_.now() < world_.end();) {
       if (schedule_.next_due() <= network_.now()) start_faults();
-      network_.advance(std::min(schedule_.next_due(), world_.end()),
-                       std::min(schedule_.earliest_due(network_.now()), world_.end()));
+      if (control_ && control_->next_due() <= network_.now()) control_->run(network_.now());
+      network_.advance(
+          std::min({schedule_.next_due(), control_ ? control_->next_due() : kForever, world_.end()}),
+          std::min(schedule_.earliest_due(network_.now()), world_.end()));
       for (const auto& [party, encoder] : encoders_) {
         for (const TrueTime made_at : encoder->take_key_frames())
           schedule_.on_key_frame(made_at, party.lecture());
@@ -117,6 +126,12 @@ class Simulation final : Observer {
     }
   }
 
+  void place_control() {
+    control_.emplace(setting_, network_);
+    for (RelayStation* relay : relays_) control_->enlist(*relay);
+    for (const auto& [party, encoder] : encoders_) control_->enlist(*encoder);
+  }
+
   ViewerLog& log_of(const Shard& shard, std::uint32_t lecture) {
     ViewerLog& log = logs_[{&shard, lecture}];
     if (!log.recorder) {
@@ -129,7 +144,15 @@ class Simulation final : Observer {
   // `at_home` holds viewers, and the first viewer of each group.
   void place_relay(RelayId id, const std::vector<const ViewerPlan*>& at_home) {
     Shard* shard = &network_.add_shard();
-    relays_.push_back(place<RelayStation>(*shard, {Party::relay(id)}, {}, id));
+    const std::uint32_t site = world_.relay(id).site;
+    if (const std::optional<UplinkSpec>& spec = world_.scenario().sites[site].uplink) {
+      const auto& [its_shard, uplink] =
+          uplinks_.try_emplace(site, shard, std::make_shared<SiteUplink>(*spec)).first->second;
+      relays_.push_back(place<RelayStation>(*its_shard, {Party::relay(id)}, {}, id));
+      relays_.back()->share_uplink(uplink);
+    } else {
+      relays_.push_back(place<RelayStation>(*shard, {Party::relay(id)}, {}, id));
+    }
     std::uint32_t in_shard = 0;
     for (const ViewerPlan* first : at_home) {
       if (in_shard >= kViewersPerShard) {
@@ -166,7 +189,10 @@ class Simulation final : Observer {
     for (const Fault& fault : schedule_.take_due(network_.now(), *this)) {
       note_fault(world_, fault, {}, setting_.store);
       const std::uint32_t index = fault.target.index;
+      if (control_ && fault.target.is_server()) control_->apply(fault);
       switch (fault.target.role) {
+        case Party::Role::kControl:
+          continue;
         case Party::Role::kGroup:
           viewers_[world_.groups()[index].first_viewer]->shared_link().apply(fault);
           continue;
@@ -210,7 +236,9 @@ class Simulation final : Observer {
   Setting setting_;
   boost::container::flat_map<Party, EncoderStation*> encoders_;
   std::vector<RelayStation*> relays_;
+  std::map<std::uint32_t, std::pair<Shard*, std::shared_ptr<SiteUplink>>> uplinks_;  // by site
   std::vector<ViewerStation*> viewers_;
+  std::optional<ControlService> control_;
 };
 
 }  // namespace

@@ -11,13 +11,22 @@ namespace holdfast::inline lab {
 
 inline constexpr std::size_t kMaxRealQuicViewers = 1000;
 
+// One of the further threads of a relay stands still. It is no fault that the checker knows of.
+struct StuckWorker {
+  RelayId relay{};
+  WorkerIndex worker = 1;
+  TrueTime from{};
+  TrueTime until{};
+};
+
 struct SimulationOptions {
   unsigned threads =
       0;  // zero: as many as the scenario and the machine can use. The records do not depend on it.
   bool real_quic = false;                  // ngtcp2 itself, in place of the model of it
   std::function<void(TrueTime)> progress;  // called about once a simulated second
-  // `sim` models no CPU. This plays each relay's gauge of it, ten times a second and on any thread.
+  // Stands in for each relay's gauge of its CPU, ten times a second and on any thread.
   std::function<CpuBudget(RelayId, TrueTime, const RelayStatus&)> gauge_cpu;
+  std::vector<StuckWorker> stuck_workers;
 };
 
 // What the records do not say.

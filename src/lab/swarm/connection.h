@@ -59,12 +59,14 @@ class Connection {
   virtual void prefetch() const {}
   virtual void move_network(TrueTime now) = 0;
   // kForever if it waits for nothing.
-  [[nodiscard]] virtual TrueTime network_due() const = 0;
+  [[nodiscard]] TrueTime network_due() const { return network_due_; }
 
+  // Before this time, deliver() and poll() have nothing to do.
+  [[nodiscard]] TrueTime browser_due() const { return browser_due_; }
   // Hands what has arrived to the listener.
   virtual void deliver(TrueTime now) = 0;
-  // Runs the browser's timers. Call it after deliver() and send(). Returns when to call it again.
-  virtual TrueTime poll(TrueTime now) = 0;
+  // Runs the browser's timers. Call it after deliver() and send().
+  virtual void poll(TrueTime now) = 0;
   // It could not be opened, or the relay ended it. The listener has not been told.
   [[nodiscard]] virtual bool failed() const = 0;
   virtual void send(TrueTime now, ByteView message) = 0;
@@ -74,6 +76,11 @@ class Connection {
   virtual void vanish() = 0;
   // The viewer's address changes.
   virtual void rebind() = 0;
+
+ protected:
+  // Most connections wait, so a viewer's turn reads no more of them than these.
+  TrueTime network_due_{};
+  TrueTime browser_due_{};
 };
 
 std::unique_ptr<Connection> open_webtransport(TrueTime now, ConnectionId id, const Destination& destination,

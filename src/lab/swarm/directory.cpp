@@ -103,7 +103,10 @@ bool SwarmDirectory::would_expose_ticket(const WebTarget& target) const {
 }
 
 void SwarmDirectory::ask_some() {
-  for (std::size_t asked = 0; asked < kAskedAtOnce; ++asked) ask(entries_[next_asked_++ % entries_.size()]);
+  for (std::size_t turn = 0; turn < kAskedAtOnce; ++turn) {
+    Entry& entry = entries_[next_asked_++ % entries_.size()];
+    if (!entry.is_settled) ask(entry);
+  }
 }
 
 void SwarmDirectory::ask(Entry& entry) {
@@ -135,10 +138,12 @@ void SwarmDirectory::learn(Entry& entry, const std::string& body) {
   entry.stream = answer.at("stream");
   const std::string text = answer.at("contacts").at(0);
   if (text == entry.contact) return;
-  const HostPort place = or_throw(parse_contact(text), text).place;
+  const Contact contact = or_throw(parse_contact(text), text);
+  const HostPort& place = contact.place;
   const Address address = or_throw(resolve_address(place), text);
   const std::scoped_lock lock(mutex_);
   entry.contact = text;
+  entry.is_settled = contact.hashes.empty();
   entry.watch = {address, place, entry.join.tls, "/watch" + query_};
 }
 

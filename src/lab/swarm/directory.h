@@ -55,6 +55,7 @@ class SwarmDirectory {
     WebTarget watch;
     std::string trouble = "no answer";
     bool asking = false;
+    bool is_settled = false;  // its contact has no pins, so no restart changes it
   };
 
   [[nodiscard]] bool would_expose_ticket(const WebTarget& target) const;

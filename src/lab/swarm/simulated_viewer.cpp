@@ -1,5 +1,7 @@
 #include "lab/swarm/simulated_viewer.h"
 
+#include <fmt/format.h>
+
 namespace holdfast::inline lab {
 namespace {
 
@@ -21,15 +23,26 @@ SimulatedViewer::SimulatedViewer(ThreadCommons& thread, const ViewerPlan& plan, 
   device_.wake_at = plan.join_at;
 }
 
-void SimulatedViewer::prefetch() const {
-  prefetch_bytes(this, sizeof(LabViewer));
-  for (const Open& open : connections_) open.connection->prefetch();
+void SimulatedViewer::prefetch_connections() const {
+  for (const Open& open : connections_) prefetch_bytes(open.connection.get(), sizeof(Connection));
 }
 
+void SimulatedViewer::prefetch(TrueTime now) const {
+  if (now >= step_due_) prefetch_bytes(this, sizeof(LabViewer));
+  for (const Open& open : connections_) {
+    if (now >= open.connection->network_due()) open.connection->prefetch();
+  }
+}
+
+// Most turns only move a packet along its link, and leave the browser's memory alone.
 void SimulatedViewer::run(TrueTime now) {
   std::erase_if(connections_, [now](const Open& open) { return open.ends <= now; });
-  for (const Open& open : connections_) open.connection->move_network(now);
-  TrueTime wake = now < halted_until() ? halted_until() : step(now);
+  for (const Open& open : connections_) {
+    if (now >= open.connection->network_due()) open.connection->move_network(now);
+    if (open.ends == kForever) step_due_ = std::min(step_due_, open.connection->browser_due());
+  }
+  if (now >= step_due_) step_due_ = now < halted_until() ? halted_until() : step(now);
+  TrueTime wake = step_due_;
   for (const Open& open : connections_) wake = std::min({wake, open.ends, open.connection->network_due()});
   device_.wake_at = wake;
 }
@@ -37,15 +50,14 @@ void SimulatedViewer::run(TrueTime now) {
 TrueTime SimulatedViewer::step(TrueTime now) {
   begin_step(now);
   for (const ConnectionId id : std::exchange(failed_, {})) on_closed(id);
-  for (const Open& open : connections_) open.connection->deliver(now);
+  for (const Open& open : connections_) {
+    if (now >= open.connection->browser_due()) open.connection->deliver(now);
+  }
   TrueTime wake = end_step();
   for (Open& open : connections_) {
     if (open.ends != kForever) continue;
-    wake = std::min(wake, open.connection->poll(now));
-    if (open.connection->failed()) {
-      open.ends = now + Connection::kLinger;
-      failed_.push_back(open.id);
-    }
+    if (now >= open.connection->browser_due()) poll(open, now);
+    wake = std::min(wake, open.connection->browser_due());
   }
   if (now >= review_at_) {
     review_at_ = now + kReviewPeriod;
@@ -54,11 +66,18 @@ TrueTime SimulatedViewer::step(TrueTime now) {
   return failed_.empty() ? wake : now;
 }
 
+void SimulatedViewer::poll(Open& open, TrueTime now) {
+  open.connection->poll(now);
+  if (!open.connection->failed()) return;
+  open.ends = now + Connection::kLinger;
+  failed_.push_back(open.id);
+}
+
 void SimulatedViewer::disrupt(const Fault& fault) {
   device_.link.apply(fault);
   apply(fault);
   if (halted_until() == fault.until) device_.stall.extend(fault);
-  device_.wake_at = fault.from;
+  device_.wake_at = step_due_ = fault.from;
 }
 
 void SimulatedViewer::note_bytes() const {
@@ -79,9 +98,11 @@ bool SimulatedViewer::drain(TrueTime now) {
 }
 
 void SimulatedViewer::dial(ConnectionId id, std::string_view contact, Carrier carrier) {
-  const std::optional<Destination> destination =
-      device_.thread.swarm.directory.find(contact, device_.plan.lecture);
+  std::optional<Destination> destination = device_.thread.swarm.directory.find(contact, device_.plan.lecture);
   if (destination && (carrier == Carrier::kWebTransport || destination->has_websocket)) {
+    std::string& path = destination->watch.path;
+    path +=
+        fmt::format("{}tab={:016x}", path.find('?') == std::string::npos ? '?' : '&', device_.plan.index + 1);
     const auto open = carrier == Carrier::kWebTransport ? open_webtransport : open_websocket;
     connections_.push_back({id, open(now(), id, *destination, device_, *this)});
   } else {

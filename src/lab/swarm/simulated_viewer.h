@@ -1,7 +1,6 @@
 #pragma once
 
 #include <atomic>
-#include <list>
 
 #include "lab/lab_viewer/lab_viewer.h"
 #include "lab/swarm/connection.h"
@@ -24,7 +23,10 @@ class SimulatedViewer final : LabViewer {
 
   SimulatedViewer(ThreadCommons& thread, const ViewerPlan& plan, SharedLink* shared_link, Outputs outputs);
 
-  void prefetch() const;
+  // Each reads only what the one before it has fetched.
+  void prefetch_own() const { __builtin_prefetch(&connections_); }
+  void prefetch_connections() const;
+  void prefetch(TrueTime now) const;
   // Does all that is due, and sets `wake_at`.
   void run(TrueTime now);
   // Takes every fault whose target is this viewer.
@@ -55,11 +57,13 @@ class SimulatedViewer final : LabViewer {
   void on_new_address() override;
 
   TrueTime step(TrueTime now);
+  void poll(Open& open, TrueTime now);
   Open* find(ConnectionId id);
 
   Device device_;
   Outputs outputs_;
-  std::list<Open> connections_;  // the core may add one while they are walked
+  std::vector<Open> connections_;  // only end_step() adds any
+  TrueTime step_due_{};
   std::vector<ConnectionId> failed_;
   TrueTime review_at_{};
 };

@@ -61,11 +61,14 @@ Instant ViewerThread::turn() {
 void ViewerThread::run_due_viewers(TrueTime now) {
   due_.clear();
   for (std::size_t position = 0; position < wake_at_.size(); ++position) {
-    if (wake_at_[position] <= now) due_.emplace_back(wake_at_[position], position);
+    if (wake_at_[position] > now) continue;
+    due_.emplace_back(wake_at_[position], position);
+    viewers_[position].prefetch_own();
   }
   std::ranges::sort(due_);
   // In a loop of its own, many viewers' waits for memory overlap.
-  for (const auto& [at, position] : due_) viewers_[position].prefetch();
+  for (const auto& [at, position] : due_) viewers_[position].prefetch_connections();
+  for (const auto& [at, position] : due_) viewers_[position].prefetch(now);
   for (const auto& [at, position] : due_) viewers_[position].run(commons_.swarm.clock.now());
 }
 

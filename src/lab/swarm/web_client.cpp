@@ -23,6 +23,7 @@ using Secure = beast::ssl_stream<Plain>;
 using Next = std::function<void(Error)>;
 
 constexpr std::size_t kMaxWaitingMessages = 64;
+constexpr Duration kLongestPoll = 10ms;
 
 void connect(Plain& stream, const WebTarget& target, Next next) {
   const asio::ip::tcp::endpoint server(asio::ip::make_address(format_ip(target.address)),
@@ -211,7 +212,10 @@ std::unique_ptr<WebSocket> WebClient::open(const WebTarget& target, std::functio
 
 void WebClient::poll() {
   state_->io.restart();
-  state_->io.poll();
+  // Each browser has a CPU of its own. Here thousands of handshakes would stop viewers who are about to
+  // abandon them.
+  const auto until = std::chrono::steady_clock::now() + kLongestPoll;
+  while (state_->io.poll_one() > 0 && std::chrono::steady_clock::now() < until) continue;
 }
 
 void WebClient::run_for(Duration span) {

@@ -47,7 +47,7 @@ class WebClient {
   // Calls `on_news` whenever the socket opens, ends or gets a message. It must not outlive the client.
   std::unique_ptr<WebSocket> open(const WebTarget& target, std::function<void()> on_news);
 
-  // Does what can be done without waiting.
+  // Does what can be done without waiting, for a few milliseconds at most.
   void poll();
   // Returns earlier if nothing is under way.
   void run_for(Duration span);

@@ -57,6 +57,7 @@ class WebSocketConnection final : public Connection {
   ~WebSocketConnection() override { --device_.thread.websockets; }
 
   void move_network(TrueTime now) override {
+    network_due_ = kForever;
     if (cut_) return;
     const Party self = Party::viewer(device_.plan.index);
     tcp_.poll(now);
@@ -68,7 +69,7 @@ class WebSocketConnection final : public Connection {
         now, [&] { return take_from_relay(); },
         [&](PacketShape shape) { return gate_.send(now, shape, self); },
         [&](Bytes message) { tcp_.relay_end().send(std::move(message)); });
-    due_ = tcp_.poll(now);
+    network_due_ = std::min({tcp_.poll(now), up_.due(), down_.due()});
     device_.down_bytes += tcp_.down_bytes() - counted_bytes_;
     counted_bytes_ = tcp_.down_bytes();
     // A stalled viewer's receive window closes.
@@ -78,13 +79,9 @@ class WebSocketConnection final : public Connection {
       if (!alive_) continue;
       inbox_bytes_ += message->size();
       inbox_.push_back(*std::move(message));
+      browser_due_ = now;
     }
     window_closed_ = inbox_bytes_ >= kStalledInputBytes;
-    if (window_closed_ && now >= device_.stall.until()) due_ = now;
-  }
-
-  [[nodiscard]] TrueTime network_due() const override {
-    return cut_ ? kForever : std::min({due_, up_.due(), down_.due()});
   }
 
   void deliver(TrueTime now) override {
@@ -92,21 +89,22 @@ class WebSocketConnection final : public Connection {
       if (alive_) reach_viewer(now, message);
     }
     inbox_bytes_ = 0;
+    if (window_closed_) network_due_ = now;
   }
 
-  TrueTime poll(TrueTime /*now*/) override { return kForever; }
+  void poll(TrueTime /*now*/) override { browser_due_ = kForever; }
 
   [[nodiscard]] bool failed() const override { return !alive_ || cut_; }
 
   void send(TrueTime now, ByteView message) override {
     if (!alive_ || rounds_at_viewer_ < kHandshakeRounds) return;
     tcp_.viewer_end().send(Bytes(message.begin(), message.end()));
-    due_ = now;
+    network_due_ = now;
   }
 
   void close(TrueTime now) override {
     if (std::exchange(alive_, false)) tcp_.viewer_end().send({});
-    due_ = now;
+    network_due_ = now;
   }
 
   void vanish() override {
@@ -115,7 +113,10 @@ class WebSocketConnection final : public Connection {
   }
 
   // TCP does not outlive its address, and the relay is told nothing.
-  void rebind() override { cut_ = true; }
+  void rebind() override {
+    cut_ = true;
+    browser_due_ = {};
+  }
 
  private:
   void reach_relay(Bytes message) {
@@ -126,8 +127,10 @@ class WebSocketConnection final : public Connection {
     } else if (++rounds_at_relay_ < kHandshakeRounds) {
       tcp_.relay_end().send(std::move(message));
     } else {
-      socket_ = device_.thread.web.open(
-          target_, [this] { device_.wake_at = std::min(device_.wake_at, device_.thread.swarm.clock.now()); });
+      socket_ = device_.thread.web.open(target_, [this] {
+        network_due_ = std::min(network_due_, device_.thread.swarm.clock.now());
+        device_.wake_at = std::min(device_.wake_at, network_due_);
+      });
     }
   }
 
@@ -146,7 +149,7 @@ class WebSocketConnection final : public Connection {
       listener_.on_message(id_, message);
     } else if (++rounds_at_viewer_ < kHandshakeRounds) {
       tcp_.viewer_end().send(message);
-      due_ = now;
+      network_due_ = now;
     } else {
       listener_.on_opened(id_);
     }
@@ -164,7 +167,6 @@ class WebSocketConnection final : public Connection {
   std::vector<Bytes> inbox_;
   std::size_t inbox_bytes_ = 0;
   std::uint64_t counted_bytes_ = 0;
-  TrueTime due_{};
   int rounds_at_relay_ = 0;
   int rounds_at_viewer_ = 0;
   bool upgraded_ = false;

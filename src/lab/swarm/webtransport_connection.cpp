@@ -60,6 +60,7 @@ class WebTransportConnection final : public Connection, WebTransportClientHost {
       pool_.give_back(std::move(packet.bytes));
     }
     if (sent) (*socket_)->flush();
+    network_due_ = under_way_.next_due();
   }
 
   void prefetch() const override {
@@ -67,30 +68,24 @@ class WebTransportConnection final : public Connection, WebTransportClientHost {
     under_way_.prefetch();
   }
 
-  [[nodiscard]] TrueTime network_due() const override { return under_way_.next_due(); }
-
   void deliver(TrueTime now) override {
     now_ = now;
     for (Bytes& packet : inbox_) {
       if (alive_) client_.on_packet(Instant{now}, packet);
       pool_.give_back(std::move(packet));
-      poll_at_ = now;
     }
     inbox_.clear();
   }
 
-  TrueTime poll(TrueTime now) override {
+  void poll(TrueTime now) override {
     now_ = now;
-    if (alive_ && now >= poll_at_) {
-      poll_at_ = std::min(client_.poll(Instant{now}).time_since_epoch(), kForever);
-    }
-    return alive_ ? poll_at_ : kForever;
+    browser_due_ = alive_ ? std::min(client_.poll(Instant{now}).time_since_epoch(), kForever) : kForever;
   }
 
   [[nodiscard]] bool failed() const override { return !alive_; }
 
   void send(TrueTime now, ByteView message) override {
-    now_ = poll_at_ = now;
+    now_ = browser_due_ = now;
     if (alive_) client_.send(Instant{now}, message);
   }
 
@@ -133,7 +128,8 @@ class WebTransportConnection final : public Connection, WebTransportClientHost {
     // The link is shared with the viewer's other connections, and must meet their packets in order of time.
     const Leg leg = device_.shared_link != nullptr ? Leg::kAtSharedLink : Leg::kAtLink;
     under_way_.add(gate_.send(now, shape, self()), propagation_, {leg, binding}, pool_.copy(packet));
-    device_.wake_at = std::min(device_.wake_at, under_way_.next_due());
+    network_due_ = under_way_.next_due();
+    device_.wake_at = std::min(device_.wake_at, network_due_);
   }
 
   void advance(Line::Packet& packet) {
@@ -159,6 +155,7 @@ class WebTransportConnection final : public Connection, WebTransportClientHost {
             device_.stall.takes(packet.at, packet.bytes.size())) {
           prefetch_bytes(packet.bytes.data(), packet.bytes.size());
           inbox_.push_back(std::move(packet.bytes));
+          browser_due_ = std::min(browser_due_, packet.at);
         }
         break;
       case Leg::kAtGate:
@@ -174,6 +171,7 @@ class WebTransportConnection final : public Connection, WebTransportClientHost {
   void send_packet(ByteView packet) override {
     under_way_.add(device_.link.up(now_, PacketShape::udp(packet.size()), relay_), propagation_,
                    {Leg::kAtGate}, pool_.copy(packet));
+    network_due_ = under_way_.next_due();
   }
 
   void on_opened(Instant /*now*/) override { listener_.on_opened(id_); }
@@ -195,7 +193,6 @@ class WebTransportConnection final : public Connection, WebTransportClientHost {
   Line under_way_;
   std::vector<Bytes> inbox_;
   TrueTime now_{};
-  TrueTime poll_at_{};
   bool alive_ = true;
   std::uint8_t binding_ = 0;
   std::unique_ptr<WatchedSocket> socket_;

@@ -10,18 +10,12 @@
 namespace holdfast::inline lab {
 
 // A JSON string, or a list of them, is good TOML too.
-FleetConfig::FleetConfig(const std::vector<Address>& encoders, const std::vector<ListedRelay>& relays,
-                         const std::string& stream, const std::vector<StreamSettings>& others)
+FleetConfig::FleetConfig(const std::vector<Address>& encoders, const std::vector<ListedRelay>& relays)
     : file_(check_system(memfd_create("holdfast.toml", MFD_CLOEXEC), "cannot make the fleet's config")) {
   using nlohmann::json;
   json addresses;
   for (const Address& encoder : encoders) addresses.push_back(format_address(encoder));
-  std::string text =
-      fmt::format("[fleet]\nstream = {}\nencoder = {}\n", json(stream).dump(), addresses.dump());
-  for (const StreamSettings& other : others) {
-    text += fmt::format("[streams.{}]\nencoder = {}\nrelays = {}\n", json(other.name).dump(),
-                        json(other.encoders).dump(), json(other.carriers).dump());
-  }
+  std::string text = fmt::format("[fleet]\nencoder = {}\n", addresses.dump());
   for (const ListedRelay& relay : relays) {
     text += fmt::format("[relays.{}]\nsite = {}\n", relay.id, json(relay.site).dump());
     if (!relay.advertise.empty()) text += fmt::format("advertise = {}\n", json(relay.advertise).dump());

@@ -12,9 +12,7 @@ namespace holdfast::inline lab {
 // The config file of a fleet that this process starts. It is in memory, so nothing is left however that ends.
 class FleetConfig {
  public:
-  FleetConfig(const std::vector<Address>& encoders, const std::vector<ListedRelay>& relays,
-              const std::string& stream = ServerSettings().stream,
-              const std::vector<StreamSettings>& others = {});
+  FleetConfig(const std::vector<Address>& encoders, const std::vector<ListedRelay>& relays);
 
   // For a child's command line.
   [[nodiscard]] std::string flag() const;

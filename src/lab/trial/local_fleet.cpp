@@ -7,10 +7,8 @@
 #include <fstream>
 #include <limits>
 
-#include "core/wire/lecture_id.h"
 #include "lab/swarm/interrupt.h"
 #include "lab/swarm/warm_up.h"
-#include "lab/world/timetable.h"
 #include "service/access/secrets.h"
 #include "transport/net/addresses.h"
 
@@ -18,10 +16,18 @@ namespace holdfast::inline lab {
 namespace {
 
 constexpr Duration kStartTime = 30s;
+// An agent leaves an encoder running for about so long after its lecture.
+constexpr Duration kEncoderStays = 3s;
 constexpr std::size_t kDescriptorsPerServer = 8;
 
 void append(std::vector<std::string>& list, const std::vector<std::string>& more) {
   list.insert(list.end(), more.begin(), more.end());
+}
+
+// Of the time, in which it may run.
+double usual_share(const World& world, Party server) {
+  if (!server.is_relay()) return 1;
+  return std::min(world.scenario().sites[world.relay(RelayId{server.index}).site].cores.value_or(1), 1.0);
 }
 
 // A signal carries 24 days at most, and steps add up.
@@ -37,15 +43,22 @@ void step_wall_clock(Process& server, Duration step) {
 }  // namespace
 
 std::string LocalFleet::name_of(Party server) const {
-  if (!server.is_encoder()) return fmt::format("relay-{}", server.index);
+  if (server == Party::control()) return "control";
+  if (server.is_relay()) return fmt::format("relay-{}", server.index);
   const Lecture& lecture = world_.lectures()[server.lecture()];
   return (world_.names_lectures() ? lecture.name + "-" : "") +
          (lecture.encoders == 1 ? "encoder" : fmt::format("encoder-{}", server.slot() + 1));
 }
 
 LocalFleet::LocalFleet(const World& world, FleetOptions options)
-    : world_(world), options_(std::move(options)), servers_(plan(world)), switch_(world, fleet_addresses()) {
-  options_.environment.push_back("HOLDFAST_FLEET_SECRET=" + make_secret());
+    : world_(world),
+      options_(std::move(options)),
+      secret_(make_secret()),
+      servers_(plan(world)),
+      switch_(world, fleet_addresses()) {
+  options_.environment.push_back("HOLDFAST_FLEET_SECRET=" + secret_);
+  if (world.names_lectures())
+    campus_.emplace(world, campus_addresses(), loopback(servers_.at(Party::control()).admin_port), secret_);
   for (auto& [party, server] : servers_) {
     const TrueTime from = party.is_encoder() ? world.lectures()[party.lecture()].from : TrueTime{};
     if (from > TrueTime{}) {
@@ -63,105 +76,127 @@ LocalFleet::LocalFleet(const World& world, FleetOptions options)
 std::map<Party, LocalFleet::Server> LocalFleet::plan(const World& world) {
   reserve_descriptors(world.relays().size() * kDescriptorsPerServer, "run fewer relays");
   std::map<Party, Server> servers;
-  for (const Party server : world.servers()) servers[server];
+  for (const Party server : world.servers())
+    servers[server].slices.slow_down(usual_share(world, server), kForever);
   return servers;
 }
 
 std::map<Party, Address> LocalFleet::fleet_addresses() const {
   std::map<Party, Address> addresses;
   for (const auto& [party, server] : servers_) addresses[party] = loopback_address(server.fleet_port.port());
+  addresses.erase(Party::control());
   return addresses;
 }
 
 std::vector<std::string> LocalFleet::relay_addresses() const {
   std::vector<std::string> addresses;
   for (const auto& [party, server] : servers_) {
-    if (!party.is_encoder()) addresses.push_back(loopback(server.viewer_port));
+    if (party.is_relay()) addresses.push_back(loopback(server.viewer_port));
   }
   return addresses;
 }
 
+std::vector<Address> LocalFleet::encoders_of(std::uint32_t lecture) const {
+  std::vector<Address> encoders(world_.encoder_count(lecture));
+  for (std::uint32_t slot = 0; slot < encoders.size(); ++slot)
+    encoders[slot] = switch_.public_address(Party::encoder(slot, lecture));
+  return encoders;
+}
+
+ListedRelay LocalFleet::listed(RelayId relay) const {
+  return {raw(relay), world_.scenario().sites[world_.relay(relay).site].name};
+}
+
 FleetConfig LocalFleet::write_config() const {
-  std::vector<Address> encoders(world_.encoder_count());
-  for (std::uint32_t index = 0; index < encoders.size(); ++index)
-    encoders[index] = switch_.public_address(Party::encoder(index));
   std::vector<ListedRelay> relays;
   relays.reserve(world_.relays().size());
-  for (const RelayPlan& relay : world_.relays())
-    relays.push_back({raw(relay.id), world_.scenario().sites[relay.site].name});
-  if (!world_.names_lectures()) return {encoders, relays};
-  for (ListedRelay& relay : relays)
-    relay.advertise = loopback(servers_.at(Party::relay(RelayId{relay.id})).viewer_port);
-  std::vector<StreamSettings> streams;
-  for (const PlacedLecture& placed : place_timetable(world_)) {
-    const auto lecture = static_cast<std::uint32_t>(streams.size());
-    StreamSettings& stream = streams.emplace_back(StreamSettings{world_.lectures()[lecture].name});
-    for (std::uint32_t slot = 0; slot < world_.encoder_count(lecture); ++slot)
-      stream.encoders.push_back(format_address(switch_.public_address(Party::encoder(slot, lecture))));
-    for (const RelayId relay : placed.placement.relays) stream.carriers.push_back(raw(relay));
-  }
-  return {{loopback_address(silent_port_.port())}, relays, kFrontDoorStream, streams};
+  for (const RelayPlan& relay : world_.relays()) relays.push_back(listed(relay.id));
+  return {encoders_of(0), relays};
+}
+
+CampusAddresses LocalFleet::campus_addresses() const {
+  return {[this](Party server) { return switch_.public_address(server); },
+          [this](RelayId relay) { return loopback(servers_.at(Party::relay(relay)).viewer_port); }};
+}
+
+std::vector<std::string> LocalFleet::relay_arguments(Party party) const {
+  const Server& server = servers_.at(party);
+  const RelayPlan& relay = world_.relay(RelayId{party.index});
+  const std::uint32_t threads = world_.scenario().sites[relay.site].threads.value_or(options_.relay_threads);
+  std::vector<std::string> arguments{"relay",
+                                     fmt::format("--id={}", party.index),
+                                     "--listen=" + loopback(server.viewer_port),
+                                     "--fleet-listen=" + loopback(server.fleet_port),
+                                     fmt::format("--max-viewers={}", relay.max_viewers),
+                                     fmt::format("--egress-mbps={}", relay.egress_mbps),
+                                     fmt::format("--threads={}", threads)};
+  append(arguments, options_.relay_arguments);
+  return arguments;
 }
 
 std::vector<std::string> LocalFleet::encoder_arguments(Party party) const {
   const Lecture& lecture = world_.lectures()[party.lecture()];
   const TrueTime screen_started =
       screen_started_ + lecture.from - Duration{1s} * lecture.first_frame / lecture.stream.fps;
-  std::vector<std::string> arguments{"encoder", fmt::format("--id={}", party.slot() + 1),
-                                     "--listen=" + loopback(servers_.at(party).fleet_port),
-                                     fmt::format("--max-mbps={}", lecture.max_mbps),
+  std::vector<std::string> arguments{"encoder",
                                      fmt::format("--screen-started-us={}", screen_started.count())};
-  if (lecture.playout_ms) arguments.push_back(fmt::format("--playout-ms={}", *lecture.playout_ms));
-  if (world_.names_lectures()) {
+  if (campus_) {
+    append(arguments, {"--pooled", fmt::format("--seed={}", world_.content_seed(party.lecture()))});
+  } else {
     append(arguments,
-           {"--stream=" + lecture.name, fmt::format("--seed={}", world_.content_seed(party.lecture()))});
+           {fmt::format("--id={}", party.slot() + 1), "--listen=" + loopback(servers_.at(party).fleet_port),
+            fmt::format("--max-mbps={}", lecture.max_mbps)});
+    if (lecture.playout_ms) arguments.push_back(fmt::format("--playout-ms={}", *lecture.playout_ms));
   }
   append(arguments, options_.encoder_arguments);
   return arguments;
 }
 
-// Either encoder may be down, so each is told once it is up.
-TrueTime LocalFleet::end_lectures(TrueTime now) {
-  TrueTime next = kForever;
-  for (const auto& [party, server] : servers_) {
-    if (!party.is_encoder() || ending_.contains(party)) continue;
-    const Lecture& lecture = world_.lectures()[party.lecture()];
-    if (now < lecture.until) next = std::min(next, lecture.until);
-    if (now < lecture.until || !is_running(party)) continue;
-    Launch launch{.program = options_.program,
-                  .arguments = {"lecture", "end", format_lecture_id(lecture.id), "--stream=" + lecture.name,
-                                "--admin=" + loopback(server.admin_port), config_.flag()},
-                  .environment = options_.environment};
-    if (!options_.logs.empty()) launch.log = options_.logs / (name_of(party) + "-end.log");
-    ending_[party] = std::make_unique<Process>(launch);
+void LocalFleet::give_agent(Party encoder, Launch& launch) {
+  const Lecture& lecture = world_.lectures()[encoder.lecture()];
+  Server& server = servers_.at(encoder);
+  Duty duty{.playout_ms = lecture.playout_ms, .slot = encoder.slot()};
+  duty.server.fleet_secret = secret_;
+  duty.server.records = options_.records;
+  server.agent.emplace(std::move(duty), lecture.id, loopback_address(server.fleet_port.port()));
+  server.agent->follow(*campus_->bulletin_of(encoder));
+  launch.input = server.agent->listener();
+}
+
+void LocalFleet::begin(const RunClock& clock) {
+  if (campus_) campus_->begin(clock);
+}
+
+void LocalFleet::tend_campus(TrueTime now) {
+  if (is_running(Party::control())) campus_->tend(now);
+  for (auto& [party, server] : servers_) {
+    if (!party.is_encoder()) continue;
+    if (server.agent) server.agent->follow(*campus_->bulletin_of(party));
+    if (now - kEncoderStays < world_.lectures()[party.lecture()].until) continue;
+    if (server.process) server.process->signal(SIGKILL);
+    server.killed = true;
+    server.dead_until = kForever;
   }
-  return next;
 }
 
 void LocalFleet::start(Party party) {
   Server& server = servers_.at(party);
-  Launch launch{.program = options_.program, .environment = options_.environment};
-  if (party.is_encoder()) {
-    launch.arguments = encoder_arguments(party);
-  } else {
-    const RelayPlan& relay = world_.relay(RelayId{party.index});
-    launch.arguments = {"relay",
-                        fmt::format("--id={}", party.index),
-                        "--listen=" + loopback(server.viewer_port),
-                        "--fleet-listen=" + loopback(server.fleet_port),
-                        fmt::format("--max-viewers={}", relay.max_viewers),
-                        fmt::format("--egress-mbps={}", relay.egress_mbps),
-                        fmt::format("--threads={}", world_.scenario().sites[relay.site].threads.value_or(
-                                                        options_.relay_threads))};
-    append(launch.arguments, options_.relay_arguments);
+  Launch launch{.program = options_.program,
+                .arguments = {"control", "--config=/dev/null"},
+                .environment = options_.environment};
+  if (party.is_encoder()) launch.arguments = encoder_arguments(party);
+  if (party.is_relay()) launch.arguments = relay_arguments(party);
+  if (campus_) party.is_encoder() ? give_agent(party, launch) : campus_->enlist(party, launch);
+  if (party.is_relay() || !campus_) {
+    append(launch.arguments, {config_.flag(), "--admin-listen", loopback(server.admin_port)});
+    if (!options_.records.empty()) append(launch.arguments, {"--records", options_.records});
   }
-  append(launch.arguments, {config_.flag(), "--admin-listen", loopback(server.admin_port)});
-  if (!options_.records.empty()) append(launch.arguments, {"--records", options_.records});
   if (!options_.logs.empty()) launch.log = options_.logs / (name_of(party) + ".log");
   server.process = std::make_unique<Process>(launch);
   server.dead_until = kForever;
   server.killed = server.draining = false;
-  if (server.paused_until) server.process->signal(SIGSTOP);
+  server.is_stopped = server.paused_until.has_value();
+  if (server.is_stopped) server.process->signal(SIGSTOP);
 }
 
 void LocalFleet::await(Party party, Instant deadline) {
@@ -177,10 +212,10 @@ void LocalFleet::await(Party party, Instant deadline) {
 
 void LocalFleet::read_news(Party party, Duration timeout) {
   Server& server = servers_.at(party);
-  const std::optional<std::string> line = server.process->read_line(timeout);
-  if (!line ||
-      !line->starts_with(party.is_encoder() || world_.names_lectures() ? R"({"ready")" : R"({"attached")"))
-    return;
+  const char* const word = party.is_relay() && !campus_ ? R"({"attached")" : R"({"ready")";
+  const bool has_come_up = server.agent ? server.agent->hears_pulse(timeout)
+                                        : server.process->read_line(timeout).value_or("").starts_with(word);
+  if (!has_come_up) return;
   server.up = true;
   // Its machine's clocks stay wrong across a restart.
   if (server.drift_ppm != 0) server.process->signal(SIGRTMIN, server.drift_ppm);
@@ -188,10 +223,11 @@ void LocalFleet::read_news(Party party, Duration timeout) {
 }
 
 void LocalFleet::apply(const Fault& fault, const RunClock& clock) {
-  switch_.apply(fault, clock);
+  if (fault.target != Party::control()) switch_.apply(fault, clock);
+  if (campus_) campus_->apply(fault);
   Server& server = servers_.at(fault.target);
   switch (fault.kind) {
-    case Disruption::kKill:  // No server keeps anything on disk, so every `state` is the same.
+    case Disruption::kKill:
       if (server.process) server.process->signal(SIGKILL);
       server.dead_until = server.killed ? std::max(server.dead_until, fault.until) : fault.until;
       server.killed = true;
@@ -201,6 +237,10 @@ void LocalFleet::apply(const Fault& fault, const RunClock& clock) {
     case Disruption::kStall:
       if (server.process) server.process->signal(SIGSTOP);
       server.paused_until = std::max(server.paused_until.value_or(fault.until), fault.until);
+      server.is_stopped = true;
+      break;
+    case Disruption::kSlow:
+      server.slices.slow_down(fault.share * usual_share(world_, fault.target), fault.until);
       break;
     case Disruption::kClock:
       server.drift_ppm = static_cast<int>(std::lround(fault.drift_ppm));
@@ -228,12 +268,10 @@ void LocalFleet::restart_gently(Party party) {
 }
 
 TrueTime LocalFleet::tend(TrueTime now) {
-  TrueTime next = end_lectures(now);
+  if (campus_) tend_campus(now);
+  TrueTime next = kForever;
   for (auto& [party, server] : servers_) {
-    if (server.paused_until && now >= *server.paused_until) {
-      server.paused_until.reset();
-      if (server.process) server.process->signal(SIGCONT);
-    }
+    next = std::min(next, give_time(server, now));
     if (now >= server.drift_until && std::exchange(server.drift_ppm, 0) != 0 && server.up) {
       server.process->signal(SIGRTMIN, 0);
     }
@@ -250,9 +288,18 @@ TrueTime LocalFleet::tend(TrueTime now) {
     }
     if (now >= server.dead_until) start(party);
     if (server.process && !server.up && !server.killed && !server.draining) read_news(party, {});
-    next = std::min({next, server.dead_until, server.paused_until.value_or(kForever)});
+    next = std::min(next, server.dead_until);
   }
   return next;
+}
+
+TrueTime LocalFleet::give_time(Server& server, TrueTime now) {
+  if (server.paused_until && now >= *server.paused_until) server.paused_until.reset();
+  const auto [runs, until] =
+      server.paused_until ? TimeSlices::Spell{false, *server.paused_until} : server.slices.at(now);
+  if (std::exchange(server.is_stopped, !runs) == runs && server.process)
+    server.process->signal(runs ? SIGCONT : SIGSTOP);
+  return until;
 }
 
 void LocalFleet::bury(Server& server, const Ending& ending) {

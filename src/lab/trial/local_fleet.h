@@ -5,15 +5,15 @@
 
 #include "lab/trial/fleet_config.h"
 #include "lab/trial/fleet_switch.h"
+#include "lab/trial/local_campus.h"
 #include "lab/trial/port_lock.h"
 #include "lab/trial/process.h"
+#include "lab/trial/stand_in_agent.h"
+#include "lab/world/time_slices.h"
 #include "service/records/record_store.h"
 #include "transport/net/addresses.h"
 
 namespace holdfast::inline lab {
-
-// With several lectures, the stream of [fleet]. It has no encoder, and only lets a swarm find every relay.
-inline constexpr const char* kFrontDoorStream = "trial.front-door";
 
 struct FleetOptions {
   std::filesystem::path program = holdfast_program();
@@ -32,7 +32,7 @@ struct ServerUsage {
   std::uint64_t peak_memory_bytes = 0;
 };
 
-// A world's encoders and relays as processes on loopback, joined by a FleetSwitch and a fresh fleet secret.
+// A world's servers as processes on loopback, joined by a FleetSwitch and a fresh fleet secret.
 // It belongs to one thread.
 class LocalFleet {
  public:
@@ -43,6 +43,8 @@ class LocalFleet {
   // HOST:PORT of each relay's page, in the order of World::relays(). A restart keeps it.
   [[nodiscard]] std::vector<std::string> relay_addresses() const;
 
+  // Call it once the run has begun, if there are several lectures.
+  void begin(const RunClock& clock);
   // Starts any fault on a server, except its part toward viewers, which is Swarm::apply()'s.
   void apply(const Fault& fault, const RunClock& clock);
   // SIGTERM: the server hands over its work and exits, and tend() starts it again.
@@ -59,8 +61,8 @@ class LocalFleet {
   [[nodiscard]] Address admin_address(Party server) const {
     return loopback_address(servers_.at(server).admin_port.port());
   }
-  // `encoder`, `encoder-1`, `encoder-2` or `relay-N`. With several lectures, an encoder's begins with its
-  // lecture's.
+  // `encoder`, `encoder-1`, `encoder-2`, `relay-N` or `control`. With several lectures, an encoder's begins
+  // with its lecture's.
   [[nodiscard]] std::string name_of(Party server) const;
 
   // One line for each server that ended unasked. It stays down.
@@ -74,12 +76,15 @@ class LocalFleet {
     PortLock fleet_port;
     PortLock viewer_port;
     PortLock admin_port;
+    std::optional<StandInAgent> agent;
     std::unique_ptr<Process> process;
     bool up = false;
     bool draining = false;
     bool killed = false;
     TrueTime dead_until = kForever;  // kForever too while it is alive
     std::optional<TrueTime> paused_until;
+    TimeSlices slices;
+    bool is_stopped = false;
     int drift_ppm = 0;
     TrueTime drift_until = kForever;
     Duration step{};
@@ -88,25 +93,31 @@ class LocalFleet {
 
   static std::map<Party, Server> plan(const World& world);
   [[nodiscard]] std::map<Party, Address> fleet_addresses() const;
+  [[nodiscard]] std::vector<Address> encoders_of(std::uint32_t lecture) const;
+  [[nodiscard]] ListedRelay listed(RelayId relay) const;
   [[nodiscard]] FleetConfig write_config() const;
+  [[nodiscard]] CampusAddresses campus_addresses() const;
   void start(Party party);
+  [[nodiscard]] std::vector<std::string> relay_arguments(Party party) const;
   [[nodiscard]] std::vector<std::string> encoder_arguments(Party party) const;
-  // Returns when the next is due to end.
-  TrueTime end_lectures(TrueTime now);
+  void give_agent(Party encoder, Launch& launch);
+  void tend_campus(TrueTime now);
   void await(Party party, Instant deadline);
   void read_news(Party party, Duration timeout);
+  // Stops it or lets it go on. Returns when that may change.
+  static TrueTime give_time(Server& server, TrueTime now);
   void bury(Server& server, const Ending& ending);
   [[nodiscard]] std::string obituary(Party party, const std::string& what) const;
 
   const World& world_;
   FleetOptions options_;
+  std::string secret_;
   TrueTime screen_started_ = WallClock().now();
   std::map<Party, Server> servers_;
   FleetSwitch switch_;
-  PortLock silent_port_;  // where the front door's encoder would be
   FleetConfig config_ = write_config();
+  std::optional<LocalCampus> campus_;  // with several lectures
   std::vector<std::string> crashes_;
-  std::map<Party, std::unique_ptr<Process>> ending_;  // `holdfast lecture end`, by the encoder that it tells
 };
 
 }  // namespace holdfast::inline lab

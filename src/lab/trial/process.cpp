@@ -32,8 +32,8 @@ std::vector<char*> pointers_to(std::vector<std::string>& texts) {
 
 // Between fork() and exec only async-signal-safe calls are allowed.
 [[noreturn]] void become(char* const* arguments, char* const* environment, pid_t parent, int input,
-                         int output, int log) {
-  prctl(PR_SET_PDEATHSIG, SIGKILL);
+                         int output, int log, int orphans_signal) {
+  prctl(PR_SET_PDEATHSIG, orphans_signal);
   if (getppid() != parent) _exit(kExitNotStarted);
   setpgid(0, 0);
   sigset_t none;
@@ -62,10 +62,13 @@ pid_t spawn(const Launch& launch, int input, int output) {
       launch.log.empty() ? fcntl(STDERR_FILENO, F_DUPFD_CLOEXEC, 0)
                          : open(launch.log.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0644),
       "cannot write " + launch.log.string()));
+  if (launch.shares_stdin) input = STDIN_FILENO;
+  if (launch.input >= 0) input = launch.input;
   const pid_t parent = getpid();
   const pid_t child = check_system(fork(), "cannot start a process");
-  if (child == 0)
-    become(argv.data(), envp.data(), parent, launch.shares_stdin ? STDIN_FILENO : input, output, log.get());
+  if (child == 0) {
+    become(argv.data(), envp.data(), parent, input, output, log.get(), launch.orphans_signal);
+  }
   return child;
 }
 

@@ -3,6 +3,7 @@
 #include <sys/types.h>
 
 #include <condition_variable>
+#include <csignal>
 #include <deque>
 #include <filesystem>
 #include <optional>
@@ -20,8 +21,10 @@ struct Launch {
   std::vector<std::string> arguments;
   // NAME=VALUE. The child inherits the rest of this process's environment, except Holdfast's own settings.
   std::vector<std::string> environment;
-  std::filesystem::path log;  // its stderr is added to this file; if empty, it shares this process's
-  bool shares_stdin = false;  // otherwise it reads what write_line() gives
+  std::filesystem::path log;     // its stderr is added to this file; if empty, it shares this process's
+  bool shares_stdin = false;     // otherwise it reads what write_line() gives
+  int orphans_signal = SIGKILL;  // what it gets if this process dies
+  int input = -1;                // a descriptor for its stdin, in place of either
 };
 
 struct Ending {

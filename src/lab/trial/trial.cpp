@@ -26,7 +26,7 @@ constexpr Duration kSwarmPatience = 60s;
 constexpr double kRecordBytesPerViewerSecond = 5000;
 // Past these one machine measures only itself.
 constexpr std::size_t kMaxRelays = 250;
-constexpr std::size_t kMaxLectures = 64;
+constexpr std::size_t kMaxLectures = 128;
 constexpr std::size_t kMaxViewers = 20000;
 
 void refuse_unfit(const World& world, const TrialOptions& options) {
@@ -40,6 +40,9 @@ void refuse_unfit(const World& world, const TrialOptions& options) {
   }
   if (std::ranges::count(world.scenario().events, Disruption::kSource, &FaultSpec::kind) > 0)
     throw std::runtime_error("events: a trial cannot take an encoder's source away: use `holdfast sim`");
+  if (std::ranges::any_of(world.scenario().sites,
+                          [](const SiteSpec& site) { return site.uplink.has_value(); }))
+    throw std::runtime_error("sites: a trial cannot limit a site's uplink: use `holdfast sim`");
   if (world.relays().size() > kMaxRelays || world.viewers().size() > kMaxViewers) {
     throw std::runtime_error(
         fmt::format("a trial runs at most {} relays and {} viewers, and the scenario has {} and {}: use "
@@ -81,6 +84,8 @@ FleetOptions fleet_options(const World& world, const TrialOptions& options, cons
   } else {
     fleet.encoder_arguments = {"--input=" + options.input};
   }
+  if (!options.certificate.empty())
+    fleet.relay_arguments = {"--certificate=" + options.certificate, "--private-key=" + options.private_key};
   fleet.relay_threads = options.relay_threads;
   return fleet;
 }
@@ -117,6 +122,7 @@ class Trial {
         records_(records),
         progress_(progress),
         store_(store),
+        scheme_(options.certificate.empty() ? "http://" : "https://"),
         fleet_(world, fleet_options(world, options, records, scenario_file, credentials_)),
         rolling_(world, options.rolling_restart_at),
         swarm_(swarm_launch(options, scenario_file)) {}
@@ -127,9 +133,10 @@ class Trial {
     if (!first_line) throw std::runtime_error("the swarm did not start");
     const RunClock clock(TrueTime{nlohmann::json::parse(*first_line).at("start_us").get<std::int64_t>()});
     progress_ << fmt::format(
-        "{}, seed {}: {} relays are up; watch at http://{}/?ticket={}\n", world_.scenario().name,
-        world_.seed(), world_.relays().size(), fleet_.relay_addresses().front(),
+        "{}, seed {}: {} relays are up; watch at {}/?ticket={}\n", world_.scenario().name, world_.seed(),
+        world_.relays().size(), scheme_ + fleet_.relay_addresses().front(),
         world_.names_lectures() ? credentials_.lecture_tickets.front() : credentials_.ticket);
+    fleet_.begin(clock);
     bytes_before_start_ = fleet_.bytes_between_servers();
     LiveSchedule schedule(world_, clock, records_,
                           {.is_admitted = [](std::uint32_t /*viewer*/) { return false; },
@@ -154,7 +161,7 @@ class Trial {
   TrialResult judge() {
     TrialResult result{.crashes = fleet_.crashes(), .usage = fleet_.stop()};
     for (const auto& [server, usage] : result.usage) {
-      if (!server.is_encoder()) store_.note(RelayCpuNote{RelayId{server.index}, usage.cpu_s});
+      if (server.is_relay()) store_.note(RelayCpuNote{RelayId{server.index}, usage.cpu_s});
     }
     store_.note(ServerBytesNote{fleet_.bytes_between_servers() - bytes_before_start_});
     result.report = check_records(store_.read());
@@ -171,7 +178,9 @@ class Trial {
       launch.environment.push_back(
           fmt::format("HOLDFAST_LECTURE_TICKETS={}", fmt::join(credentials_.lecture_tickets, ",")));
     }
-    for (const std::string& relay : fleet_.relay_addresses()) launch.arguments.push_back("--relay=" + relay);
+    for (const std::string& relay : fleet_.relay_addresses())
+      launch.arguments.push_back("--relay=" + scheme_ + relay);
+    if (!options.ca_file.empty()) launch.arguments.push_back("--ca-file=" + options.ca_file);
     return launch;
   }
 
@@ -201,6 +210,7 @@ class Trial {
   fs::path records_;
   std::ostream& progress_;
   RecordStore& store_;
+  std::string scheme_;
   Credentials credentials_{world_};
   LocalFleet fleet_;
   HubSurvey survey_{world_, fleet_};
@@ -239,6 +249,7 @@ void print_trial(const TrialResult& result, std::ostream& out, bool verbose) {
   ServerUsage encoder;
   double busiest_s = 0;
   for (const auto& [server, usage] : result.usage) {
+    if (server == Party::control()) continue;
     ServerUsage& sum = server.is_encoder() ? encoder : relays;
     sum.cpu_s += usage.cpu_s;
     sum.peak_memory_bytes = std::max(sum.peak_memory_bytes, usage.peak_memory_bytes);

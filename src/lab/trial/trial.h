@@ -12,6 +12,10 @@ struct TrialOptions {
   std::filesystem::path records;  // where to keep the records and the servers' logs; if empty, nowhere
   std::string input;              // what the encoder opens in place of the scenario's synthetic stream
   unsigned relay_threads = 1;
+  // PEM files for 127.0.0.1. Without them the relays pin certificates of their own, and TCP has no TLS.
+  std::string certificate;
+  std::string private_key;
+  std::string ca_file;
   // From this time every relay in turn gets SIGTERM, and is started again once it has drained.
   std::optional<TrueTime> rolling_restart_at;
 };

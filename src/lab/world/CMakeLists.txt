@@ -1,1 +1,2 @@
-holdfast_library(holdfast_scenario holdfast_records holdfast_placement PRIVATE holdfast_fleet)
+holdfast_library(holdfast_scenario holdfast_records holdfast_placement holdfast_bulletin
+  PRIVATE holdfast_fleet holdfast_steering)

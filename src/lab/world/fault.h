@@ -37,6 +37,7 @@ struct Fault {
   double loss = 0;
   Duration step{};
   double drift_ppm = 0;
+  double share = 0;  // of its CPU time
   Peers peers;
 
   [[nodiscard]] bool active(TrueTime now) const { return from <= now && now < until; }

@@ -9,11 +9,11 @@ TrueTime shifted(TrueTime at, TrueTime start) {
 
 // In the order of Disruption. The records keep their own list, since they outlive any scenario format.
 constexpr std::array kNotedKinds{
-    FaultKind::kOutage,  FaultKind::kRate,   FaultKind::kBloat,        FaultKind::kStall,
-    FaultKind::kPause,   FaultKind::kHide,   FaultKind::kDecoderReset, FaultKind::kReload,
-    FaultKind::kRebind,  FaultKind::kSleep,  FaultKind::kKill,         FaultKind::kPartition,
-    FaultKind::kDegrade, FaultKind::kReplay, FaultKind::kClock,        FaultKind::kSource};
-static_assert(kNotedKinds.size() == raw(Disruption::kSource) + 1);
+    FaultKind::kOutage, FaultKind::kRate,         FaultKind::kBloat,   FaultKind::kStall,  FaultKind::kPause,
+    FaultKind::kHide,   FaultKind::kDecoderReset, FaultKind::kReload,  FaultKind::kRebind, FaultKind::kSleep,
+    FaultKind::kKill,   FaultKind::kPartition,    FaultKind::kDegrade, FaultKind::kReplay, FaultKind::kClock,
+    FaultKind::kSource, FaultKind::kSlow};
+static_assert(kNotedKinds.size() == raw(Disruption::kSlow) + 1);
 
 Duration least_encoder_rtt(const World& world, std::uint32_t lecture) {
   return std::min(world.encoder_rtt(0, lecture),
@@ -109,7 +109,10 @@ void note_world(const World& world, TrueTime start, RecordStore& store) {
   for (const ViewerPlan& plan : world.viewers()) note_viewer(world, plan, start, store);
 }
 
-void note_fault(const World& world, const Fault& fault, TrueTime start, RecordStore& store) {
+void note_fault(const World& world, Fault fault, TrueTime start, RecordStore& store) {
+  // A fault of control blocks nobody, and neither does a cut from it.
+  const bool is_cut_from_control = std::erase(fault.peers.listed, Party::control()) > 0;
+  if (fault.target == Party::control() || (is_cut_from_control && fault.peers.listed.empty())) return;
   if (fault.kind == Disruption::kDrain) return;  // which is no fault, and excuses nothing
   // Nor does a still image, of which the encoder goes on making frames.
   if (fault.kind == Disruption::kSource && fault.source == SourceFault::kStill) return;
@@ -119,7 +122,8 @@ void note_fault(const World& world, const Fault& fault, TrueTime start, RecordSt
                  .from = start + fault.from,
                  .until = shifted(fault.until, start),
                  .peer_all_viewers = fault.peers.all_viewers,
-                 .mbps = fault.mbps};
+                 .mbps = fault.mbps,
+                 .share = fault.share};
   if (fault.target.role == Party::Role::kRelay) note.target = FaultTarget::kRelay;
   if (fault.target.role == Party::Role::kEncoder) note.target = FaultTarget::kEncoder;
   if (fault.direction == Direction::kOut) note.direction = FaultDirection::kOut;

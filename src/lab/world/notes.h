@@ -8,7 +8,7 @@ namespace holdfast::inline lab {
 
 // The run's start, and every relay, viewer and break.
 void note_world(const World& world, TrueTime start, RecordStore& store);
-void note_fault(const World& world, const Fault& fault, TrueTime start, RecordStore& store);
+void note_fault(const World& world, Fault fault, TrueTime start, RecordStore& store);
 
 // None if the scenario names no lectures.
 LectureId noted_id(const World& world, std::uint32_t lecture);

@@ -7,8 +7,10 @@
 
 namespace holdfast::inline lab {
 
-// A node's monotonic clock: its own origin, and its own speed under a `clock` event.
-// The cores read no wall clock, so that event's step reaches nothing.
+// After 1970. A simulated run starts at 09:00 UTC on 4 January 2027.
+inline constexpr Duration kSimulatedStart = 1'799'053'200s;
+
+// A node's clocks, with their own origin, and their own speed under a `clock` event.
 class OwnClock {
  public:
   // As after a reboot.
@@ -18,12 +20,16 @@ class OwnClock {
 
   void apply(const Fault& fault) {
     origin_ += gain(fault.from);
+    wall_error_ += gain(fault.from) + fault.step;
     drift_from_ = fault.from;
     drift_until_ = fault.until;
     drift_ = fault.drift_ppm / 1e6;
   }
 
   [[nodiscard]] Instant read(TrueTime now) const { return origin_ + now + gain(now); }
+  [[nodiscard]] std::chrono::sys_time<Duration> wall(TrueTime now) const {
+    return std::chrono::sys_time<Duration>(kSimulatedStart + now + wall_error_ + gain(now));
+  }
 
   // The first moment after `now` at which a timer set for `deadline` has run out.
   [[nodiscard]] TrueTime when(Instant deadline, TrueTime now) const {
@@ -42,6 +48,7 @@ class OwnClock {
   }
 
   Instant origin_;
+  Duration wall_error_{};
   TrueTime drift_from_{};
   TrueTime drift_until_{};
   double drift_ = 0;

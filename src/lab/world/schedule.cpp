@@ -37,7 +37,8 @@ Fault draw_fault(const FaultSpec& spec, TrueTime now, Random random) {
           .delay = from_milliseconds(spec.delay_ms.draw(random)),
           .loss = spec.loss_pct.draw(random) / 100,
           .step = from_milliseconds(spec.step_ms.draw(random)),
-          .drift_ppm = spec.drift_ppm.draw(random)};
+          .drift_ppm = spec.drift_ppm.draw(random),
+          .share = spec.share.draw(random)};
 }
 
 std::size_t draw_count(const TargetSpec& spec, Random& random) {
@@ -57,6 +58,7 @@ std::vector<Party> candidates(const World& world, const TargetSpec& spec, TrueTi
   if (spec.kind == Kind::kSite) return relays_of(world.scenario().sites[spec.site].relays);
   if (spec.kind == Kind::kPickedRelays) return relays_of(spec.relays);
   if (spec.kind == Kind::kOtherServers) return world.servers();
+  if (spec.kind == Kind::kControl && world.names_lectures()) return {Party::control()};
   if (spec.kind == Kind::kHub) return {Party::relay(observer.hub())};
   if (spec.kind == Kind::kEncoder || spec.kind == Kind::kStandby) {
     const std::uint32_t lecture = spec.lecture.value_or(0);

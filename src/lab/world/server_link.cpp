@@ -30,8 +30,21 @@ ServerLink::ServerLink(const World& world, Party server)
       core_(world.random(World::Stream::kLink, server).fork(kCore)),
       faults_(world.random(World::Stream::kLink, server).fork(kFaults)) {}
 
+bool ServerLink::is_beyond_uplink(Party other) const {
+  if (!uplink_) return false;
+  if (other.is_encoder()) return true;
+  const std::uint32_t site =
+      other.is_server() ? world_.relay(RelayId{other.index}).site : world_.viewers()[other.index].home_site;
+  return site != world_.relay(RelayId{self_.index}).site;
+}
+
 Arrivals ServerLink::send(TrueTime now, PacketShape packet, Party to) {
-  const std::optional<TrueTime> leaves = out_.pass(now, packet.wire_bytes, faults_.rate(now, mbps_));
+  std::optional<TrueTime> leaves = out_.pass(now, packet.wire_bytes, faults_.rate(now, mbps_));
+  if (leaves && is_beyond_uplink(to)) {
+    const Duration own_queue = *leaves - now;
+    leaves = uplink_->out.pass(now, packet.wire_bytes, uplink_->mbps);
+    if (leaves) *leaves += own_queue;
+  }
   if (!leaves) return {};
   if (to.is_server() && (out_loss_.loses(*leaves) || core_.unit() < world_.core_loss(self_, to))) return {};
   return faults_.quiet(now) ? Arrivals(*leaves) : faults_.filter(now, Direction::kOut, to, Arrivals(*leaves));
@@ -42,6 +55,9 @@ Arrivals ServerLink::receive(TrueTime now, PacketShape packet, Party from) {
   if (self_.is_encoder()) {
     arrives = in_.pass(now, packet.wire_bytes, mbps_);
     if (!arrives || in_loss_.loses(*arrives)) return {};
+  } else if (is_beyond_uplink(from)) {
+    arrives = uplink_->in.pass(now, packet.wire_bytes, uplink_->mbps);
+    if (!arrives) return {};
   }
   return faults_.quiet(now) ? Arrivals(*arrives)
                             : faults_.filter(now, Direction::kIn, from, Arrivals(*arrives));

@@ -2,26 +2,25 @@
 
 #include <algorithm>
 
+#include "lab/world/campus.h"
+
 namespace holdfast::inline lab {
 
 std::vector<PlacedLecture> place_timetable(const World& world) {
-  const Scenario& scenario = world.scenario();
-  std::vector<RelayOffer> relays;
-  for (const RelayPlan& relay : world.relays())
-    relays.push_back({relay.id, scenario.sites[relay.site].name, relay.max_viewers, relay.egress_mbps});
-  if (!world.names_lectures()) return {{.placement = place_everywhere(relays)}};
-
-  std::vector<Booking> bookings;
-  for (const Lecture& lecture : world.lectures())
-    bookings.push_back({.from = lecture.from, .until = lecture.until, .max_mbps = lecture.max_mbps});
-  for (const CohortSpec& cohort : scenario.cohorts) {
-    bookings[cohort.lecture].seats += cohort.count;
-    for (std::uint32_t id = cohort.relays.first; id <= cohort.relays.last; ++id)
-      bookings[cohort.lecture].sites.insert(relays[world.position(RelayId{id})].site);
+  if (!world.names_lectures()) {
+    std::vector<RelayOffer> relays;
+    for (const RelayPlan& relay : world.relays())
+      relays.push_back({relay.id, world.scenario().sites[relay.site].name});
+    return {{place_everywhere(relays)}};
   }
+  const Bulletin bulletin = first_bulletin(world, {});
   std::vector<PlacedLecture> placed;
-  for (Placement& placement : place_lectures(relays, bookings))
-    placed.push_back({bookings[placed.size()].seats, std::move(placement)});
+  for (const Lecture& lecture : world.lectures()) {
+    const LecturePlan& plan = bulletin.lectures.at(lecture.id).plan;
+    Placement& placement = placed.emplace_back().placement;
+    for (const PlannedRelay& relay : plan.relays) placement.relays.push_back(relay.id);
+    placement.voters.assign(plan.voters.begin(), plan.voters.end());
+  }
   return placed;
 }
 

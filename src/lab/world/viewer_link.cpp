@@ -34,6 +34,8 @@ ViewerLink::ViewerLink(const World& world, std::uint32_t viewer)
   reorder_chance_ = spec.reorder_pct.draw(draws) / 100;
   reorder_delay_ = from_milliseconds(spec.reorder_ms.draw(draws));
   duplicate_chance_ = spec.duplicate_pct.draw(draws) / 100;
+  // As in nftables, a second's bytes may pass at once.
+  if (spec.udp_mbps > 0) udp_policer_.emplace(spec.udp_mbps * 1e6 / 8, spec.udp_mbps * 1e6 / 8);
 }
 
 // When the packet goes on, or nothing if a break drops it. A break holds as much as the link's queue does,
@@ -56,6 +58,9 @@ std::optional<TrueTime> ViewerLink::meet_breaks(HalfLink& half, TrueTime entered
 
 Arrivals ViewerLink::pass(HalfLink& half, Direction way, TrueTime now, PacketShape packet, RelayId relay) {
   if (!packet.tcp && (plan_.udp_blocked || packet.wire_bytes > plan_.mtu_bytes)) return {};
+  if (!packet.tcp && way == Direction::kIn && udp_policer_ &&
+      !udp_policer_->try_spend(Instant{now}, static_cast<double>(packet.wire_bytes)))
+    return {};
   const bool quiet = faults_.quiet(now);
   const double mbps = quiet || way == Direction::kOut ? half.mbps : faults_.rate(now, half.mbps);
   // A packet that is then lost has still used the link.

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "core/base/token_bucket.h"
 #include "lab/world/path_faults.h"
 
 namespace holdfast::inline lab {
@@ -74,6 +75,7 @@ class ViewerLink {
   double reorder_chance_ = 0;
   Duration reorder_delay_{};
   double duplicate_chance_ = 0;
+  std::optional<TokenBucket> udp_policer_;
   PathFaults faults_;
 };
 

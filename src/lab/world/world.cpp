@@ -53,6 +53,7 @@ std::vector<Party> World::servers() const {
       all.push_back(Party::encoder(slot, lecture));
   }
   for (const RelayPlan& relay : relays_) all.push_back(Party::relay(relay.id));
+  if (names_lectures()) all.push_back(Party::control());
   return all;
 }
 
@@ -187,7 +188,7 @@ void World::plan_leaves(std::uint32_t cohort, std::uint32_t first_viewer) {
 
 Duration World::propagation(const ViewerPlan& viewer, RelayId relay) const {
   const std::uint32_t site = this->relay(relay).site;
-  if (site == viewer.home_site) return viewer.rtt / 2;
+  if (site == viewer.home_site || !adds_core_delay_) return viewer.rtt / 2;
   return (viewer.rtt + sites_[viewer.home_site].core_rtt + sites_[site].core_rtt) / 2;
 }
 

@@ -19,7 +19,7 @@ constexpr Duration from_milliseconds(double milliseconds) {
 
 // Something that sends, receives, or that an event acts on.
 struct Party {
-  enum class Role : std::uint8_t { kEncoder, kRelay, kViewer, kGroup };
+  enum class Role : std::uint8_t { kEncoder, kRelay, kViewer, kGroup, kControl };
   Role role{};
   // An encoder's lecture and slot, a relay's id, or a place in World::viewers() or World::groups().
   std::uint32_t index = 0;
@@ -29,8 +29,12 @@ struct Party {
   }
   static constexpr Party relay(RelayId id) { return {Role::kRelay, raw(id)}; }
   static constexpr Party viewer(std::uint32_t index) { return {Role::kViewer, index}; }
+  static constexpr Party control() { return {Role::kControl}; }
+  [[nodiscard]] constexpr bool is_relay() const { return role == Role::kRelay; }
   [[nodiscard]] constexpr bool is_encoder() const { return role == Role::kEncoder; }
-  [[nodiscard]] constexpr bool is_server() const { return is_encoder() || role == Role::kRelay; }
+  [[nodiscard]] constexpr bool is_server() const {
+    return is_encoder() || is_relay() || role == Role::kControl;
+  }
   // Of an encoder: 0 or 1, and a place in World::lectures().
   [[nodiscard]] constexpr std::uint32_t slot() const { return index % 2; }
   [[nodiscard]] constexpr std::uint32_t lecture() const { return index / 2; }
@@ -119,7 +123,7 @@ class World {
   [[nodiscard]] Duration encoder_rtt(std::uint32_t slot = 0, std::uint32_t lecture = 0) const {
     return encoder_rtts_.at(Party::encoder(slot, lecture).index);
   }
-  // The encoders, then the relays.
+  // The encoders, then the relays, and then control if the scenario names its lectures.
   [[nodiscard]] std::vector<Party> servers() const;
   // Both encoders of a lecture show the same screen.
   [[nodiscard]] std::uint64_t content_seed(std::uint32_t lecture = 0) const {
@@ -133,6 +137,8 @@ class World {
   [[nodiscard]] std::uint32_t position(RelayId id) const { return positions_[raw(id)]; }
   [[nodiscard]] const RelayPlan& relay(RelayId id) const { return relays_[position(id)]; }
 
+  // For a swarm whose packets cross the real core network.
+  void leave_core_delay_out() { adds_core_delay_ = false; }
   // One way, before queues and jitter.
   [[nodiscard]] Duration propagation(const ViewerPlan& viewer, RelayId relay) const;
   [[nodiscard]] Duration propagation(Party server, Party other_server) const;
@@ -156,6 +162,7 @@ class World {
 
   Scenario scenario_;
   std::uint64_t seed_;
+  bool adds_core_delay_ = true;
   std::vector<Lecture> lectures_;
   std::vector<Duration> encoder_rtts_;
   std::vector<SitePlan> sites_;

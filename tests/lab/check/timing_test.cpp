@@ -372,6 +372,21 @@ TEST_F(Timing, NoRelayMayTakeASeatToAdmitAnotherWhateverItsLimit) {
   EXPECT_EQ(judge().violations(Rule::kEvicted), 1U);
 }
 
+TEST_F(Timing, ASlowRelayBlocksOnlyBelowAHalfAndExcusesNoEviction) {
+  fault(FaultKind::kSlow, FaultTarget::kRelay, 0, 5100ms, 8s);
+  freeze(150, 3s);
+  faults.back().share = 0.5;
+  EXPECT_EQ(judge().violations(Rule::kGap), 1U);
+  faults.back().share = 0.49;
+  EXPECT_EQ(judge().violations(Rule::kGap), 0U);
+  turn_away(7s);
+  EXPECT_EQ(judge().violations(Rule::kEvicted), 1U);
+  fault(FaultKind::kOutage, FaultTarget::kViewer, 0, 6s, 6100ms);
+  EXPECT_EQ(judge().violations(Rule::kEvicted), 1U) << "nor with a brief block";
+  faults.front().kind = FaultKind::kPause;
+  EXPECT_EQ(judge().violations(Rule::kEvicted), 0U);
+}
+
 TEST_F(Timing, ReleasingTheSeatOfAnEarlierLifeIsNoEviction) {
   const ViewerId earlier{0xa1};
   lives.push_back({.number = 0, .viewer = earlier, .born = -1s});

@@ -22,6 +22,7 @@ foreach(name faults full-house quarrybend quarrybend-full rough-day rough-tree s
   holdfast_play(1 5 scenarios/${name}.json)
 endforeach()
 holdfast_play(1 100 scenarios/open-day.json)
+holdfast_play(1 20 scenarios/three-hosts.json)
 foreach(name check-11-switched-off even-split lossy-leader sick-relay)
   holdfast_play(1 1 scenarios/cases/${name}.json)
 endforeach()

@@ -126,10 +126,14 @@ TEST(AJamOfAMoment, CostsALoneRelayNoSeatsOnceItIsOver) {
 TEST(ALinkThatStaysSlow, CostsLittleEachTimeThatItIsTriedAgain) {
   const SimulatedRun run(with_slow_relay(25, 130, 130));
   EXPECT_EQ(run.failures(), "");
-  EXPECT_GE(least_fps(run, 12, 129), 20) << "what check 8 asks on average, in every second";
   EXPECT_GT(admitted_at_relay_0(run, 70s, 130s), 0);
-  const KnownIssue issue("slow-relay-link", "least_fps", KnownIssue::kSometimes);
   EXPECT_GE(least_fps(run, 12, 129), 28);
+}
+
+TEST(ALinkThatStaysSlow, IsGivenUpAtTheFirstQueueOfATry) {
+  const SimulatedRun run(with_slow_relay(15, 130, 130), 15);
+  EXPECT_LE(admitted_at_relay_0(run, 70s, 130s), 20);
+  EXPECT_GE(least_fps(run, 14, 129), 28);
 }
 
 // The seats see just what they would see of the relay's own link.

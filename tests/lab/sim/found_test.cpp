@@ -139,13 +139,13 @@ INSTANTIATE_TEST_SUITE_P(
     testing::Values("handshakes_crowd_out_live_links", "starved_side_offers_only_itself",
                     "joiner_knows_only_restarted_relays", "only_a_far_relay_has_the_stream",
                     "third_new_term_in_a_second", "detached_relay_has_a_spare",
-                    "restarted_relay_waits_behind_dead_ones", "dead_relays_spend_the_dial_budget",
-                    "dead_requests_fill_the_table", "silent_link_is_not_the_way_back",
-                    "dead_feeder_hides_a_blocked_fence", "only_a_full_relay_has_the_stream",
-                    "dead_feeder_passes_for_working_udp", "free_seats_are_owed_to_others",
-                    "third_site_is_never_dialed", "lossy_relay_in_a_full_fleet",
-                    "two_starved_relays_take_turns", "dead_relays_are_tried_by_each_carrier",
-                    "young_viewer_knows_few_relays", "joiner_makes_do_with_an_old_key"));
+                    "restarted_relay_waits_behind_dead_ones", "dead_requests_fill_the_table",
+                    "silent_link_is_not_the_way_back", "dead_feeder_hides_a_blocked_fence",
+                    "only_a_full_relay_has_the_stream", "dead_feeder_passes_for_working_udp",
+                    "free_seats_are_owed_to_others", "third_site_is_never_dialed",
+                    "dead_relays_are_tried_by_each_carrier", "young_viewer_knows_few_relays",
+                    "joiner_makes_do_with_an_old_key", "dead_relays_spend_the_dial_budget",
+                    "lossy_relay_in_a_full_fleet", "two_starved_relays_take_turns"));
 
 // The viewer keeps a seat at a relay that fails again and again, and is told that there is no room.
 class Stranded : public OnceStuck {};
@@ -155,10 +155,34 @@ TEST_P(Stranded, IsNotEvicted) {
   EXPECT_EQ(SimulatedRun(scenario, scenario.seeds.front()).report.violations(Rule::kEvicted), 0);
 }
 
+// A welcome by WebSocket comes late, when WebTransport has long had that seat.
 TEST(AStrandedViewer, IsNotEvictedOnARareSeed) {
-  const KnownIssue issue("lost-seat", "kEvicted", KnownIssue::kSometimes);
   const SimulatedRun run(load_found("replay_falls_ever_further_behind"), 70028);
   EXPECT_EQ(run.report.violations(Rule::kEvicted), 0);
+}
+
+// Its own link is down meanwhile, and newcomers ask for the last seats.
+TEST(AWatcher, WhoseRelayIsCutOffFromItsStudentsFindsASeatElsewhere) {
+  const Scenario scenario = load_found("slow_chase_for_seats");
+  for (const std::uint64_t seed : {12672, 12675})
+    EXPECT_EQ(SimulatedRun(scenario, seed).report.violations(Rule::kSeatLost), 0) << seed;
+}
+
+// Another has just given up a second seat, which the fleet's sums still count.
+TEST(AWatcher, KeepsItsClaimWhenEveryServerRestarts) {
+  const SimulatedRun run(load_found("watchers_wait_for_a_restarted_encoder"), 8000324);
+  EXPECT_EQ(run.report.violations(Rule::kSeatLost), 0);
+}
+
+// The leader hears one relay of five, and the others get its stream through that one.
+TEST(ALeaderWithNoVoters, IsRelievedThoughTheOthersAreBelowItsOnlyRelay) {
+  const SimulatedRun run(load_found("dead_feeder_hides_a_blocked_fence"));
+  EXPECT_GT(run.events(EventKind::kKeyAccepted).back().at, 20s);
+}
+
+TEST(AWatcher, FindsASeatThoughANewcomerAsksBeforeAnyRelayKnowsOfTheCut) {
+  const KnownIssue issue("lost-seat", "kSeatLost", KnownIssue::kSometimes);
+  EXPECT_EQ(SimulatedRun(load_found("slow_chase_for_seats"), 70021).report.violations(Rule::kSeatLost), 0);
 }
 
 TEST_P(Stranded, GetsAPictureOrARefusal) {

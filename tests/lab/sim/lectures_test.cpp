@@ -2,6 +2,7 @@
 #include <nlohmann/json.hpp>
 
 #include "core/wire/lecture_id.h"
+#include "kits/known_kit/known_issue.h"
 #include "run.h"
 
 namespace holdfast {
@@ -40,24 +41,9 @@ const SimulatedRun& calm_run() {
 
 // The calm run's verdict, after `change` has seen each event of one lecture's viewers. False leaves it out.
 Report judge_changed(const std::string& lecture, const std::function<bool(StampedEvent&)>& change) {
-  struct Clock final : TrueClock {
-    [[nodiscard]] TrueTime now() const override { return at; }
-    TrueTime at{};
-  } clock;
-  const auto store = make_memory_store();
-  for (const LabNote& note : calm_run().records.notes) store->note(note);
-  for (const StoredLog& log : calm_run().records.logs) {
-    const bool is_changed =
-        log.owner.role == NodeRole::kViewers && log.owner.lecture == first_lecture_of(lecture);
-    const auto copy = store->open_log(log.owner, clock);
-    EventReader reader(log);
-    for (StampedEvent stamped; reader.next(stamped);) {
-      if (is_changed && !change(stamped)) continue;
-      clock.at = stamped.at;
-      copy->record(stamped.event);
-    }
-  }
-  return check_records(store->read(), {.threads = 1});
+  return calm_run().judge_changed([&](const LogOwner& owner, StampedEvent& stamped) {
+    return owner.role != NodeRole::kViewers || owner.lecture != first_lecture_of(lecture) || change(stamped);
+  });
 }
 
 Event first_of_algebra(EventKind kind) {
@@ -81,7 +67,17 @@ TEST(Lectures, ComeAndGoBesideOneThatStays) {
   for (const auto& [name, figures] : run.report.lectures) frames += figures.frames_displayed;
   EXPECT_EQ(frames, run.report.all.frames_displayed);
   EXPECT_EQ(run.events(EventKind::kToldEnded).size(), 8U);
-  // Three of the four relays carry each, so some viewers' homes do not.
+}
+
+// Of nine relays, three carry it and two are its reserves.
+TEST(Lectures, AViewerIsSentOnFromAHomeThatDoesNotCarryIts) {
+  Json patch =
+      Json::parse("{" + sites_with(100) + R"(, "duration_s": 10, "lectures": [{"name": "algebra"}]})");
+  patch["cohorts"] = Json::array({cohort("algebra", 12)});
+  patch["sites"][0]["relays"] = patch["cohorts"][0]["relays"] = {0, 8};
+  const SimulatedRun run(timetable(patch.dump()));
+  run.expect_all_checks();
+  EXPECT_EQ(run.report.viewers.admitted, 12U);
   EXPECT_FALSE(run.events(EventKind::kRedirected).empty());
 }
 
@@ -107,6 +103,18 @@ TEST(Lectures, AnEndedOneLeavesItsSeatsToTheNext) {
   EXPECT_EQ(run.report.viewers.admitted, 22U);
 }
 
+TEST(Lectures, TheNextOnesBookingTakesNoSeatFromTheClassThatIsOn) {
+  Json patch = Json::parse("{" + sites_with(100) + R"(, "duration_s": 12,
+    "links": {"plain": {"down": {"loss": {"pct": 8}}}},
+    "lectures": [{"name": "algebra"}, {"name": "chemistry", "from_s": 11.9}]})");
+  patch["sites"][0].merge_patch({{"relays", {0, 2}}, {"egress_mbps", 200}});
+  patch["cohorts"] = {cohort("algebra", 30), cohort("chemistry", 50)};
+  for (Json& each : patch["cohorts"]) each["relays"] = {0, 2};
+  patch["cohorts"][0]["joins"][0]["to_s"] = 10;
+  patch["cohorts"][1]["joins"][0].merge_patch({{"from_s", 11.99}, {"to_s", 11.99}});
+  SimulatedRun(timetable(patch.dump())).expect_all_checks();
+}
+
 TEST(Lectures, ShareEachRelaysSeats) {
   const SimulatedRun run(timetable("{" + sites_with(2) + R"(, "checks": {"refusals": "required"}})"));
   run.expect_all_checks();
@@ -124,6 +132,70 @@ TEST(Lectures, AViewerThatComesAfterTheEndIsToldSo) {
       timetable(Json{{"cohorts", {cohort("algebra", 1), cohort("botany", 4, 12)}}}.dump()));
   run.expect_all_checks();
   EXPECT_EQ(run.events(EventKind::kToldEnded).size(), 4U);
+}
+
+TEST(LecturesUnderControl, ChangeOnTheHourWhileItIsDown) {
+  const SimulatedRun run(timetable(R"({"checks": {"masked": true}, "events": [
+    {"at_s": 6, "kind": "kill", "who": {"role": "control"}, "for_s": null}]})"));
+  run.expect_all_checks();
+  EXPECT_EQ(run.report.viewers.admitted, 22U);
+  EXPECT_EQ(run.events(EventKind::kToldEnded).size(), 8U);
+}
+
+TEST(LecturesUnderControl, AreNotEndedByItsClock) {
+  const SimulatedRun run(timetable(R"({"checks": {"masked": true}, "events": [
+    {"at_s": 5, "kind": "clock", "who": {"role": "control"}, "for_s": null, "step_ms": 7200000, "drift_ppm": 0}]})"));
+  run.expect_all_checks();
+  EXPECT_EQ(run.events(EventKind::kToldEnded).size(), 8U);
+}
+
+TEST(LecturesUnderControl, AreNotEndedByEveryRelaysClock) {
+  const SimulatedRun run(timetable(R"({"checks": {"masked": true}, "events": [
+    {"at_s": 5, "kind": "clock", "who": {"relay_ids": [0, 1, 2, 3]}, "for_s": null, "step_ms": 7200000, "drift_ppm": 0}]})"));
+  run.expect_all_checks();
+  EXPECT_EQ(run.events(EventKind::kToldEnded).size(), 8U);
+}
+
+TEST(LecturesUnderControl, AreNotEndedByTheClockOfARelayThatCannotHearIt) {
+  const SimulatedRun run(timetable(R"({"checks": {"masked": true}, "events": [
+    {"at_s": 2, "kind": "partition", "who": {"relay_ids": [1]}, "peer": {"role": "control"}, "for_s": null,
+     "direction": "out", "effect": "drop"},
+    {"at_s": 5, "kind": "clock", "who": {"relay_ids": [1]}, "for_s": null, "step_ms": 7200000, "drift_ppm": 0}]})"));
+  run.expect_all_checks();
+  EXPECT_EQ(run.events(EventKind::kToldEnded).size(), 8U);
+}
+
+TEST(LecturesUnderControl, AreNotEndedByAWrongClockAndABrokenLineWhileItIsDown) {
+  const KnownIssue issue("early-end-without-control", "early_end");
+  const SimulatedRun run(timetable(R"({"duration_s": 12, "events": [
+    {"at_s": 2, "kind": "kill", "who": {"role": "control"}, "for_s": null},
+    {"at_s": 5, "kind": "clock", "who": {"relay_ids": [0, 1, 2]}, "for_s": null, "step_ms": 7200000, "drift_ppm": 0},
+    {"at_s": 8, "kind": "source", "who": {"role": "encoder", "lecture": "algebra"}, "for_s": 3, "state": "lost"}],
+    "lectures": [{"name": "algebra", "encoders": 1}], "cohorts": [)" +
+                                   cohort("algebra", 6).dump() + "]}"));
+  run.expect_all_checks();
+}
+
+// Control has the bulletin back from the hosts, and gives it to the relays that lose theirs.
+TEST(LecturesUnderControl, OutliveItsDatabaseAndThenEveryRelaysDisk) {
+  const SimulatedRun run(timetable(R"({"duration_s": 22, "events": [
+    {"at_s": 1, "kind": "kill", "who": {"role": "control"}, "for_s": 1, "state": "wiped"},
+    {"at_s": 15, "kind": "kill", "who": {"relay_ids": [0, 1, 2, 3]}, "for_s": 0.5, "state": "wiped"}],
+    "checks": {"min_admitted": [{"at_s": 21, "count": 14}]}})"));
+  run.expect_all_checks();
+}
+
+// Two of any three voters are dead by the time that the second class needs its key.
+TEST(LecturesUnderControl, GetNewVotersForThoseThatAreLost) {
+  Json patch = Json::parse(R"({"duration_s": 56, "lectures": [{"name": "algebra"}], "events": [
+    {"at_s": 6, "kind": "kill", "who": {"relay_ids": [0]}, "for_s": null},
+    {"at_s": 44, "kind": "kill", "who": {"relay_ids": [1]}, "for_s": null}]})");
+  Json late = cohort("algebra", 2, 50);
+  late.merge_patch({{"name", "late"}, {"relays", {2, 3}}});
+  patch["cohorts"] = {cohort("algebra", 2), late};
+  const SimulatedRun run(timetable(patch.dump()));
+  run.expect_all_checks();
+  EXPECT_EQ(run.report.viewers.admitted, 4U);
 }
 
 TEST(LecturesChecked, AFrameOrSoundOfAnotherBreaksCheck2) {

@@ -1,5 +1,4 @@
 // Hundreds of one kind of fault in a run, on the worst links that are covered.
-#include "kits/known_kit/known_issue.h"
 #include "run.h"
 
 namespace holdfast {
@@ -34,25 +33,12 @@ TEST_P(Repeated, BreaksNoPromise) {
   EXPECT_EQ(failures_of(GetParam()), "");
 }
 
-class FullUplinks : public Repeated {};
-
-TEST_P(FullUplinks, BreakNoPromise) {
-  std::istringstream lines(failures_of(GetParam()));
-  for (std::string line; std::getline(lines, line);) {
-    if (std::string_view(GetParam()) == "cases/backup-upload" &&
-        line.starts_with("  no_hiding.catch_up (1)")) {
-      const KnownIssue issue("slow-catch-up", "no_hiding.catch_up");
-      ADD_FAILURE() << line;
-    } else {
-      const KnownIssue issue("needless-key", "  recovery.key_sent ");
-      ADD_FAILURE() << line;
-    }
-  }
+TEST(FullUplinks, CauseNoKeyWhenTheyClearAfterSomeSeconds) {
+  EXPECT_EQ(failures_of("bloated-uplinks"), "");
 }
 
 INSTANTIATE_TEST_SUITE_P(Faults, Repeated, testing::Values("dips", "stalls"));
-INSTANTIATE_TEST_SUITE_P(Cases, Repeated, testing::Values("cases/tcp-only"));
-INSTANTIATE_TEST_SUITE_P(Cases, FullUplinks, testing::Values("bloated-uplinks", "cases/backup-upload"));
+INSTANTIATE_TEST_SUITE_P(Cases, Repeated, testing::Values("cases/tcp-only", "cases/backup-upload"));
 
 }  // namespace
 }  // namespace holdfast

@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include <functional>
 #include <sstream>
 
 #include "kits/known_kit/known_issue.h"
@@ -42,6 +43,27 @@ struct SimulatedRun {
     }
     std::ranges::stable_sort(found, {}, &StampedEvent::at);
     return found;
+  }
+
+  // The verdict after `change` has seen each event. False leaves it out.
+  [[nodiscard]] Report judge_changed(
+      const std::function<bool(const LogOwner&, StampedEvent&)>& change) const {
+    struct Clock final : TrueClock {
+      [[nodiscard]] TrueTime now() const override { return at; }
+      TrueTime at{};
+    } clock;
+    const auto store = make_memory_store();
+    for (const LabNote& note : records.notes) store->note(note);
+    for (const StoredLog& log : records.logs) {
+      const auto copy = store->open_log(log.owner, clock);
+      EventReader reader(log);
+      for (StampedEvent stamped; reader.next(stamped);) {
+        if (!change(log.owner, stamped)) continue;
+        clock.at = stamped.at;
+        copy->record(stamped.event);
+      }
+    }
+    return check_records(store->read(), {.threads = 1});
   }
 
   Records records;

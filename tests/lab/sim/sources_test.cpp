@@ -1,7 +1,6 @@
 // An encoder whose source is absent, still, lost or ended. A standby must never be worse than none.
 #include <fmt/format.h>
 
-#include "kits/known_kit/known_issue.h"
 #include "run.h"
 
 namespace holdfast {
@@ -154,7 +153,6 @@ TEST(Sources, AClassThatWaitsIsShownNothingOfTheLectureBefore) {
 }
 
 TEST(Sources, JoinersAreInTimeWhenTheLeaderRestartsBesideAStandbyWithNoSource) {
-  const KnownIssue issue("first-key-waits-for-votes", "join.late");
   const SimulatedRun run =
       run_pair({source("standby", "lost", 0),
                 R"({"at_s": 24, "kind": "kill", "who": {"role": "encoder"}, "for_s": 2})"},

@@ -32,6 +32,23 @@ double worst_raw_gap_ms(const SimulatedRun& run) {
   return *run.report.all.raw_gap_ms.max;
 }
 
+TEST(ASpareRelay, SendsAFarViewerANewSlideInOneFlight) {
+  const SimulatedRun run = run_with(
+      R"("duration_s": 13, "links": {"plain": {"rtt_ms": 130}}, "stream": {"max_mbps": 3.2, "phases": [
+         {"kind": "steady", "frames": 300}, {"kind": "flip", "frames": 1}, {"kind": "still", "frames": 100}]})",
+      R"({"at_s": 10.06, "kind": "pause", "who": {"relay_ids": [0]}, "for_s": 3})");
+  run.expect_all_checks();
+  std::map<ViewerId, TrueTime> admitted_at;
+  for (const auto& [at, event] : run.events(EventKind::kAdmitted))
+    admitted_at[event.viewer] = std::max(admitted_at[event.viewer], at);
+  std::map<ViewerId, std::size_t> first_flight;
+  for (const auto& [at, event] : run.events(EventKind::kSent)) {
+    const TrueTime since = admitted_at[event.viewer];
+    if (since > 10s && at >= since && at < since + 130ms) first_flight[event.viewer] += event.bytes;
+  }
+  EXPECT_THAT(first_flight, testing::Contains(testing::Pair(testing::_, testing::Gt(72'000))));
+}
+
 class LeaderFault : public testing::TestWithParam<const char*> {};
 
 TEST_P(LeaderFault, IsMaskedByTheStandbyWithNoKey) {
@@ -147,10 +164,19 @@ TEST(LoneEncoder, GoesOnAfterARestartWithNoSharedKey) {
   }
 }
 
-TEST(LoneEncoder, MakesASharedKeyWhenTheReplayWouldTakeLonger) {
+TEST(LoneEncoder, NeedsNoSharedKeyMinutesAfterTheLastKey) {
   const SimulatedRun run =
       run_with(R"("duration_s": 140)",
                R"({"at_s": 130, "kind": "kill", "who": {"role": "encoder"}, "for_s": 1, "state": "wiped"})");
+  EXPECT_EQ(run.failures(), "");
+  EXPECT_EQ(shared_keys(run), 1);
+}
+
+// The standby was ready, so there is no checkpoint.
+TEST(LoneEncoder, MakesASharedKeyWhenTheReplayWouldTakeLonger) {
+  const SimulatedRun run = run_with(R"("encoders": 2, "duration_s": 140)", R"(
+      {"at_s": 130, "kind": "kill", "who": {"role": "standby"}, "for_s": null},
+      {"at_s": 130, "kind": "kill", "who": {"role": "encoder"}, "for_s": 1, "state": "wiped"})");
   EXPECT_EQ(run.failures(), "");
   EXPECT_EQ(shared_keys(run), 2);
 }
@@ -159,12 +185,6 @@ TEST(LoneEncoder, SendsJoinersNoOldKeyWhileANewOneIsOnItsWay) {
   const Scenario scenario =
       load_scenario(HOLDFAST_SOURCE_DIR "/tools/outside_check/scenarios/shaky-podium.json");
   const SimulatedRun run(scenario, scenario.seeds.front());
-  EXPECT_EQ(describe_failures(run.report, true), "");
-  EXPECT_EQ(run.report.violations(Check::kRecovery), run.report.violations(Rule::kGap)) << run.failures();
-  for (const Check check : {Check::kReturn, Check::kNoHiding, Check::kSeats})
-    EXPECT_EQ(run.report.violations(check), 0) << run.failures();
-  EXPECT_LE(run.report.violations(Rule::kGap), 165);
-  const KnownIssue issue("lone-restart", "recovery.gap");
   run.expect_all_checks();
 }
 
@@ -193,11 +213,24 @@ TEST(Standby, ReplaysMinutesOfTheSpineWithNoKey) {
   EXPECT_LT(worst_raw_gap_ms(run), 250);
 }
 
-TEST(Standby, AsksForAJoinKeyWhenNoCacheReachesBackToTheNewest) {
-  const SimulatedRun run = run_with(R"("encoders": 2, "duration_s": 140, "checks": {"masked": true},
+constexpr std::string_view kMoreThanACacheHolds =
+    R"("encoders": 2, "duration_s": 140, "checks": {"masked": true},
       "stream": {"key_bytes": 400000, "max_mbps": 30, "kinds": {"steady": {"change_bytes": 20000, "carry": 1}}},
-      "links": {"plain": {"down": {"mbps": 200}}})",
-                                    kLateRestarts);
+      "links": {"plain": {"down": {"mbps": 200}}})";
+
+TEST(Standby, BeginsAtACheckpointWhenNoCacheReachesBackToTheNewestKey) {
+  const SimulatedRun run = run_with(kMoreThanACacheHolds, kLateRestarts);
+  EXPECT_EQ(run.failures(), "");
+  EXPECT_LT(run.events(EventKind::kKeyAccepted).back().at, 10s);
+  EXPECT_EQ(keys_confirmed(run), 10);
+}
+
+TEST(Standby, AsksForAJoinKeyWhenItCannotReachACheckpointEither) {
+  const SimulatedRun run = run_with(kMoreThanACacheHolds, R"(
+      {"at_s": 130, "kind": "partition", "who": {"role": "standby"}, "peer": {"relay_ids": [0, 1]}, "for_s": 5,
+       "direction": "both", "effect": "drop"},
+      {"at_s": 130, "kind": "kill", "who": {"role": "standby"}, "for_s": 1, "state": "wiped"},
+      {"at_s": 137, "kind": "kill", "who": {"role": "encoder"}, "for_s": null})");
   EXPECT_EQ(run.failures(), "");
   EXPECT_GT(run.events(EventKind::kKeyAccepted).back().at, 131s);
   EXPECT_EQ(keys_confirmed(run), 10);

@@ -82,7 +82,7 @@ TEST_P(WaveringSeats, EvictNobodyAndDrawFewAnswers) {
   EXPECT_LE(fleet.most_owed, 20 + 12 * 4U);
   const auto [to_seatless, to_all] = fleet.answers();
   EXPECT_LE(to_seatless, 0.5);
-  EXPECT_LE(to_all, 0.7);
+  EXPECT_LE(to_all, 0.5);
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, WaveringSeats, testing::Values(1, 2, 3));

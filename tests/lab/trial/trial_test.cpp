@@ -107,11 +107,60 @@ class RealProcesses : public testing::Test {
   TrialResult result;
 };
 
+TEST_F(RealProcesses, ServeAChainOfCertificatesAndOutliveASlowRelay) {
+  const fs::path folder = scratch.path() / "chain";
+  Process maker({.program = HOLDFAST_SOURCE_DIR "/bench/overload/make_chain.sh", .arguments = {folder}});
+  ASSERT_EQ(maker.wait(kPatience).value().exit_code, 0);
+  options.certificate = folder / "chain.pem";
+  options.private_key = folder / "leaf.key";
+  options.ca_file = folder / "root.pem";
+  const Records records = run(small_scenario(
+      12, R"([{"at_s": 4, "kind": "slow", "who": {"relay_ids": [1]}, "for_s": 3, "share": 0}])"));
+  EXPECT_THAT(progress.str(), HasSubstr("https://"));
+  const auto log =
+      std::ranges::find(records.logs, RelayId{1}, [](const auto& each) { return each.owner.relay; });
+  Duration longest_silence{};
+  EventReader reader(*log);
+  TrueTime last = kForever;
+  for (StampedEvent next; reader.next(next); last = next.at)
+    longest_silence = std::max(longest_silence, next.at - last);
+  EXPECT_GT(longest_silence, 2s);
+}
+
+// At so high a cap a thread has few seats, so a small class wakes several.
+TEST_F(RealProcesses, ShareALectureAmongThreadsOnBothCarriers) {
+  nlohmann::json scenario = small_scenario(16, R"([
+    {"at_s": 5, "kind": "reload", "who": {"cohort": "campus", "pick": 10}},
+    {"at_s": 7, "kind": "kill", "who": {"relay_ids": [0]}, "for_s": 1},
+    {"at_s": 9, "kind": "rebind", "who": {"cohort": "campus", "pick": 10}}])");
+  scenario["links"]["tcp"] = scenario["links"]["wired"];
+  scenario.merge_patch(
+      nlohmann::json::parse(R"({"stream": {"max_mbps": 100}, "links": {"tcp": {"udp_blocked": true}},
+    "sites": [{"name": "site", "relays": [0, 1], "core_rtt_ms": 1, "core_loss_pct": 0, "max_viewers": 100,
+               "egress_mbps": 100000, "threads": 6}],
+    "cohorts": [
+      {"name": "campus", "link": "campus", "count": 60, "relays": [0, 1], "joins": [{"from_s": 0, "to_s": 3, "count": 60}]},
+      {"name": "tcp", "link": "tcp", "count": 20, "relays": [0, 1], "joins": [{"from_s": 2, "to_s": 3, "count": 20}]}]})"));
+  const Records records = run(scenario);
+  EXPECT_EQ(starts_of(records, NodeRole::kRelay), 3U);
+  std::set<ViewerId> members_of_further_threads;
+  for (const StoredLog& log : records.logs) {
+    EventReader reader(log);
+    for (StampedEvent next; reader.next(next);) {
+      if (next.event.kind == EventKind::kPromoted && next.event.count != 0)
+        members_of_further_threads.insert(next.event.viewer);
+    }
+  }
+  EXPECT_GT(members_of_further_threads.size(), 10U);
+}
+
 TEST_F(RealProcesses, CarryLecturesThatComeAndGo) {
   auto scenario =
       nlohmann::json::parse(std::ifstream(HOLDFAST_SOURCE_DIR "/scenarios/cases/three-lectures.json"));
-  scenario.merge_patch(nlohmann::json::parse(R"({"duration_s": 24, "checks": {"refusals": "none"}, "events": [
-    {"at_s": 6, "kind": "kill", "who": {"role": "encoder", "lecture": "algebra"}, "for_s": 2, "after_key_ms": 100}]})"));
+  scenario.merge_patch(nlohmann::json::parse(R"({"duration_s": 32, "checks": {"refusals": "none"}, "events": [
+    {"at_s": 6, "kind": "kill", "who": {"role": "encoder", "lecture": "algebra"}, "for_s": 2, "after_key_ms": 100},
+    {"at_s": 7, "kind": "kill", "who": {"role": "control"}, "for_s": 7, "state": "wiped"},
+    {"at_s": 20, "kind": "kill", "who": {"relay_ids": [0, 1, 2, 3]}, "for_s": 0.5, "state": "wiped"}]})"));
   scenario["sites"][0]["max_viewers"] = 20;
   result = run_trial(world_of(scenario), options, progress).value();
   expect_safe(result.report);
@@ -120,8 +169,15 @@ TEST_F(RealProcesses, CarryLecturesThatComeAndGo) {
   ASSERT_EQ(result.report.lectures.size(), 3U);
   for (const auto& [name, figures] : result.report.lectures) EXPECT_GT(figures.frames_displayed, 0U) << name;
   EXPECT_EQ(result.report.violations(Rule::kEarlyEnd), 0U);
-  // Botany's eight have been told.
-  EXPECT_EQ(watching_at_the_end(read_records(scratch.path())), 16U);
+  const Records records = read_records(scratch.path());
+  // Botany's eight are told while control is down. The others go on once it has given the relays their plans.
+  std::size_t told = 0;
+  for (const StoredLog& log : records.logs) {
+    EventReader reader(log);
+    for (StampedEvent next; reader.next(next);) told += next.event.kind == EventKind::kToldEnded ? 1 : 0;
+  }
+  EXPECT_EQ(told, 8U);
+  EXPECT_EQ(watching_at_the_end(records), 16U);
 }
 
 TEST_F(RealProcesses, OutliveEveryEventOnServers) {
