@@ -23,6 +23,26 @@ export function figure(value: number): string {
   return value.toLocaleString("en", { maximumFractionDigits: value < 10 ? 2 : 0 });
 }
 
+/** A narrow screen has no column heads, and shows `label` in the cell. */
+export function drawCell(className: string, label: string, text: string): HTMLElement {
+  const cell = element("td", className, ...(text === "" ? [] : [text]));
+  cell.dataset.label = label;
+  return cell;
+}
+
+export function drawState(state: string, text: string): HTMLElement {
+  return element("td", "state", element("strong", "", state.charAt(0).toUpperCase() + state.slice(1)), " ", text);
+}
+
+export function drawBar(amounts: number[], whole: number): HTMLElement {
+  const parts = amounts.map((amount, i) => {
+    const part = element("span", i === 0 ? "first" : "second");
+    part.style.width = `${String((100 * amount) / whole)}%`;
+    return part;
+  });
+  return element("div", "bar", ...parts);
+}
+
 /** Leaves alone the children that are as they were, so that a thousand rows are cheap and a selection lasts. */
 export function refill(id: string, children: Element[]): void {
   const parent = byId(id);

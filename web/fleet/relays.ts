@@ -1,21 +1,8 @@
-import { element, figure } from "./elements";
-import type { Load, Relay } from "./status";
+import { drawBar, drawCell, drawState, element, figure } from "./elements";
+import type { Relay } from "./status";
 
 // Fewer relays than this fit on a screen as rows.
 const LEAST_TILES = 13;
-
-function drawBar(load: Load, most: number): HTMLElement {
-  const parts = [load.members, load.guests].map((count, i) => {
-    const part = element("span", i === 0 ? "first" : "second");
-    part.style.width = `${String((100 * count) / most)}%`;
-    return part;
-  });
-  return element("div", "bar", ...parts);
-}
-
-function stateOf({ state }: Relay): string {
-  return state.charAt(0).toUpperCase() + state.slice(1);
-}
 
 function classesOf({ state, finding, capacity }: Relay): string {
   const isNeutral = finding.level === "good" && state !== "good";
@@ -31,23 +18,16 @@ function describeFeed({ parent, has_spare_parent, round_trip_ms, loss_pct }: Rel
   return facts.join(", ");
 }
 
-/** A narrow screen has no column heads, and shows `label` in the cell. */
-function drawCell(className: string, label: string, text: string): HTMLElement {
-  const cell = element("td", className, ...(text === "" ? [] : [text]));
-  cell.dataset.label = label;
-  return cell;
-}
-
 function drawRelay(relay: Relay, most: number): HTMLElement {
   const { load, capacity } = relay;
   const count = (value: number) => (capacity ? figure(value) : "");
   const viewers = drawCell("number", "Viewers", count(load.viewers));
-  if (capacity) viewers.append(drawBar(load, most));
+  if (capacity) viewers.append(drawBar([load.members, load.guests], most));
   const row = element(
     "tr",
     classesOf(relay),
     drawCell("id", "Relay", String(relay.id)),
-    element("td", "state", element("strong", "", stateOf(relay)), " ", relay.finding.text),
+    drawState(relay.state, relay.finding.text),
     drawCell("words", "Site", relay.site),
     Object.assign(drawCell("address", "Address", relay.address), { title: relay.address }),
     drawCell("words", "Fed by", describeFeed(relay)),

@@ -1,21 +1,75 @@
-/** The encoder's GET /status. */
-export interface Status {
+/** What every answer to GET /status has. */
+export interface Board {
   version: string;
-  stream: string;
-  /** How long before the answer the encoder's loop last ran. */
+  /** How long before the answer the server last looked. */
   age_ms: number;
-  encoder: { id: number; leads: boolean; is_lead_in_doubt: boolean; leader: number | null; term: number; other: OtherEncoder | null };
+  /** The outcome, of which `findings` are the causes. */
+  students: Finding;
+  findings: Finding[];
+  controls: Control[];
+}
+
+/** The control service's. */
+export interface Campus extends Board {
+  /** The open ones, the planned and the ended, and of each the worst first. */
+  lectures: Lecture[];
+  /** The worst first. */
+  hosts: Host[];
+}
+
+export interface Lecture {
+  lecture: string;
+  stream: string;
+  title: string;
+  from: string;
+  until: string;
+  state: "live" | "open" | "planned" | "ended";
+  level: Finding["level"];
+  troubles: Finding[];
+  viewers: number | null;
+  class_size: number;
+  relays: number[];
+  agents: number[];
+  recorders: number[];
+}
+
+export interface Host {
+  name: string;
+  role: "control" | "relay" | "agent" | "ingest" | "recorder";
+  site: string;
+  address: string;
+  present: boolean;
+  state: string;
+  level: Finding["level"];
+  text: string;
+  version: string | null;
+  lectures: number | null;
+  capacity: number;
+  booked: number;
+  used: number | null;
+  viewers: number | null;
+}
+
+/** An encoder's. */
+export interface Status extends Board {
+  stream: string;
+  /** Only on a campus. */
+  title?: string;
+  encoder: {
+    id: number;
+    leads: boolean;
+    is_lead_in_doubt: boolean;
+    leader: number | null;
+    term: number;
+    other: OtherEncoder | null;
+  };
   fleet: Load;
   anchors: number;
   keys: number;
   freezes: number;
   refusals: number;
-  /** The outcome, of which `findings` are the causes. */
-  students: Finding;
-  findings: Finding[];
   /** Faults that go on first, then the worst, then the newest. */
   relays: Relay[];
-  controls: Control[];
   /** One value a second, oldest first; null where the encoder did not know it. */
   history: Partial<Record<Series, (number | null)[]>>;
 }
@@ -54,7 +108,8 @@ export interface Load {
 }
 
 export interface Finding {
-  area: "students" | "source" | "encoder" | "relays" | "links" | "capacity";
+  area:
+    "students" | "source" | "encoder" | "relays" | "links" | "capacity" | "lectures" | "encoders" | "control";
   level: "good" | "unknown" | "warning" | "bad";
   text: string;
 }

@@ -2,14 +2,13 @@
 import assert from "node:assert/strict";
 import { execFileSync } from "node:child_process";
 import { fileURLToPath } from "node:url";
-import axe from "axe-core";
+import { audit } from "./rig/audit.js";
 import { launch, Tab } from "./rig/browser.js";
 import { postCaption } from "./rig/captions.js";
 import { scopedTest } from "./rig/checks.js";
 import { startFleet } from "./rig/fleet.js";
 import { startProxy } from "./rig/site.js";
 
-const wcag22aa = ["wcag2a", "wcag2aa", "wcag21a", "wcag21aa", "wcag22aa"];
 const smallestFrame = { width: 320, height: 180 };
 // The longest that each state adds to its advice.
 const asides = {
@@ -19,14 +18,6 @@ const asides = {
   cannotStart: "W".repeat(10) + "e ".repeat(55),
   ticketInvalid: "e ".repeat(100),
 };
-
-async function audit({ page }, where) {
-  await page.evaluate(axe.source);
-  const { violations, passes } = await page.evaluate((runOnly) => window.axe.run({ runOnly }), wcag22aa);
-  const found = violations.flatMap(({ id, nodes }) => nodes.map(({ target }) => `${id} at ${target}`));
-  assert.deepEqual(found, [], where);
-  assert.ok(passes.length > 10, where);
-}
 
 scopedTest("a live lecture with captions passes an audit of WCAG 2.2 AA, large and small", async (scope) => {
   const encoderArgs = ["--input", "lavfi:color=white:s=320x180:r=30", "--audio-input", "lavfi:sine"];

@@ -70,6 +70,8 @@ scopedTest("the demo's buttons cause faults that it shows", async (scope) => {
   demo.lines.on("line", (line) => (url ??= /Fleet page +(\S+)/.exec(line)?.[1]));
   await until("the demo", () => url);
   const tab = await FleetPage.show(scope, new URL(url).host);
+  await tab.expectFinding("lectures", "good", "3 live");
+  await Promise.all([tab.page.waitForNavigation(), tab.page.locator("#now a::-p-text(networks)").click()]);
   const press = async (label, outcome) => {
     await tab.page.click(`button::-p-text(${label})`);
     const read = () => tab.text("outcome");
@@ -83,7 +85,8 @@ scopedTest("the demo's buttons cause faults that it shows", async (scope) => {
   await tab.expectFinding("links", "\\w+", "of ([2-9]\\d|1\\d\\d) viewers");
   await press("Kill a relay", /killed/);
   await tab.expectFinding("relays", "(warning|bad)", "Relay \\d .(down|restarted)");
-  await press("Kill the standby", /Encoder 2 is killed/);
+  const [standby] = /Encoder \d/.exec(await tab.text("other"));
+  await press("Kill the standby", new RegExp(`${standby} is killed`));
   await tab.expectFinding("encoder", "(warning|bad)", "Encoder \\d leads");
   assert.deepEqual(await tab.seen("errors"), []);
 });

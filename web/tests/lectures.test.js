@@ -5,6 +5,7 @@ import { writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { promisify } from "node:util";
 import { launch, Tab } from "./rig/browser.js";
+import { startCampus } from "./rig/campus.js";
 import { sideBySide } from "./rig/checks.js";
 import { startServer } from "./rig/fleet.js";
 import { freePort, holdfast, makeFolder, sleep, start, until } from "./rig/processes.js";
@@ -35,11 +36,18 @@ function watchColours() {
   });
 }
 
+const present = (scope, colour, url) =>
+  start(scope, "ffmpeg", ["-re", ...pictureOf(colour), ...h264, "-f", "mpegts", url]);
+
+/** Each student has a window of their own, since a tab in the background paints nothing. */
+const open = async (browser, link) =>
+  Tab.open(await browser.createBrowserContext(), link, { inPage: [watchColours] });
+
 /** An encoder and two relays, from a config file that knows nothing of lectures. */
 async function startHall(scope, encoderArgs = []) {
   const config = join(makeFolder(scope), "fleet.toml");
   const place = async () => `127.0.0.1:${await freePort()}`;
-  const [fleet, admin, control, srt, ...viewers] = await Promise.all(Array.from({ length: 6 }, place));
+  const [fleet, admin, srt, ...viewers] = await Promise.all(Array.from({ length: 5 }, place));
   writeFileSync(
     config,
     `fleet = { stream = "hall", encoder = "${fleet}", url = "http://${viewers[0]}" }
@@ -57,33 +65,32 @@ async function startHall(scope, encoderArgs = []) {
     },
     startRelays: async () =>
       (hall.relays = await Promise.all([1, 2].map((id) => serve("relay", "--id", id)))),
-    startControl: () => serve("control", "--address", control),
-    book: async (from, until) => {
-      const at = (seconds) => new Date(Date.now() + 1000 * seconds).toISOString().replace(/\.\d+/, "");
-      const told = await hall.command(
-        "lecture",
-        "add",
-        "--address",
-        control,
-        "--from",
-        at(from),
-        "--until",
-        at(until),
-      );
-      return hall.command("ticket", "--lecture", told.split(" ")[0]);
-    },
     kill: () => Promise.all([hall.encoder, ...hall.relays].map((server) => server.stop("SIGKILL"))),
     command: async (...args) => (await run(holdfast, [...args, "--config", config])).stdout.trim(),
     status: async () => (await fetch(`http://${admin}/status`)).json(),
-    present: (colour) =>
-      start(scope, "ffmpeg", ["-re", ...pictureOf(colour), ...h264, "-f", "mpegts", `srt://${srt}`]),
-    async open(link) {
-      // Each student has a window of their own, since a tab in the background paints nothing.
-      return Tab.open(await browser.createBrowserContext(), link, { inPage: [watchColours] });
-    },
+    present: (colour) => present(scope, colour, `srt://${srt}`),
+    open: (link) => open(browser, link),
   };
   await hall.start();
   return hall;
+}
+
+/** One stream of a campus, whose timetable begins and ends its lectures. */
+async function startBookedHall(scope) {
+  const [campus, browser] = await Promise.all([startCampus(scope), launch(scope)]);
+  const at = (seconds) => new Date(Date.now() + 1000 * seconds).toISOString().replace(/\.\d+/, "");
+  return {
+    command: (...args) => campus.run(...args, "--stream", "hall"),
+    open: (link) => open(browser, link),
+    async book(from, until) {
+      const [id] = (await this.command("lecture", "add", "--from", at(from), "--until", at(until))).split(
+        " ",
+      );
+      const [url] = /srt:\/\/\S+/.exec(await campus.run("lecture", "keys", id));
+      const link = await campus.run("ticket", "--lecture", id);
+      return { id, link, present: (colour) => present(scope, colour, url) };
+    },
+  };
 }
 
 async function expectEndedAfter(tab, colours) {
@@ -198,16 +205,15 @@ scopedTest("a recording that is played after another's end is another lecture", 
 });
 
 scopedTest("a timetable parts two lectures that follow each other at once", async (scope) => {
-  const hall = await startHall(scope);
-  await hall.startControl();
-  const [physicsLink, mathsLink] = [await hall.book(-30, 40), await hall.book(42, 3600)];
-  const presenter = hall.present("red");
-  const physics = await expectToWatch(await hall.open(physicsLink), "red");
-  const maths = await hall.open(mathsLink);
+  const hall = await startBookedHall(scope);
+  const [first, second] = [await hall.book(-30, 40), await hall.book(42, 3600)];
+  const presenter = first.present("red");
+  const physics = await expectToWatch(await hall.open(first.link), "red");
+  const maths = await hall.open(second.link);
   await expectEndedAfter(physics, ["red"]);
   await maths.untilState("notStarted");
   await presenter.stop();
-  hall.present("blue");
+  second.present("blue");
   await expectToWatch(maths, "blue");
   await expectEndedAfter(physics, ["red"]);
 });
@@ -237,11 +243,18 @@ scopedTest("one who waits while the encoder is off is not told of last week's en
 });
 
 scopedTest("one who waits before a booked lecture opens is let into it", async (scope) => {
-  const hall = await startHall(scope);
-  await hall.startControl();
-  await expectToGoOn(await hall.open(await hall.command("ticket")), async () => {
-    await hall.book(600, 3600);
-    await until("it to open", async () => !/01 of hall/.test(await hall.command("lecture", "list")));
-    hall.present("blue");
-  });
+  const hall = await startBookedHall(scope);
+  // A stream has a link only once something is booked for it.
+  await hall.book(7200, 9000);
+  const tab = await hall.open(await hall.command("ticket"));
+  await tab.untilState("ticketEarly");
+  const lecture = await hall.book(600, 3600);
+  const opened = new RegExp(`^${lecture.id} .* open `, "m");
+  await until("it to open", async () => opened.test(await hall.command("lecture", "list")));
+  await tab.untilState("notStarted");
+  lecture.present("blue");
+  await expectToWatch(tab, "blue");
+  const states = await tab.seen("states");
+  assert.ok(states.includes("ticketEarly"), "a page that had no lecture yet needs no reload");
+  assert.ok(!states.includes("ended"));
 });

@@ -85,6 +85,17 @@ scopedTest(
   },
 );
 
+scopedTest("it leaves a WebTransport that is throttled", async (scope) => {
+  const fleet = await startFleet(scope, { link: [...cleanLink, "--udp-mbps", 0.5] });
+  const tab = await Tab.open(await launch(scope), fleet.url);
+  await tab.watch(60);
+  await assertStaysOnWebSocket(fleet, tab);
+  const since = Date.now();
+  await tab.watch(150);
+  const fps = 150_000 / (Date.now() - since);
+  assert.ok(fps >= 28, `${fps} pictures a second`);
+});
+
 scopedTest("it falls back when large datagrams start to vanish", async (scope, note) => {
   const fleet = await startFleet(scope, { relays: 2, link: cleanLink });
   const tab = await Tab.open(await launch(scope), fleet.url);

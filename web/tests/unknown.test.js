@@ -5,7 +5,6 @@ import { sideBySide } from "./rig/checks.js";
 import { startViewers } from "./rig/crowd.js";
 import { cleanLink, startEncoder, startFleet, startRelay } from "./rig/fleet.js";
 import { FleetPage, runStatus } from "./rig/fleet_page.js";
-import { knownIssue } from "./rig/known_issue.js";
 import { makeClapper } from "./rig/media.js";
 import { freePort, sleep, start, until } from "./rig/processes.js";
 import { startStandbyFleet } from "./rig/standby_fleet.js";
@@ -22,6 +21,8 @@ scopedTest("students who freeze behind a relay's thin link are not good, and cou
   const page = await FleetPage.show(scope, admin, laptop);
   await page.expect("students-finding", "18 viewers");
   await sleep(10_000);
+  const cards = () => page.page.$eval("#findings", (all) => all.innerText);
+  await until("six good cards", async () => (await page.page.$$("#findings > .good")).length === 6, cards);
   relays[1].link("rate 5");
   await page.expect("students-finding", "(warning|bad) .*fr(oze|eeze)");
   const counts = new Set();
@@ -32,12 +33,7 @@ scopedTest("students who freeze behind a relay's thin link are not good, and cou
     counts.add(fleet.viewers);
     if (second === 15) await page.screenshot("fleet-thin-relay");
   }
-  // Relays report at different moments, so one who moves between two reports is off by one.
-  const countsOnce = () =>
-    assert.ok(Math.min(...counts) >= 16 && Math.max(...counts) <= 20, `it counted ${[...counts].join()}`);
-  await knownIssue("count-while-students-move", /it counted/, countsOnce, { sometimes: true })();
-  // Only the six behind that link can be missed, or counted twice.
-  assert.ok(Math.min(...counts) >= 12 && Math.max(...counts) <= 24, [...counts].join());
+  assert.deepEqual([...counts], [18]);
 });
 
 scopedTest("the loss of both encoders is on show once they are back", async (scope) => {

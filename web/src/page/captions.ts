@@ -46,6 +46,7 @@ export class Captions {
   private readonly waiting: Caption[] = [];
   private readonly rows: Row[] = [];
   private seated?: { at: number; date: number };
+  private pinned: string | undefined;
   private timer: number | undefined;
 
   constructor() {
@@ -76,12 +77,32 @@ export class Captions {
     this.advance();
   }
 
+  /** Shows a recording's line, or none, in place of the live ones. With no text those go on. */
+  pin(text: string | undefined): void {
+    if (text === this.pinned) return;
+    this.pinned = text;
+    this.rows.length = this.waiting.length = 0;
+    this.log.replaceChildren();
+    if (text) {
+      this.known.add("recorded");
+      this.addRow(text).readAt = 0;
+    }
+    this.reflect();
+  }
+
+  private addRow(text: string): Row {
+    const line = Object.assign(document.createElement("p"), { dir: "auto", textContent: text });
+    const row = { line, readingMs: text.length * readingMsPerCharacter };
+    this.rows.push(row);
+    this.log.append(line);
+    return row;
+  }
+
   private advance(): void {
+    if (this.pinned !== undefined) return;
     const now = performance.now();
     for (let next = this.waiting[0]; next && next.showAt <= now; next = this.waiting[0]) {
-      const line = Object.assign(document.createElement("p"), { dir: "auto", textContent: next.text });
-      this.rows.push({ line, readingMs: next.text.length * readingMsPerCharacter });
-      this.log.append(line);
+      this.addRow(next.text);
       this.waiting.shift();
     }
     this.timeRows(now);

@@ -134,11 +134,10 @@ export class Controls {
 
   private onKey(event: KeyboardEvent): void {
     if (event.ctrlKey || event.metaKey || event.altKey) return;
-    const buttons = Array.from(document.querySelectorAll<HTMLElement>("#bar button"));
+    if (event.key !== "Escape" && (event.target as HTMLInputElement).type === "search") return;
+    const buttons = Array.from(document.querySelectorAll<HTMLElement>("#bar button:not([hidden] *)"));
     const button = buttons.find((each) => each.getAttribute("aria-keyshortcuts") === letterOf(event));
-    const hasOwnArrows = [this.volume, this.statistics, this.transcript].some((each) =>
-      each.matches(":focus-within"),
-    );
+    const hasOwnArrows = document.querySelector(":is(input, section):focus-within") !== null;
     const [x, y] = (hasOwnArrows ? undefined : arrows[event.key]) ?? [0, 0];
     const factor = zoomKeys[event.key];
     if ((x !== 0 || y !== 0) && this.zoom.isZoomed()) this.zoom.pan(x * panStep, y * panStep);

@@ -10,6 +10,7 @@ interface AppleVideo extends HTMLVideoElement {
 export class FullScreen {
   private readonly player = element("player", HTMLElement);
   private readonly video: AppleVideo = element("system-video", HTMLVideoElement);
+  private readonly recording: AppleVideo = element("replay", HTMLVideoElement);
   /** Where a browser has the standard way and forbids it, the course page has said no. */
   private readonly needsVideo = !("fullscreenEnabled" in document) && "webkitEnterFullscreen" in this.video;
 
@@ -30,7 +31,8 @@ export class FullScreen {
   }
 
   toggle(): void {
-    if (this.needsVideo && this.isOn()) this.stopVideo();
+    if (this.needsVideo && !this.recording.hidden) this.recording.webkitEnterFullscreen?.();
+    else if (this.needsVideo && this.isOn()) this.stopVideo();
     else if (this.needsVideo) this.startVideo().catch(this.stopVideo.bind(this));
     else if (this.isOn()) void document.exitFullscreen();
     else if (this.isOffered()) this.player.requestFullscreen().catch(console.warn);

@@ -4,7 +4,8 @@ import type { Invitation } from "../terms";
 import { recall, remember, streamInLink, ticketInLink } from "./memory";
 import type { Memory } from "./memory";
 
-export type Denial = "ticketMissing" | "ticketEarly" | "ticketExpired" | "ticketInvalid" | "ticketBusy";
+export type Denial =
+  "ticketMissing" | "ticketEarly" | "ticketExpired" | "ticketInvalid" | "ticketBusy" | "ticketRevoked";
 
 export type JoinAnswer =
   | { outcome: "invited"; invitation: Invitation; hasStarted: boolean; hasEnded: boolean; time: string }
@@ -17,6 +18,8 @@ export type JoinAnswer =
 const timeoutMs = 4000;
 // A closed port or a proxy's error comes back within this. A missing router takes 3 s to give up on.
 const promptMs = 2500;
+// A page with no seat asks again within this.
+const seatlessMs = 20_000;
 const gone = 410;
 const networkAuthenticationRequired = 511;
 const maxReasonLength = 200;
@@ -28,6 +31,7 @@ function denialOf(status: number, code: unknown, ticket: string | null): Denial 
   if (code === "unknown_stream") return "ticketInvalid";
   if (ticket === null) return "ticketMissing";
   if (status === 429) return "ticketBusy";
+  if (code === "revoked") return "ticketRevoked";
   if (code === "not_yet_valid") return "ticketEarly";
   return code === "expired" ? "ticketExpired" : "ticketInvalid";
 }
@@ -40,7 +44,7 @@ function isStrangePage({ ok, status, headers }: Response): boolean {
 async function ask(
   endpoint: string,
   ticket: string | null,
-  { lecture, since }: Memory = {},
+  { lecture, since, tab }: Memory = {},
 ): Promise<JoinAnswer> {
   if (ticket !== null && ticket.length > maxTicketLength) {
     const reason = "It is far too long. Copy the link again from your course page.";
@@ -48,10 +52,13 @@ async function ask(
   }
   const askedAt = performance.now();
   try {
-    const response = await fetch(endpoint + queryOf({ ticket, lecture, since, stream: streamInLink() }), {
-      cache: "no-store",
-      signal: AbortSignal.timeout(timeoutMs),
-    });
+    const response = await fetch(
+      endpoint + queryOf({ ticket, lecture, since, tab, stream: streamInLink() }),
+      {
+        cache: "no-store",
+        signal: AbortSignal.timeout(timeoutMs),
+      },
+    );
     if (isStrangePage(response)) return { outcome: "unreachable", sign: "strangePage" };
     const body = (await response.json()) as Record<string, unknown>;
     if (response.status === gone && body.code === "ended") return { outcome: "ended", hasNext: false };
@@ -81,7 +88,8 @@ async function askForOwnLecture(endpoint: string): Promise<JoinAnswer> {
   const link = ticketInLink();
   // A pass outlasts the link that it was given for.
   const answer = await ask(endpoint, pass ?? link, recall());
-  if (answer.outcome === "denied" && pass !== undefined) return ask(endpoint, link ?? pass, recall());
+  if (answer.outcome === "denied" && answer.denial !== "ticketRevoked" && pass !== undefined)
+    return ask(endpoint, link ?? pass, recall());
   if (answer.outcome !== "ended") return answer;
   const next = await ask(endpoint, link);
   if (lecture === undefined) return next.outcome === "denied" ? answer : next;
@@ -97,6 +105,9 @@ export class Joiner {
   private failures = 0;
   /** The browser shows a stranger's answer only if it came from the page's own address. */
   private strangePage: JoinAnswer | undefined;
+  private invitedAt = -Infinity;
+  private opinions = 0;
+  private busy: JoinAnswer | undefined;
 
   /** Every relay is a front door, so one that does not answer is passed over until another fails. */
   async join(): Promise<JoinAnswer> {
@@ -113,6 +124,8 @@ export class Joiner {
       this.failures = 0;
       if (recall().lecture === undefined) remember({ since: answer.time });
       remember({ lecture, pass: ticket ?? undefined });
+      this.askWhetherBusy(others, ticket);
+      if (this.busy) return this.busy;
     }
     // Once the student has been told, a reload is a wish for the next lecture.
     if (answer.outcome === "ended") {
@@ -120,5 +133,17 @@ export class Joiner {
       return answer;
     }
     return this.strangePage ?? answer;
+  }
+
+  /** Only a relay that has closed this page's seat knows that the link has too many devices. No join waits for it. */
+  private askWhetherBusy(endpoints: string[], ticket: string | null): void {
+    const keepsAsking = performance.now() - this.invitedAt < seatlessMs;
+    this.invitedAt = performance.now();
+    if (!keepsAsking) this.busy = undefined;
+    if (!keepsAsking || ticket === null || recall().seat === undefined) return;
+    void ask(endpoints[this.opinions % endpoints.length] ?? "join", ticket, recall()).then((answer) => {
+      this.busy = answer.outcome === "denied" && answer.denial === "ticketBusy" ? answer : undefined;
+      if (!this.busy) this.opinions += 1;
+    });
   }
 }

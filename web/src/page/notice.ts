@@ -20,6 +20,9 @@ export type PlayerState =
   | "sandboxed"
   | "cannotStart"
   | "updating"
+  | "replay"
+  | "replayPaused"
+  | "replayLost"
   | "unsupported";
 
 export interface Situation {
@@ -93,6 +96,9 @@ export const wordings: Record<PlayerState, Wording> = {
     "The player cannot start",
     "A proxy or an extension may be blocking one of its files. This page keeps trying.",
   ],
+  replay: ["over", "Not live", "You are watching the recording", ""],
+  replayPaused: ["over", "Paused", "You have paused the lecture", ""],
+  replayLost: ["trouble", "Not live", "The recording cannot be reached", "This page keeps trying."],
   ended: ["over", "Ended", "The lecture has ended", "You can close this page."],
   full: ["idle", "Full", "The lecture is full", `${keepOpen} you will be let in when there is room.`],
   stranded: [
@@ -165,6 +171,12 @@ export const wordings: Record<PlayerState, Wording> = {
   ticketEarly: ["idle", "Too early", "Your link does not work yet", `${keepOpen} it will start by itself.`],
   ticketExpired: ["stop", "Link expired", "Your link has expired", newLink],
   ticketInvalid: ["stop", "Link not valid", "Your link is not valid", ""],
+  ticketRevoked: [
+    "stop",
+    "Access withdrawn",
+    "Your access has been withdrawn",
+    "Whoever runs this course has ended your link or your access. Ask them if that is a mistake.",
+  ],
   ticketBusy: [
     "warn",
     "Link in use",
@@ -193,7 +205,8 @@ export class Notice {
     Object.assign(this.player.dataset, { state, tone });
     const texts = { badge, headline, advice, aside, stream, "support-code": supportCode };
     for (const [id, text] of Object.entries(texts)) setText(element(id, HTMLElement), text);
-    element("support", HTMLElement).hidden = supportCode === "" || state === "live";
+    element("support", HTMLElement).hidden =
+      supportCode === "" || state === "live" || state.startsWith("replay");
     this.reload.hidden = state !== "outdated" && !hasNext;
     setText(this.reload, hasNext ? "Go to the next lecture" : "Reload the page");
     const title = `${badge} · ${stream === "" ? "Holdfast" : stream}`;

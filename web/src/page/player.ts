@@ -1,4 +1,5 @@
 // Joins, runs the Worker, and keeps the page telling the truth.
+import { Replay } from "../replay/replay";
 import { viewerStates } from "../terms";
 import type { DecoderName, FromWorker, Invitation, Picture, ViewerStatus } from "../terms";
 import { useMirrors } from "../worker/download";
@@ -50,6 +51,13 @@ export class Player {
   private readonly controls = new Controls(this.speaker, this.surface);
   private readonly captions = new Captions();
   private readonly transcript = new Transcript(this.askForTranscript.bind(this));
+  private readonly replay = new Replay({
+    captions: this.captions,
+    speaker: this.speaker,
+    surface: this.surface,
+    transcript: this.transcript,
+    onSwitch: this.onSightChange.bind(this),
+  });
   private readonly joiner = new Joiner();
   private readonly localNetwork = new LocalNetwork();
   private readonly witness = new Witness(this.screen, this.localNetwork);
@@ -72,10 +80,7 @@ export class Player {
     if (!("WebAssembly" in self && "Worker" in self && "timeout" in AbortSignal)) this.final = "unsupported";
     // A frame with no origin may start no Worker.
     if (self.origin === "null") this.final = "sandboxed";
-    document.addEventListener("visibilitychange", () => {
-      this.worker.tell({ type: "visible", visible: !document.hidden });
-      this.render();
-    });
+    document.addEventListener("visibilitychange", this.onSightChange.bind(this));
     addEventListener("pagehide", () => this.worker.tell({ type: "leave" }));
     setInterval(this.render.bind(this), renderMs);
     this.render();
@@ -88,6 +93,13 @@ export class Player {
       }
       await sleep(spread(renderMs));
     }
+  }
+
+  /** Behind a recording the live lecture goes on as in a hidden tab, so the way back needs no key frame. */
+  private onSightChange(): void {
+    this.witness.cover(this.replay.isOn());
+    this.worker.tell({ type: "visible", visible: this.witness.isInSight() });
+    this.render();
   }
 
   private rejoinMs(): number {
@@ -124,7 +136,12 @@ export class Player {
   private greet(): void {
     const { invitation } = this;
     if (invitation && !this.final)
-      this.worker.tell({ type: "start", invitation, visible: !document.hidden, formerSeat: recall().seat });
+      this.worker.tell({
+        type: "start",
+        invitation,
+        visible: this.witness.isInSight(),
+        formerSeat: recall().seat,
+      });
     this.askForTranscript();
   }
 
@@ -155,7 +172,7 @@ export class Player {
 
   private onPicture(picture: Picture, dueAt: number): void {
     // It may have been held, or in the decoder, when the lecture ended.
-    if (this.final === "ended" || hasNoLecture(this.witness.status)) return;
+    if (this.final === "ended" || hasNoLecture(this.witness.status) || this.replay.isOn()) return;
     const wasFresh = this.screen.isFresh();
     if (this.screen.paint(picture, dueAt, this.witness.status)) announce("picture", picture);
     if (!wasFresh) this.render();
@@ -208,12 +225,15 @@ export class Player {
   }
 
   private render(): void {
-    const situation = this.final
-      ? { state: this.final, hasNext: this.hasNextLecture }
-      : this.witness.situation();
+    const live = this.final ? { state: this.final, hasNext: this.hasNextLecture } : this.witness.situation();
+    const state = this.replay.update(live.state, this.invitation);
+    const situation = state === live.state ? live : { state };
     this.notice.show(situation, this.invitation?.stream ?? "", this.witness.status?.supportCode ?? "");
-    if (situation.state === "ended") this.screen.clear();
-    this.screen.mark(situation.state);
-    this.controls.update(isPlaying(situation.state), this.screen.hasPicture());
+    if (["ended", "ticketRevoked"].includes(live.state)) this.screen.clear();
+    this.screen.mark(state);
+    this.controls.update(
+      isPlaying(state) || state === "replay",
+      this.screen.hasPicture() || this.replay.isOn(),
+    );
   }
 }

@@ -62,6 +62,6 @@ export class Screen {
   mark(state: PlayerState): void {
     const liveLook = this.isFresh() ? "fresh" : "stale";
     const look = state === "live" ? liveLook : isPlaying(state) ? "late" : "stale";
-    this.player.dataset.picture = this.hasPicture() ? look : "none";
+    this.player.dataset.picture = state.startsWith("replay") ? "recorded" : this.hasPicture() ? look : "none";
   }
 }

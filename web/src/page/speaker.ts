@@ -50,6 +50,7 @@ class Average {
 export class Speaker {
   private output: GainNode | undefined;
   private context: AudioContext | undefined;
+  private recording: HTMLMediaElement | undefined;
   private muted = false;
   private volume = 1;
   /** The sample of the context at which the sound queued so far runs out. */
@@ -66,7 +67,7 @@ export class Speaker {
   constructor(private readonly onChange: () => void) {}
 
   hasSound(): boolean {
-    return this.context !== undefined;
+    return this.context !== undefined || this.recording !== undefined;
   }
 
   isMuted(): boolean {
@@ -75,7 +76,7 @@ export class Speaker {
 
   /** Browsers keep a page silent until it has been touched. */
   needsGesture(): boolean {
-    return !this.muted && this.context !== undefined && this.context.state !== "running";
+    return !this.muted && !this.recording && this.context !== undefined && this.context.state !== "running";
   }
 
   /** How long pictures must wait, if sound is to get through the loudspeaker or the earphones in time. */
@@ -94,6 +95,13 @@ export class Speaker {
     if (this.hasSound()) this.onChange();
   }
 
+  /** The live sound is silent while a recording has the volume. */
+  yieldTo(recording: HTMLMediaElement | undefined): void {
+    this.recording = recording;
+    this.applyGain();
+    this.wake();
+  }
+
   /** From 0 to 1. */
   setVolume(gain: number): void {
     this.volume = gain;
@@ -104,7 +112,7 @@ export class Speaker {
   play(sound: Sound, pictureLagMs: number): void {
     const context = (this.context ??= this.open(sound.sampleRate));
     const now = context.currentTime;
-    if (this.muted || context.state !== "running" || now === 0) return;
+    if (this.muted || this.recording || context.state !== "running" || now === 0) return;
     const latency = latencyMs(context, now);
 
     const leastLagMs = this.latency.add(latency) + 1000 * (noticeS + seamS) + transitMs - coreNoticeMs;
@@ -162,6 +170,8 @@ export class Speaker {
   }
 
   private applyGain(): void {
-    this.output?.gain.setTargetAtTime(this.muted ? 0 : this.volume, this.output.context.currentTime, seamS);
+    if (this.recording) Object.assign(this.recording, { muted: this.muted, volume: this.volume });
+    const gain = this.muted || this.recording ? 0 : this.volume;
+    this.output?.gain.setTargetAtTime(gain, this.output.context.currentTime, seamS);
   }
 }

@@ -1,6 +1,8 @@
 // The panel in which a student reads all that has been said, also while they were away.
+import { clockOf } from "../replay/cues";
+import type { Cue } from "../replay/cues";
 import type { Said } from "../terms";
-import { element } from "./dom";
+import { element, setText } from "./dom";
 
 interface Entry {
   said: Said;
@@ -11,13 +13,21 @@ interface Entry {
 
 const clock = new Intl.DateTimeFormat(undefined, { timeStyle: "short" });
 
-function rowOf({ said, at }: Entry): HTMLElement {
-  const row = document.createElement("li");
-  row.append(
-    Object.assign(document.createElement("time"), { textContent: clock.format(at) }),
-    Object.assign(document.createElement("span"), { dir: "auto", textContent: said.text }),
+function lineOf(tag: "li" | "button", time: string, text: string): HTMLElement {
+  const line = document.createElement(tag);
+  line.append(
+    Object.assign(document.createElement("time"), { textContent: time }),
+    Object.assign(document.createElement("span"), { dir: "auto", textContent: text }),
   );
-  return row;
+  return line;
+}
+
+/** A search minds neither case nor accents. */
+function plain(text: string): string {
+  return text
+    .normalize("NFKD")
+    .replace(/\p{Diacritic}/gu, "")
+    .toLowerCase();
 }
 
 export class Transcript {
@@ -25,9 +35,14 @@ export class Transcript {
   private readonly list = element("transcript-lines", HTMLElement);
   private readonly toggle = element("transcript-toggle", HTMLButtonElement);
   private readonly entries = new Map<string, Entry>();
+  private readonly search = element("transcript-search", HTMLInputElement);
+  private recorded: { cue: Cue; row: HTMLElement }[] = [];
+  private showsLive = true;
   private frame: number | undefined;
+  onSeek: ((toS: number) => void) | undefined;
 
   constructor(private readonly onToggle: () => void) {
+    this.search.oninput = this.render.bind(this);
     this.toggle.onclick = () => {
       this.panel.hidden = !this.panel.hidden;
       this.toggle.setAttribute("aria-pressed", String(this.isOpen()));
@@ -49,6 +64,23 @@ export class Transcript {
     if (lines.length > 0) this.frame ??= requestAnimationFrame(this.render.bind(this));
   }
 
+  /** A recording's lines can be clicked. With `showsLive`, the live ones that it lacks follow them. */
+  setRecorded(cues: Cue[], showsLive: boolean): void {
+    this.showsLive = showsLive;
+    this.toggle.hidden &&= cues.length === 0;
+    this.recorded = cues.map((cue, index) => {
+      const known = this.recorded[index];
+      if (known?.cue.fromS === cue.fromS && known.cue.text === cue.text) return known;
+      const button = Object.assign(lineOf("button", clockOf(cue.fromS), cue.text), {
+        onclick: () => this.onSeek?.(cue.fromS),
+      });
+      const row = document.createElement("li");
+      row.append(button);
+      return { cue, row };
+    });
+    this.render();
+  }
+
   /** By time, which is only as exact as a hop is quick, and so each also after the line that it follows. */
   private ordered(): Entry[] {
     const placed = new Set<Entry>();
@@ -62,16 +94,37 @@ export class Transcript {
     return [...placed];
   }
 
+  private rows(): HTMLElement[] {
+    const counts = new Map<string, number>();
+    for (const { cue } of this.recorded) counts.set(cue.text, (counts.get(cue.text) ?? 0) + 1);
+    const unrecorded = (this.showsLive ? this.ordered() : []).filter(({ said }) => {
+      const count = counts.get(said.text) ?? 0;
+      counts.set(said.text, count - 1);
+      return count <= 0;
+    });
+    return [
+      ...this.recorded.map(({ row }) => row),
+      ...unrecorded.map((entry) => (entry.row ??= lineOf("li", clock.format(entry.at), entry.said.text))),
+    ];
+  }
+
   /** Rows that are in place stay, and with them the reader's place and selection. */
   private render(): void {
     this.frame = undefined;
     if (!this.isOpen()) return;
     const { scrollTop, scrollHeight, clientHeight } = this.panel;
+    const wanted = plain(this.search.value.trim());
+    const rows = new Set<Element>(
+      this.rows().filter(
+        (row) => wanted === "" || plain(row.querySelector("span")?.textContent ?? "").includes(wanted),
+      ),
+    );
+    setText(element("transcript-found", HTMLElement), wanted === "" ? "" : `${rows.size} found`);
+    for (const row of Array.from(this.list.children)) if (!rows.has(row)) row.remove();
     let next = this.list.firstChild;
-    for (const entry of this.ordered()) {
-      entry.row ??= rowOf(entry);
-      if (entry.row === next) next = next.nextSibling;
-      else this.list.insertBefore(entry.row, next);
+    for (const row of rows) {
+      if (row === next) next = next.nextSibling;
+      else this.list.insertBefore(row, next);
     }
     if (scrollHeight - scrollTop - clientHeight < 2) this.panel.scrollTop = this.panel.scrollHeight;
   }

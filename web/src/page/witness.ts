@@ -51,6 +51,7 @@ export class Witness {
   private seatless: { since: number; ms: number } | undefined;
   private lateSince = Infinity;
   private wasLive = false;
+  private isCovered = false;
   /** When some relay should have been heard again. */
   private answerDueAt = -Infinity;
   private verifiedAt = -Infinity;
@@ -65,6 +66,16 @@ export class Witness {
     private readonly localNetwork: { isDenied: boolean },
   ) {
     document.addEventListener("visibilitychange", () => (this.shownAt = performance.now()));
+  }
+
+  /** While a recording is shown in the live picture's place. */
+  cover(isCovered: boolean): void {
+    if (this.isCovered !== isCovered) this.shownAt = performance.now();
+    this.isCovered = isCovered;
+  }
+
+  isInSight(): boolean {
+    return !document.hidden && !this.isCovered;
   }
 
   onAnswer(answer: Answer): void {
@@ -82,7 +93,7 @@ export class Witness {
       this.answerDueAt = now + answerMs + (status.state === "refused" ? status.retryInMs + answerMs : 0);
     if (status.framesVerified > (this.status?.framesVerified ?? 0)) this.verifiedAt = now;
     this.starvedSince = status.starved ? Math.min(this.starvedSince, now) : Infinity;
-    const isLate = status.delayMs > lateMs && now - this.verifiedAt < trickleMs && !document.hidden;
+    const isLate = status.delayMs > lateMs && now - this.verifiedAt < trickleMs && this.isInSight();
     this.lateSince = isLate ? Math.min(this.lateSince, now) : Infinity;
     this.status = status;
     if (!this.isLost()) this.answer = this.seatless = undefined;
@@ -154,7 +165,7 @@ export class Witness {
       return { state: this.screen.isDecoderSlow() ? "slowDevice" : "tooSlow" };
     if (status.state === "joining" && this.wasLive) return { state: "reconnecting" };
     // A hidden tab paints nothing, so it goes by the frames that arrive.
-    if (document.hidden || now - this.shownAt < unhideMs)
+    if (!this.isInSight() || now - this.shownAt < unhideMs)
       return isFlowing ? { state: "live" } : this.waiting();
     // The core cannot see a decoder or a Worker that has stopped. The page goes by what it has painted.
     return status.state === "live" && !this.screen.isFresh() ? this.waiting() : { state: status.state };

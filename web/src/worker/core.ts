@@ -34,6 +34,7 @@ interface Exports {
     seed: bigint,
     hasWebTransport: boolean,
     hasWebSocket: boolean,
+    takesLongBatches: boolean,
   ): void;
   addContacts(): void;
   supportCode(): number;
@@ -52,6 +53,9 @@ interface Exports {
 }
 
 type Decode = [number, bigint, bigint, bigint, number, bigint, number, number, number, number, number];
+
+// Firefox queues only 10 datagrams. Chromium is the one browser that is known to queue as many as it is asked to.
+const takesLongBatches = navigator.userAgent.includes("Chrome/");
 
 const utf8 = { decoder: new TextDecoder(), encoder: new TextEncoder() };
 
@@ -92,7 +96,8 @@ export class Core {
     if (this.mail(stream)) this.wasm.setStream(stream.length);
     if (former) this.gather([former.contact]);
     this.gather(invitation.contacts);
-    this.wasm.start(performance.now(), id, holder, proof, seed, "WebTransport" in self, "WebSocket" in self);
+    const abilities = ["WebTransport" in self, "WebSocket" in self, takesLongBatches] as const;
+    this.wasm.start(performance.now(), id, holder, proof, seed, ...abilities);
   }
 
   addContacts(contacts: string[]): void {

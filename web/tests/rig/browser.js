@@ -10,7 +10,11 @@ function locate(program) {
 }
 
 /** With `display` it has a real window there. No default flag touches QUIC or certificates. */
-export async function launch(scope, name = "chromium", { display, args = [], env = {}, sound = false } = {}) {
+export async function launch(
+  scope,
+  name = "chromium",
+  { display, args = [], env = {}, sound = false, thirdPartyCookies = true } = {},
+) {
   const common = {
     headless: !display,
     defaultViewport: display ? null : { width: 1280, height: 720 },
@@ -24,6 +28,7 @@ export async function launch(scope, name = "chromium", { display, args = [], env
       "--disable-gpu",
       "--disable-component-update",
       ...(process.getuid() === 0 ? ["--no-sandbox"] : []),
+      ...(thirdPartyCookies ? [] : ["--test-third-party-cookie-phaseout"]),
       ...args,
     ],
     // A background tab must be throttled here as it is for a student.
@@ -35,7 +40,14 @@ export async function launch(scope, name = "chromium", { display, args = [], env
       ...(sound ? ["--mute-audio"] : []),
     ],
   });
-  const firefox = () => ({ browser: "firefox", executablePath: locate("firefox-esr"), args });
+  const firefox = () => ({
+    browser: "firefox",
+    executablePath: locate("firefox-esr"),
+    args,
+    extraPrefsFirefox: thirdPartyCookies
+      ? {}
+      : { "network.cookie.cookieBehavior": 5, "network.cookie.cookieBehavior.optInPartitioning": true },
+  });
   const browser = await puppeteer.launch({ ...common, ...{ chromium, firefox }[name]() });
   scope.defer(async () => {
     const impatience = setTimeout(() => browser.process().kill("SIGKILL"), 15_000);

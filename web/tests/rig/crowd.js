@@ -18,7 +18,7 @@ const links = {
 };
 
 /** `each` viewers on clean links for each relay, and `onLossyTcp` more for the first. Relay ids start at 0. */
-export function startViewers(scope, relays, each, onLossyTcp = 0) {
+export function startViewers(scope, relays, each, onLossyTcp = 0, { program = holdfast, args = [] } = {}) {
   const cohort = (link, count, home) => ({
     name: `${link}${home}`,
     link,
@@ -35,5 +35,5 @@ export function startViewers(scope, relays, each, onLossyTcp = 0) {
     JSON.stringify({ ...lecture, duration_s: 600, sites, links, cohorts, events: [], checks: {} }),
   );
   const places = relays.map((relay) => `127.0.0.1:${relay.viewer_port}`);
-  return start(scope, holdfast, ["swarm", file, "--relay", places.join()]);
+  return start(scope, program, ["swarm", file, "--relay", places.join(), ...args]);
 }

@@ -4,8 +4,8 @@ import { freePort, holdfast, makeFolder, start, until } from "./processes.js";
 export const lossyLink = ["--loss-pct", 8, "--rtt-ms", 100];
 export const cleanLink = ["--loss-pct", 0, "--rtt-ms", 10];
 
-export async function startServer(scope, args, env) {
-  const server = start(scope, holdfast, args, { env });
+export async function startServer(scope, args, env, program = holdfast) {
+  const server = start(scope, program, args, { env });
   return Object.assign(server, JSON.parse(await server.firstLine));
 }
 
@@ -46,8 +46,16 @@ export async function startRelay(
 }
 
 /** What the servers have recorded so far. */
-export async function readEvents(scope, folder, ...kinds) {
-  const dump = start(scope, holdfast, ["dump", folder, ...kinds.flatMap((kind) => ["--event", kind])]);
+export function readEvents(scope, folder, ...kinds) {
+  return dumpEvents(scope, [folder], kinds);
+}
+
+export function readLectureEvents(scope, folder, lecture, ...kinds) {
+  return dumpEvents(scope, [folder, "--lecture", lecture], kinds);
+}
+
+async function dumpEvents(scope, args, kinds) {
+  const dump = start(scope, holdfast, ["dump", ...args, ...kinds.flatMap((kind) => ["--event", kind])]);
   const events = [];
   dump.lines.on("line", (line) => events.push(JSON.parse(line)));
   const [code] = await dump.exited;

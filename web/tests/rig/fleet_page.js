@@ -1,6 +1,6 @@
 // The fleet page in a tab, with a memory of everything that it has blamed.
 import { launch, Tab } from "./browser.js";
-import { holdfast, start, until } from "./processes.js";
+import { holdfast, runToEnd, until } from "./processes.js";
 
 /** Runs in the page. */
 function rememberBlame() {
@@ -42,10 +42,6 @@ export class FleetPage extends Tab {
   }
 }
 
-export async function runStatus(scope, ...args) {
-  const status = start(scope, holdfast, ["status", ...args]);
-  let text = "";
-  status.lines.on("line", (line) => (text += `${line}\n`));
-  const [code] = await status.exited;
-  return { code, text: text + status.log };
+export function runStatus(scope, ...args) {
+  return runToEnd(scope, holdfast, ["status", ...args]);
 }

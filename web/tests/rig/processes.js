@@ -40,11 +40,29 @@ export function makeFolder(scope) {
   return folder;
 }
 
+function endGroupWith(scope, leader) {
+  const group = {
+    kill(signal) {
+      try {
+        if (children.delete(group)) process.kill(-leader.pid, signal);
+      } catch (error) {
+        if (error.code !== "ESRCH") throw error;
+      }
+    },
+  };
+  children.add(group);
+  leader.once("close", () => children.delete(group));
+  scope.defer(() => group.kill("SIGKILL"));
+}
+
 /** The result has `log`, `firstLine`, `exited`, `stdin` and `stop(signal)`. */
 export function start(scope, program, args, { env = {}, stopSignal = "SIGKILL" } = {}) {
-  const child = spawn(program, args.map(String), { env: { ...process.env, ...env } });
+  // Its encoders outlive it, and keep its pipes open.
+  const isAgent = args[0] === "agent";
+  const child = spawn(program, args.map(String), { env: { ...process.env, ...env }, detached: isAgent });
   children.add(child);
-  const exited = once(child, "close").finally(() => children.delete(child));
+  const exited = once(child, isAgent ? "exit" : "close").finally(() => children.delete(child));
+  if (isAgent) endGroupWith(scope, child);
   const running = { log: "", exited, stdin: child.stdin, pid: child.pid };
   child.stderr.on("data", (text) => (running.log = (running.log + text).slice(-maxLogLength)));
   running.lines = createInterface(child.stdout);
@@ -59,6 +77,14 @@ export function start(scope, program, args, { env = {}, stopSignal = "SIGKILL" }
   };
   scope.defer(() => running.stop());
   return running;
+}
+
+export async function runToEnd(scope, program, args) {
+  const running = start(scope, program, args);
+  let text = "";
+  running.lines.on("line", (line) => (text += `${line}\n`));
+  const [code] = await running.exited;
+  return { code, text: text + running.log };
 }
 
 /**

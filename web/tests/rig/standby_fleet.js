@@ -8,7 +8,7 @@ import { freePort, makeFolder, until } from "./processes.js";
 function makeServer(ports, serve) {
   const server = {
     ports,
-    start: async () => (server.run = await serve()),
+    start: async (program) => (server.run = await serve(program)),
     kill: () => server.run.stop("SIGKILL"),
     pause: () => process.kill(server.run.pid, "SIGSTOP"),
     resume: () => process.kill(server.run.pid, "SIGCONT"),
@@ -25,8 +25,8 @@ async function takePorts() {
 export async function startStandbyFleet(scope, { relays: count = 3, encoderArgs = () => [], front } = {}) {
   const folder = makeFolder(scope);
   const config = join(makeFolder(scope), "fleet.toml");
-  const serve = (role, id, args = []) =>
-    startServer(scope, [role, "--config", config, "--id", id, "--records", folder, ...args]);
+  const serve = (program, role, id, args = []) =>
+    startServer(scope, [role, "--config", config, "--id", id, "--records", folder, ...args], {}, program);
   const [encoders, relays, sections] = [[], [], []];
   const place = (port) => `127.0.0.1:${port}`;
   const section = (name, keys) =>
@@ -37,7 +37,7 @@ export async function startStandbyFleet(scope, { relays: count = 3, encoderArgs 
   for (const id of [1, 2]) {
     const ports = await takePorts();
     section(`encoders.${id}`, { listen: place(ports.fleet), admin_listen: place(ports.admin) });
-    encoders.push(makeServer(ports, () => serve("encoder", id, encoderArgs())));
+    encoders.push(makeServer(ports, (program) => serve(program, "encoder", id, encoderArgs())));
   }
   for (let id = 0; id < count; id++) {
     const ports = await takePorts();
@@ -47,7 +47,7 @@ export async function startStandbyFleet(scope, { relays: count = 3, encoderArgs 
       fleet_listen: place(ports.fleet),
       admin_listen: place(ports.admin),
     });
-    relays.push(makeServer(ports, () => serve("relay", id)));
+    relays.push(makeServer(ports, (program) => serve(program, "relay", id)));
   }
   section("fleet", { encoder: encoders.map(({ ports }) => place(ports.fleet)) });
   writeFileSync(config, sections.join("\n"));

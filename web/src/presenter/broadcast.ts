@@ -1,0 +1,158 @@
+// One spell of presenting: the screen, the microphone, and the Worker that sends them.
+import {
+  framesPerSecond,
+  largest,
+  type Order,
+  pictureConfig,
+  type Report,
+  sampleRate,
+  soundConfig,
+} from "./terms";
+
+declare class MediaStreamTrackProcessor<Item> {
+  constructor(options: { track: MediaStreamTrack | undefined; maxBufferSize?: number });
+  readonly readable: ReadableStream<Item>;
+}
+
+declare class CaptureController {
+  setFocusBehavior(behavior: "no-focus-change"): void;
+}
+
+/** Why this browser cannot present, if it cannot. */
+export async function findLack(): Promise<string | undefined> {
+  if (!isSecureContext) return "A browser shares a screen only with a page that was opened over https://.";
+  const cure = "Open this link in Chrome or Edge, on a computer.";
+  if (!("mediaDevices" in navigator && "getDisplayMedia" in navigator.mediaDevices))
+    return `It cannot share a screen. ${cure}`;
+  if (
+    !["CaptureController", "MediaStreamTrackProcessor", "VideoEncoder", "AudioEncoder"].every(
+      (name) => name in window,
+    )
+  )
+    return `It cannot encode a shared screen. ${cure}`;
+  const answers = await Promise.all([
+    VideoEncoder.isConfigSupported(pictureConfig(largest.width, largest.height)),
+    AudioEncoder.isConfigSupported(soundConfig),
+  ]).catch(() => [{ supported: false }]);
+  return answers.every(({ supported }) => supported) ? undefined : `It cannot encode AV1 and Opus. ${cure}`;
+}
+
+export function chooseScreen(): Promise<MediaStream> {
+  // The browser would turn to what is shared, and so hide its own question about the microphone.
+  const controller = new CaptureController();
+  controller.setFocusBehavior("no-focus-change");
+  const options = {
+    controller,
+    video: { width: { max: largest.width }, height: { max: largest.height }, frameRate: framesPerSecond },
+    audio: true,
+    selfBrowserSurface: "exclude",
+  };
+  return navigator.mediaDevices.getDisplayMedia(options);
+}
+
+function release(stream: MediaStream | undefined): void {
+  for (const track of stream?.getTracks() ?? []) track.stop();
+}
+
+export class Broadcast {
+  report: Report = { hosts: [], isLive: false, isSlow: false, peak: 0 };
+  wasLive = false;
+  isPaused = false;
+  isMuted = false;
+  screen: MediaStream | undefined;
+  private microphone: MediaStream | undefined;
+  private readonly worker: Worker;
+  // It gives silence when there is nothing to hear, since encoders keep time by the sound.
+  private readonly mixer = new AudioContext({ sampleRate });
+  private readonly all = new GainNode(this.mixer, { channelCount: 1, channelCountMode: "explicit" });
+  private readonly voice = new GainNode(this.mixer);
+  private readonly name: string;
+
+  constructor(script: string, nowMs: number, takesOver: boolean, onChange: () => void) {
+    const [run = 0n] = crypto.getRandomValues(new BigUint64Array(1));
+    const hex = (number: number | bigint): string => number.toString(16).padStart(16, "0");
+    const claim = nowMs - (nowMs % 2) + Number(takesOver);
+    this.name = `&run=${hex(run)}&claim=${hex(claim)}`;
+    this.worker = new Worker(script);
+    this.worker.onmessage = ({ data }: MessageEvent<Report>) => {
+      this.report = data;
+      this.wasLive ||= data.isLive;
+      onChange();
+    };
+    this.worker.onerror = ({ message }) => {
+      this.report.fault = message;
+      onChange();
+    };
+    const mixed = new MediaStreamAudioDestinationNode(this.mixer);
+    const silence = new ConstantSourceNode(this.mixer, { offset: 0 });
+    silence.connect(this.voice).connect(this.all).connect(mixed);
+    silence.start();
+    const [track] = mixed.stream.getAudioTracks();
+    const samples = new MediaStreamTrackProcessor<AudioData>({ track, maxBufferSize: 100 }).readable;
+    this.order({ kind: "sound", samples }, [samples]);
+  }
+
+  get hasScreen(): boolean {
+    return this.screen?.getVideoTracks()[0]?.readyState === "live";
+  }
+
+  /** Undefined if none is heard. */
+  get microphoneId(): string | undefined {
+    return this.microphone?.active
+      ? (this.microphone.getAudioTracks()[0]?.getSettings().deviceId ?? "")
+      : undefined;
+  }
+
+  setHosts(hosts: string[], query: string): void {
+    this.order({
+      kind: "hosts",
+      urls: hosts.map((host) => `${host.replace("http", "ws")}/send${query}${this.name}`),
+    });
+  }
+
+  setScreen(screen: MediaStream): void {
+    // A pause that the instructor chose outlasts a change of screen.
+    const staysPaused = this.isPaused && this.hasScreen;
+    release(this.screen);
+    this.screen = screen;
+    for (const track of screen.getVideoTracks()) {
+      track.contentHint = "text";
+      track.onended = () => this.setPaused(true);
+      const frames = new MediaStreamTrackProcessor<VideoFrame>({ track }).readable;
+      this.order({ kind: "screen", frames }, [frames]);
+    }
+    if (screen.getAudioTracks().length > 0) this.mixer.createMediaStreamSource(screen).connect(this.all);
+    this.setPaused(staysPaused);
+  }
+
+  async setMicrophone(id?: string): Promise<void> {
+    const audio = { echoCancellation: false, ...(id && { deviceId: { exact: id } }) };
+    const microphone = await navigator.mediaDevices.getUserMedia({ audio });
+    release(this.microphone);
+    this.microphone = microphone;
+    if (this.mixer.state === "closed") release(microphone);
+    else this.mixer.createMediaStreamSource(microphone).connect(this.voice);
+  }
+
+  setPaused(isPaused: boolean): void {
+    this.isPaused = isPaused;
+    this.all.gain.value = isPaused ? 0 : 1;
+    this.order({ kind: "pause", isPaused });
+  }
+
+  setMuted(isMuted: boolean): void {
+    this.isMuted = isMuted;
+    this.voice.gain.value = isMuted ? 0 : 1;
+  }
+
+  stop(): void {
+    this.worker.terminate();
+    release(this.screen);
+    release(this.microphone);
+    void this.mixer.close();
+  }
+
+  private order(order: Order, transfer: Transferable[] = []): void {
+    this.worker.postMessage(order, transfer);
+  }
+}

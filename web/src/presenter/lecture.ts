@@ -1,0 +1,89 @@
+// What the ingest hosts say of the link's lecture.
+
+const patienceMs = 2000;
+
+export interface News {
+  state: "planned" | "open" | "ended" | "own-input";
+  time_ms: number;
+  hosts: string[];
+  title?: string;
+  until?: number;
+  viewers?: number;
+  reception?: "good" | "unknown" | "warning" | "bad";
+  recording?: "on" | "failing";
+}
+
+export type Trouble = "bad-link" | "no-host" | "unreachable";
+
+async function ask(url: string, method = "GET"): Promise<Response> {
+  return fetch(url, { method, signal: AbortSignal.timeout(patienceMs) });
+}
+
+export class Lecture {
+  news: News | undefined;
+  trouble: Trouble | undefined;
+  /** In an order of this page's own, so that presenters spread over them. */
+  hosts: string[] = [];
+  readonly id: string;
+  readonly query: string;
+  private clockAheadMs = 0;
+
+  constructor(fragment: string) {
+    // A link that was copied from a sentence may have its full stop.
+    const [, id = "", key = ""] = /^#([0-9a-f]{16})\.([0-9a-f]{32})/.exec(fragment) ?? [];
+    this.id = id;
+    this.query = `?lecture=${id}&key=${key}`;
+    if (!id) this.trouble = "bad-link";
+  }
+
+  /** By the hosts' clock. */
+  get nowMs(): number {
+    return Math.round(Date.now() + this.clockAheadMs);
+  }
+
+  async refresh(): Promise<void> {
+    if (!this.id) return;
+    if (this.trouble ?? !this.news) await this.findHosts().catch(() => (this.trouble = "unreachable"));
+    for (const host of this.hosts) {
+      if (await this.hearFrom(host).catch(() => false)) return;
+      this.hosts = [...this.hosts.filter((other) => other !== host), host];
+    }
+    if (this.hosts.length > 0) this.trouble = "unreachable";
+  }
+
+  /** A later refresh tells whether it has ended. */
+  async askToEnd(): Promise<void> {
+    await Promise.any(this.hosts.map((host) => ask(`${host}/end${this.query}`, "POST"))).catch(
+      () => undefined,
+    );
+  }
+
+  private async findHosts(): Promise<void> {
+    const response = await ask("present/hosts");
+    this.setHosts(
+      response.status === 404
+        ? []
+        : (await response.text()).split("\n").filter((line) => /^https?:/.test(line)),
+    );
+    if (this.hosts.length === 0) this.trouble = response.status < 500 ? "no-host" : "unreachable";
+  }
+
+  private async hearFrom(host: string): Promise<boolean> {
+    const response = await ask(`${host}/lecture${this.query}`);
+    if (response.status === 403) {
+      this.trouble = "bad-link";
+      return true;
+    }
+    this.news = (await response.json()) as News;
+    this.trouble = undefined;
+    this.clockAheadMs = this.news.time_ms - Date.now();
+    if (this.news.hosts.length > 0) this.setHosts(this.news.hosts);
+    return true;
+  }
+
+  private setHosts(listed: string[]): void {
+    this.hosts = this.hosts.filter((host) => listed.includes(host));
+    for (const host of listed.filter((each) => !this.hosts.includes(each)))
+      this.hosts.splice(Math.floor(Math.random() * (this.hosts.length + 1)), 0, host);
+  }
+}

@@ -1,0 +1,141 @@
+// The presenter's page: what the instructor does, and the state that follows.
+import { element, sleep } from "../page/dom";
+import { WakeLock } from "../page/wake_lock";
+import { Broadcast, chooseScreen, findLack } from "./broadcast";
+import { Lecture } from "./lecture";
+import { button, draw, listMicrophones, microphones } from "./view";
+import { type State, warnings } from "./words";
+
+const newsMs = 1000;
+const endingMs = 8000;
+
+/** What outlasts a reload. */
+interface Memory {
+  fragment: string;
+  isPresenting?: boolean;
+}
+
+const senderUrl = new URL("sender.js", (document.currentScript as HTMLScriptElement).src);
+const memory: Memory =
+  location.hash || !history.state ? { fragment: location.hash } : (history.state as Memory);
+const lecture = new Lecture(memory.fragment);
+const wakeLock = new WakeLock();
+const question = element("question", HTMLDialogElement);
+let broadcast: Broadcast | undefined;
+let offAir: State = memory.isPresenting ? "reloaded" : "ready";
+let mishap = "";
+
+/** It takes the key out of the address bar, which a shared screen would show to the class. */
+function remember(isPresenting: boolean): void {
+  history.replaceState({ ...memory, isPresenting }, "", location.pathname);
+}
+
+function state(): State {
+  const { news, trouble } = lecture;
+  if (news?.state === "ended" || news?.state === "own-input") return news.state;
+  if (!broadcast) return trouble ?? (news ? offAir : "loading");
+  if (broadcast.isPaused) return broadcast.hasScreen ? "paused" : "unshared";
+  if (broadcast.report.isLive) return "live";
+  if (broadcast.wasLive || trouble) return "reconnecting";
+  return news?.state === "planned" ? "early" : "starting";
+}
+
+function warning(): string {
+  if (mishap || !broadcast) return mishap;
+  if (broadcast.microphoneId === undefined && broadcast.wasLive) return warnings.noMicrophone;
+  return broadcast.report.isSlow && broadcast.report.isLive ? warnings.slow : "";
+}
+
+function update(): void {
+  const { refusal, fault } = broadcast?.report ?? {};
+  if (broadcast && (refusal ?? fault ?? lecture.news?.state === "ended")) {
+    broadcast.stop();
+    broadcast = undefined;
+    offAir = refusal === undefined || refusal === "busy" ? "ready" : refusal;
+    mishap = fault ? `The browser stopped sending: ${fault}` : "";
+    remember(false);
+  }
+  wakeLock.want(broadcast !== undefined);
+  draw(state(), broadcast, lecture.news, warning());
+}
+
+async function useMicrophone(id?: string): Promise<void> {
+  // The page says so for as long as it has none.
+  await broadcast?.setMicrophone(id).catch(() => undefined);
+  await listMicrophones(broadcast?.microphoneId);
+}
+
+async function share(script: string): Promise<void> {
+  const takesOver = state() === "taken";
+  const screen = await chooseScreen().catch(() => undefined);
+  mishap = (screen ?? broadcast?.hasScreen) ? "" : top === self ? warnings.noScreen : warnings.framed;
+  if (screen && !broadcast) {
+    broadcast = new Broadcast(script, lecture.nowMs, takesOver, update);
+    broadcast.setHosts(lecture.hosts, lecture.query);
+    remember(true);
+    void useMicrophone();
+  }
+  if (screen) broadcast?.setScreen(screen);
+  update();
+}
+
+async function end(): Promise<void> {
+  // Whatever becomes of the request, the instructor now takes the screen and the room for private.
+  broadcast?.setPaused(true);
+  mishap = "";
+  await lecture.askToEnd();
+  await sleep(endingMs);
+  if (state() !== "ended") mishap = warnings.notEnded;
+}
+
+function listen(script: string): void {
+  button("share").onclick = button("change").onclick = () => void share(script);
+  button("pause").onclick = () => {
+    broadcast?.setPaused(!broadcast.isPaused);
+    mishap = "";
+  };
+  button("mute").onclick = () => broadcast?.setMuted(!broadcast.isMuted);
+  button("end").onclick = () => question.showModal();
+  button("go-on").onclick = () => question.close();
+  button("really-end").onclick = () => {
+    question.close();
+    void end();
+  };
+  microphones.onchange = () => void useMicrophone(microphones.value);
+  navigator.mediaDevices.ondevicechange = () => {
+    const id = broadcast?.microphoneId;
+    void (id === undefined ? useMicrophone() : listMicrophones(id));
+  };
+  addEventListener("beforeunload", (event) => {
+    if (broadcast) event.preventDefault();
+  });
+}
+
+/** It is fetched at once, since the relays may have another release by the time that the lecture begins. */
+async function fetchSender(): Promise<string> {
+  for (;;) {
+    const response = await fetch(senderUrl).catch(() => undefined);
+    if (response?.ok) return URL.createObjectURL(await response.blob());
+    await sleep(newsMs);
+    if (response?.status === 410) location.reload();
+  }
+}
+
+async function main(): Promise<void> {
+  addEventListener("hashchange", () => location.reload());
+  const lack = await findLack();
+  if (lack) {
+    draw("unable", undefined, undefined, lack);
+    return;
+  }
+  remember(offAir === "reloaded");
+  listen(await fetchSender());
+  do {
+    await lecture.refresh();
+    broadcast?.setHosts(lecture.hosts, lecture.query);
+    update();
+    await sleep(newsMs);
+  } while (lecture.news?.state !== "ended");
+}
+
+void main();

@@ -1,0 +1,43 @@
+// The Worker that codes and sends. A hidden tab's own timers would run twice a second at best.
+import type { Order, Report } from "../terms";
+import { PictureCoder } from "./picture_coder";
+import { SoundCoder } from "./sound_coder";
+import { Uplink } from "./uplink";
+
+const roundMs = 50;
+const slowLagMs = 2000;
+
+let fault: string | undefined;
+const fail = (cause: Error): void => void (fault = cause.message);
+const uplink: Uplink = new Uplink(() => pictures.work());
+const sound = new SoundCoder((chunk) => uplink.sendSound(chunk), fail);
+const pictures = new PictureCoder(uplink, () => sound.clockMs, fail);
+
+function drain<Item>(stream: ReadableStream<Item>, write: (item: Item) => void): void {
+  stream.pipeTo(new WritableStream({ write })).catch(fail);
+}
+
+onmessage = ({ data: order }: MessageEvent<Order>) => {
+  switch (order.kind) {
+    case "hosts":
+      uplink.setHosts(order.urls);
+      break;
+    case "screen":
+      pictures.forgetScreen();
+      drain(order.frames, (frame) => pictures.put(frame));
+      break;
+    case "sound":
+      drain(order.samples, (samples) => sound.put(samples));
+      break;
+    case "pause":
+      pictures.setPaused(order.isPaused);
+  }
+};
+
+setInterval(() => {
+  uplink.tend();
+  pictures.work();
+  const { hosts, isLive, refusal, lagMs } = uplink;
+  const report: Report = { hosts, isLive, refusal, fault, isSlow: lagMs > slowLagMs, peak: sound.takePeak() };
+  postMessage(report);
+}, roundMs);

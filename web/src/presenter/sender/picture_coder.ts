@@ -1,0 +1,133 @@
+// Codes the screen's newest picture whenever the uplink wants one.
+import { pictureConfig } from "../terms";
+import { maxPictureBytes } from "./messages";
+import type { Uplink } from "./uplink";
+
+// Of AV1's 255 steps. The finest leaves the lecture's own encoder no blur to reproduce.
+const finest = 16;
+const coarsest = 176;
+const step = 20;
+// A picture is heavy if it is over 20 Mbit/s at the full rate, or if the uplink takes this long for it.
+const heavyBytes = 80_000;
+const heavyMs = 100;
+// So many in a row are a film, and fewer are a new page.
+const heavyRun = 3;
+const easeMs = 500;
+const mostFailures = 3;
+
+function drawPauseCard(width: number, height: number): VideoFrame {
+  const canvas = new OffscreenCanvas(width, height);
+  const pen = canvas.getContext("2d", { alpha: false });
+  if (!pen) throw new Error("the browser has no canvas");
+  pen.fillStyle = "#141b25";
+  pen.fillRect(0, 0, width, height);
+  pen.fillStyle = "#eef2f7";
+  pen.font = `${Math.round(width / 28)}px system-ui, sans-serif`;
+  pen.textAlign = "center";
+  pen.fillText("The instructor has paused the lecture", width / 2, height / 2);
+  return new VideoFrame(canvas, { timestamp: 0 });
+}
+
+export class PictureCoder {
+  private encoder: VideoEncoder | undefined;
+  private size = { width: 1280, height: 720 };
+  private screen: VideoFrame | undefined;
+  private isPaused = false;
+  private hasNews = false;
+  /** Of the picture that is being coded. */
+  private stampMs: number | undefined;
+  private quantizer = finest;
+  private last: { at: number; bytes: number } | undefined;
+  private heavy = 0;
+  private easedAt = 0;
+  private failures = 0;
+
+  constructor(
+    private readonly uplink: Uplink,
+    private readonly clockMs: () => number,
+    private readonly onFault: (cause: Error) => void,
+  ) {}
+
+  put(frame: VideoFrame): void {
+    this.screen?.close();
+    this.screen = frame;
+    this.hasNews ||= !this.isPaused;
+    this.work();
+  }
+
+  /** The last screen's picture must not be shown in place of the next one's. */
+  forgetScreen(): void {
+    this.screen?.close();
+    this.screen = undefined;
+  }
+
+  setPaused(isPaused: boolean): void {
+    this.isPaused = isPaused;
+    this.hasNews = true;
+  }
+
+  work(): void {
+    if (this.stampMs !== undefined || !this.uplink.wantsPicture) return;
+    this.fitQuantizer();
+    const keyFrame = this.uplink.wantsKey;
+    if (!this.hasNews && !keyFrame) return;
+    const source = this.isPaused ? drawPauseCard(this.size.width, this.size.height) : this.screen?.clone();
+    if (!source) return;
+    const frame = new VideoFrame(source, { timestamp: Math.round(1000 * performance.now()) });
+    const options = { keyFrame, av1: { quantizer: this.quantizer } };
+    this.encoderFor(frame).encode(frame, options);
+    this.hasNews = false;
+    this.stampMs = this.clockMs();
+    source.close();
+    frame.close();
+  }
+
+  private fitQuantizer(): void {
+    const now = performance.now();
+    if (this.last) {
+      this.heavy = this.last.bytes > heavyBytes || now - this.last.at > heavyMs ? this.heavy + 1 : 0;
+      if (this.heavy > 0) this.easedAt = now;
+      if (this.heavy >= heavyRun) this.quantizer = Math.min(coarsest, this.quantizer + step);
+      this.last = undefined;
+    }
+    if (this.quantizer === finest || now - this.easedAt < easeMs) return;
+    this.quantizer = Math.max(finest, this.quantizer - 2 * step);
+    this.easedAt = now;
+    this.heavy = 0;
+    this.hasNews = true;
+  }
+
+  private encoderFor({ displayWidth: width, displayHeight: height }: VideoFrame): VideoEncoder {
+    if (this.encoder?.state === "configured") {
+      if (width === this.size.width && height === this.size.height) return this.encoder;
+      this.encoder.close();
+    }
+    this.size = { width, height };
+    this.encoder = new VideoEncoder({ output: this.send.bind(this), error: this.recover.bind(this) });
+    this.encoder.configure(pictureConfig(width, height));
+    return this.encoder;
+  }
+
+  private send(chunk: EncodedVideoChunk): void {
+    if (chunk.byteLength > maxPictureBytes) {
+      this.encoder?.close();
+      this.recover(new Error("a picture is too large to send"));
+      this.quantizer = coarsest;
+      this.easedAt = performance.now();
+      return;
+    }
+    this.uplink.sendPicture(chunk, Math.round(this.stampMs ?? 0));
+    this.last = { at: performance.now(), bytes: chunk.byteLength };
+    this.stampMs = undefined;
+    this.failures = 0;
+    this.work();
+  }
+
+  /** The browser takes an idle encoder away from a hidden tab. The next one begins with a key. */
+  private recover(cause: Error): void {
+    this.stampMs = undefined;
+    this.quantizer = finest;
+    this.hasNews = true;
+    if (++this.failures >= mostFailures) this.onFault(cause);
+  }
+}

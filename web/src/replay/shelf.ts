@@ -1,0 +1,81 @@
+// Knows the recordings that the link opens, and offers them while no lecture is on.
+import { element, spread } from "../page/dom";
+import { isPlaying } from "../page/notice";
+import type { PlayerState } from "../page/notice";
+import type { Invitation } from "../terms";
+import { findRecordings } from "./catalogue";
+import type { Catalogue, Recording } from "./catalogue";
+
+const retryMs = 3000;
+const slowestRetryMs = 60_000;
+const statesBetweenLectures: PlayerState[] = ["ended", "notStarted", "ticketEarly", "ticketExpired"];
+const noRecordings: Catalogue = { isRecording: false, isPartial: false, copies: [] };
+const calendar = new Intl.DateTimeFormat(undefined, { dateStyle: "medium", timeStyle: "short" });
+
+export class Shelf {
+  private readonly list = element("recordings", HTMLElement);
+  private readonly sign = element("recorded", HTMLElement);
+  private catalogue: Catalogue = noRecordings;
+  private invitation: Invitation | undefined;
+  private phase: "during" | "between" | undefined;
+  private askAt = Infinity;
+  private waitMs = retryMs;
+
+  constructor(private readonly onChosen: (recording: Recording) => void) {}
+
+  /** Of the lecture that is on. */
+  current(): Recording | undefined {
+    const { copies } = this.catalogue;
+    return this.phase === "during"
+      ? copies.find(({ lecture }) => lecture === this.invitation?.lecture)
+      : undefined;
+  }
+
+  update(state: PlayerState, invitation: Invitation | undefined): void {
+    this.invitation = invitation;
+    const isOn = isPlaying(state) || state === "sourceDisconnected" || state === "full";
+    const phase = isOn ? "during" : statesBetweenLectures.includes(state) ? "between" : this.phase;
+    if (state === "ticketRevoked") this.catalogue = noRecordings;
+    if (phase !== this.phase) Object.assign(this, { phase, askAt: 0, waitMs: retryMs });
+    if (performance.now() >= this.askAt) void this.ask();
+    this.sign.hidden = !this.catalogue.isRecording || phase !== "during";
+    this.list.hidden = !statesBetweenLectures.includes(state) || !this.list.hasChildNodes();
+  }
+
+  /** As they are now. */
+  async copiesOf({ lecture }: Recording): Promise<Recording[]> {
+    const catalogue = await findRecordings(this.invitation?.contacts ?? [], lecture);
+    return catalogue?.copies.filter((each) => each.lecture === lecture) ?? [];
+  }
+
+  private async ask(): Promise<void> {
+    const { phase, invitation } = this;
+    this.askAt = Infinity;
+    const found = await findRecordings(
+      invitation?.contacts ?? [],
+      phase === "during" ? invitation?.lecture : undefined,
+    );
+    if (phase !== this.phase) return;
+    this.catalogue = found ?? this.catalogue;
+    const isAwaited = !found || found.isPartial || (found.isRecording && phase === "during");
+    if (isAwaited && !this.current()) this.askAt = performance.now() + spread(this.waitMs);
+    this.waitMs = Math.min(1.3 * this.waitMs, slowestRetryMs);
+    this.offer();
+  }
+
+  private offer(): void {
+    const { copies } = this.catalogue;
+    const best = copies.filter((copy) => copies.find(({ lecture }) => lecture === copy.lecture) === copy);
+    best.forEach((recording, index) => {
+      // A button that stays keeps the focus.
+      const button = this.list.children[index] ?? this.list.appendChild(document.createElement("button"));
+      const name = [calendar.format(1000 * recording.started), recording.title].filter(Boolean).join(" · ");
+      Object.assign(button, {
+        className: "pill",
+        textContent: `Watch the recording: ${name}`,
+        onclick: () => this.onChosen(recording),
+      });
+    });
+    while (this.list.children.length > best.length) this.list.lastChild?.remove();
+  }
+}
