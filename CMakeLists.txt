@@ -3,6 +3,9 @@ project(holdfast VERSION 0.6.0 LANGUAGES CXX)
 
 option(BUILD_TESTING "Build the tests and benchmarks" ON)
 option(HOLDFAST_SANITIZE "Build with ASan and UBSan" OFF)
+# A test that is given a port then gets no packets meant for its last owner. It is off because it needs root.
+# Turn it on where many tests run at once: journal/ci-time.md.
+option(HOLDFAST_ISOLATE_TESTS "Run each C++ test in a network namespace of its own" OFF)
 option(HOLDFAST_FUZZ "Build the fuzzers; needs Clang" OFF)
 
 set(CMAKE_CXX_STANDARD 20)
@@ -29,6 +32,7 @@ find_package(Threads REQUIRED)
 include(cmake/install.cmake)
 include(cmake/embed.cmake)
 include(cmake/libaom.cmake)
+include(cmake/mediamtx.cmake)
 include(cmake/decoders.cmake)
 include(cmake/wasm.cmake)
 include(cmake/layers.cmake)
@@ -36,6 +40,7 @@ include(cmake/targets.cmake)
 
 holdfast_add_folders(src)
 holdfast_check_layers()
+include(cmake/profile.cmake)
 if(BUILD_TESTING)
   find_package(GTest REQUIRED)
   include(GoogleTest)

@@ -6,36 +6,10 @@ set(libaom_sha256 bcfe516fdebf4503ab10c7968ee880774ce1adee6e055738ca53c81745cfdd
 set(libaom_root ${CMAKE_BINARY_DIR}/libaom)
 set(libaom_file ${libaom_root}/lib/libaom.so.${libaom_version})
 
-function(holdfast_fetch_libaom)
-  set(work ${CMAKE_BINARY_DIR}/conda)
-  file(REMOVE_RECURSE ${work} ${libaom_root})
-  file(COPY ${PROJECT_SOURCE_DIR}/tools/conda DESTINATION ${CMAKE_BINARY_DIR})
-  execute_process(
-    COMMAND sh -c "npm ci --silent --ignore-scripts --fetch-retry-mintimeout 1000 --fetch-retry-maxtimeout 3000 \
-      && node locate.cjs aom ${libaom_version} ${libaom_build}"
-    WORKING_DIRECTORY ${work} TIMEOUT 180 OUTPUT_VARIABLE url OUTPUT_STRIP_TRAILING_WHITESPACE)
-  if(NOT url)
-    return()
-  endif()
-  # With EXPECTED_HASH, a download that fails would stop CMake as a wrong file does.
-  file(DOWNLOAD ${url} ${work}/aom.conda TLS_VERIFY ON INACTIVITY_TIMEOUT 60 STATUS status)
-  if(NOT status MATCHES "^0;")
-    return()
-  endif()
-  file(SHA256 ${work}/aom.conda found)
-  if(NOT found STREQUAL libaom_sha256)
-    message(FATAL_ERROR "${url} has the SHA-256 ${found}, and not ${libaom_sha256}")
-  endif()
-  file(ARCHIVE_EXTRACT INPUT ${work}/aom.conda DESTINATION ${work})
-  set(stem aom-${libaom_version}-${libaom_build}.tar.zst)
-  file(ARCHIVE_EXTRACT INPUT ${work}/info-${stem} DESTINATION ${work}/aom PATTERNS info/licenses)
-  file(ARCHIVE_EXTRACT INPUT ${work}/pkg-${stem} DESTINATION ${work}/aom PATTERNS include lib/libaom.so*)
-  file(RENAME ${work}/aom ${libaom_root})
-  file(REMOVE_RECURSE ${work})
-endfunction()
-
+include(${CMAKE_CURRENT_LIST_DIR}/conda.cmake)
 if(CMAKE_SYSTEM_PROCESSOR STREQUAL x86_64 AND NOT EXISTS ${libaom_file})
-  holdfast_fetch_libaom()
+  holdfast_fetch_from_conda(aom ${libaom_version} ${libaom_build} ${libaom_sha256} ${libaom_root}
+    include lib/libaom.so*)
 endif()
 
 if(EXISTS ${libaom_file})

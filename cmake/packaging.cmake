@@ -9,8 +9,10 @@ string(REPLACE "holdfast.toml" "holdfast.toml --id %i" unit "${unit}")
 string(REPLACE "Holdfast encoder" "Holdfast encoder %i" unit "${unit}")
 file(WRITE ${PROJECT_BINARY_DIR}/holdfast-encoder@.service "${unit}")
 install(FILES packaging/holdfast-encoder.service ${PROJECT_BINARY_DIR}/holdfast-encoder@.service
+              packaging/holdfast-agent@.service packaging/holdfast-recorder@.service
         DESTINATION lib/systemd/system)
 holdfast_install_in_both(FILES packaging/holdfast-relay@.service packaging/holdfast-control.service
+                               packaging/holdfast-ingest@.service
                          DESTINATION lib/systemd/system)
 holdfast_install_in_both(FILES packaging/00-holdfast.conf DESTINATION lib/sysctl.d)
 holdfast_install_in_both(FILES packaging/holdfast.conf DESTINATION lib/modules-load.d)

@@ -158,7 +158,7 @@ class Replay {
 }  // namespace
 }  // namespace holdfast
 
-int main(int count, char** arguments) {
+int main(int count, char** arguments) try {
   if (count != 4 && count != 5) {
     std::fputs("usage: av1_bytes_bench CLIP ORIGINAL MAX_MBPS [PLAYOUT_MS]\n", stderr);
     return 2;
@@ -173,4 +173,7 @@ int main(int count, char** arguments) {
     if (number % (2 * holdfast::kCapturesPerSecond) == 0) replay.join();
   }
   replay.print();
+} catch (const std::exception& error) {
+  std::fprintf(stderr, "%s\n", error.what());
+  return 2;
 }

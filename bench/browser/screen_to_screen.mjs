@@ -2,38 +2,19 @@
 //   node bench/browser/screen_to_screen.mjs delay|sound chromium|firefox RTT_MS LOSS_PERCENT [SECONDS]
 // `sound` needs Debian's pulseaudio and pulseaudio-utils.
 import { spawn } from "node:child_process";
-import { openSync, readSync } from "node:fs";
 import { launch, Tab } from "../../web/tests/rig/browser.js";
 import { fillDisplay, startDesktop, startDisplay } from "../../web/tests/rig/desktop.js";
 import { startFleet } from "../../web/tests/rig/fleet.js";
 import { clapOffsets, makeClapper, percentile } from "../../web/tests/rig/media.js";
 import { sleep, withScope } from "../../web/tests/rig/processes.js";
 import { startSoundServer } from "../../web/tests/rig/sound.js";
+import { clockReader } from "./framebuffer.mjs";
 
 /** @typedef {{defer: (cleanup: () => unknown) => void}} Scope */
-/** @typedef {{name: string, framebuffer: string, width: number, height: number}} Display */
 
 const [mode, browserName, rttMs, lossPct, seconds = "30"] = process.argv.slice(2);
 const link = ["--rtt-ms", rttMs, "--loss-pct", lossPct];
 const settleMs = 5000;
-
-/**
- * Gives a function that reads the 32 squares at the display's top left as a number. Xvfb keeps an XWD file.
- * @param {Display} display
- * @returns {() => number}
- */
-function clockReader(display) {
-  const file = openSync(display.framebuffer, "r");
-  const bytes = Buffer.alloc(32 * 16 * 4);
-  readSync(file, bytes, 0, 100, 0);
-  const middleRow = bytes.readUInt32BE(0) + 12 * bytes.readUInt32BE(76) + 8 * bytes.readUInt32BE(48);
-  return () => {
-    readSync(file, bytes, 0, bytes.length, middleRow);
-    let clock = 0;
-    for (let bit = 0; bit < 32; bit++) clock += bytes[(16 * bit + 8) * 4 + 1] > 128 ? 2 ** bit : 0;
-    return clock;
-  };
-}
 
 /**
  * Calls `look` about once a millisecond for the length of the sample.

@@ -1,2 +1,4 @@
 add_executable(endpoint_bench endpoint_bench.cpp)
 target_link_libraries(endpoint_bench PRIVATE holdfast_endpoint)
+add_executable(handshake_bench handshake_bench.cpp)
+target_link_libraries(handshake_bench PRIVATE holdfast_quic)

@@ -30,7 +30,6 @@ struct Options {
   std::size_t pieces = 8;
   std::size_t processes = 4;
   double loss = 0.02;
-  std::uint32_t threads = 1;
   int seconds = 5;
 };
 
@@ -94,8 +93,8 @@ struct Sample {
 
 class BenchRelay final : SessionListener {
  public:
-  BenchRelay(const Certificate& certificate, std::uint32_t threads)
-      : endpoint_(loop_, loopback_address(0), certificate, *this, {}, threads) {}
+  explicit BenchRelay(const Certificate& certificate)
+      : endpoint_(loop_, UdpSocket(loopback_address(0)), certificate, *this) {}
 
   [[nodiscard]] std::uint16_t port() const { return endpoint_.local_address().port; }
   [[nodiscard]] std::size_t viewers() const { return viewers_.size(); }
@@ -106,7 +105,7 @@ class BenchRelay final : SessionListener {
     return {.at = monotonic_now(),
             .cpu_seconds = static_cast<double>(std::clock()) / CLOCKS_PER_SEC,
             .peak_kilobytes = static_cast<double>(usage.ru_maxrss),
-            .idle = endpoint_.idle_time(),
+            .idle = loop_.idle_time(),
             .udp = endpoint_.udp_counters()};
   }
 
@@ -159,7 +158,7 @@ void report(double viewers, const Sample& idle, const Sample& joined, const Samp
   std::printf("%.2f packets a batch, %.2f received for each sent, %.0f ns a packet sent\n",
               packets / gained(&UdpCounters::sent_batches), gained(&UdpCounters::received_packets) / packets,
               1e9 * cpu / packets);
-  std::printf("the busiest thread works %.3f of the time\n",
+  std::printf("the thread works %.3f of the time\n",
               1 - to_seconds(last.idle - first.idle) / to_seconds(last.at - first.at));
   std::printf("%.3f cores, %.0f viewers a core, %.2f Gbit/s a core\n", cores, viewers / cores,
               gained(&UdpCounters::sent_bytes) * 8e-9 / cpu);
@@ -167,7 +166,7 @@ void report(double viewers, const Sample& idle, const Sample& joined, const Samp
 
 void run(const Options& options) {
   const Certificate certificate = make_self_signed_certificate();
-  BenchRelay relay(certificate, options.threads);
+  BenchRelay relay(certificate);
   const Contact contact{.place = {.host = "127.0.0.1", .port = relay.port()}, .hashes = {certificate.hash}};
   for (std::size_t i = 0; i < options.processes; ++i) {
     const std::size_t share = (options.viewers + i) / options.processes;
@@ -192,8 +191,6 @@ int main(int argc, char** argv) try {
   app.add_option("--viewers", options.viewers)->check(CLI::PositiveNumber);
   app.add_option("--pieces", options.pieces, "Of 1,180 bytes, in each frame")->check(CLI::PositiveNumber);
   app.add_option("--processes", options.processes, "That run the viewers")->check(CLI::PositiveNumber);
-  app.add_option("--threads", options.threads, "Of the endpoint")
-      ->check(CLI::Range(1U, holdfast::QuicEndpoint::kMaxThreads));
   app.add_option("--loss", options.loss, "Toward the viewers")->check(CLI::Range(0.0, 0.5));
   app.add_option("--seconds", options.seconds)->check(CLI::PositiveNumber);
   CLI11_PARSE(app, argc, argv);

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Gathers every host's records on the first host, sums up the probes, and judges the run as one.
+"""Gathers every host's records, sums up the probes, judges the run as one, and keeps an excerpt of it.
 
 A viewer's events lie on several hosts, and a declaration's citations on many, so no host can be judged alone.
 """
@@ -12,6 +12,7 @@ import socket
 import statistics
 import subprocess
 import sys
+import tempfile
 import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -19,17 +20,19 @@ from typing import Any
 
 from layout import ENCODER_HOSTS, PROGRAM, RECORDS_PORT, Layout
 
-HOSTS_AT_ONCE = 12
+HOSTS_AT_ONCE = 24
 HOST_PATIENCE_S = 300
 CLOCK_MARGIN_MS = 2  # for an echo that takes longer one way than the other
-FIGURES = ("busy_pct", "in_mbps", "out_mbps", "dropped", "late_ms", "queued_ms", "lost")
+FIGURES = ("busy_pct", "server_pct", "swarm_pct", "stolen_pct", "in_mbps", "out_mbps", "kilopackets", "dropped",
+           "late_ms", "queued_ms", "own_queue_ms", "lost")
+MOST_TRACED = 150
 
 
 def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("plan", type=Path, help="the folder that plan.py wrote")
     parser.add_argument("--records", required=True, type=Path, help="where to gather them: 1.3 kB a viewer and second")
-    parser.add_argument("--results", required=True, type=Path, help="for report.json, hosts.json and faults.jsonl")
+    parser.add_argument("--results", required=True, type=Path, help="for the report, the probes and the excerpt")
     parser.add_argument("--program", type=Path, default=PROGRAM)
     return parser.parse_args()
 
@@ -51,7 +54,7 @@ def gather(host: str, folder: Path) -> Any:
         partial = folder.with_name(f"{folder.name}.partial")
         partial.mkdir(parents=True, exist_ok=True)
         with connect(host) as connection:
-            subprocess.run(["tar", "-xz", "-C", partial], stdin=connection.fileno(), check=True)
+            subprocess.run(["tar", "-xJ", "-C", partial], stdin=connection.fileno(), check=True)
             partial.rename(folder)
             connection.send(b".")
     summary = json.loads((folder / "host.json").read_text())
@@ -80,6 +83,20 @@ def print_rig(hosts: list[Any]) -> None:
     print(f"The swarms ran {late[len(late) // 2][0]} ms late at the median, and {late[-1][0]} on {late[-1][1]}.")
 
 
+def keep_excerpt(arguments: argparse.Namespace) -> None:
+    """It has the hosts' logs, and all the events of the viewers whom the report names first."""
+    named = dict.fromkeys(re.findall(r"viewer (\d+) \(", (arguments.results / "report.json").read_text()))
+    with tempfile.TemporaryDirectory() as scratch:
+        excerpt = Path(scratch) / "excerpt"
+        subprocess.run([arguments.program, "excerpt", arguments.records, excerpt,
+                        *(f"--viewer={number}" for number in list(named)[:MOST_TRACED])], check=True)
+        for log in arguments.records.glob("*/*.log"):
+            lines = (line for line in log.read_text().splitlines(True) if '"event":"visit"' not in line)
+            (excerpt / f"{log.parent.name}-{log.name}").write_text("".join(lines))
+        subprocess.run(["tar", "-c", "-I", "xz -3 -T0", "-f", arguments.results / "excerpt.tar.xz", "-C", scratch,
+                        excerpt.name], check=True)
+
+
 def main() -> int:
     arguments = parse_arguments()
     names = Layout.load(arguments.plan).hosts
@@ -95,6 +112,8 @@ def main() -> int:
     print(f"The clocks were within {error_ms} ms of each other.", flush=True)
     status = subprocess.run([arguments.program, "check", arguments.records, "--clock-error-ms", str(error_ms),
                              "--verbose", "--report", arguments.results / "report.json"]).returncode
+    if (arguments.results / "report.json").exists():
+        keep_excerpt(arguments)
     troubles = [f"FAILED: {host['host']}: {trouble}" for host in hosts for trouble in host["troubles"]]
     print(*troubles, sep="\n")
     return status or int(bool(troubles))

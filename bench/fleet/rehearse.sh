@@ -1,6 +1,7 @@
 #!/usr/bin/env bash
 # Rehearses a load test on this machine, with a network namespace for each host. It needs root.
 # Usage: rehearse.sh FOLDER HOSTS [PLAN-OPTION...]
+# With CORES=N each relay's host has N cores of its own, which --starve needs.
 set -euo pipefail
 [[ ${REHEARSING:-} ]] || REHEARSING=1 exec unshare --net --mount "$0" "$@"
 here=$(dirname "$0") folder=$1 count=$2
@@ -18,8 +19,11 @@ for ((index = 1; index <= count; index++)); do
   ip -n "$host" link set lo up
 done
 (IFS=, && "$here/plan.py" "$folder/plan" --encoders "${hosts[*]:0:2}" --region "1:${hosts[*]:2}" "${@:3}")
-start=$(($(date +%s) + 35))
-for host in "${hosts[@]}"; do
-  ip netns exec "$host" "$here/host.py" "$folder/plan" --host "$host" --start-at "$start" --records "$folder/$host" &
+for index in "${!hosts[@]}"; do
+  host=${hosts[index]} command=("$here/host.py" --relay-share 1)
+  if ((${CORES:-0} > 0 && index >= 2)); then
+    command=(taskset --cpu-list "$(((index - 2) * CORES))-$(((index - 1) * CORES - 1))" "$here/host.py")
+  fi
+  ip netns exec "$host" "${command[@]}" "$folder/plan" --host "$host" --records "$folder/$host" &
 done
 ip netns exec "${hosts[0]}" "$here/judge.py" "$folder/plan" --records "$folder/records" --results "$folder"

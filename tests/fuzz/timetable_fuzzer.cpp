@@ -2,6 +2,7 @@
 
 #include "control/timetable/times.h"
 #include "control/timetable/timetable_file.h"
+#include "core/base/invariant.h"
 
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
   using namespace holdfast;

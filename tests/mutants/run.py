@@ -108,7 +108,8 @@ def write_scenario(name: str, changes: Table, seed: int, folder: Path) -> None:
     scenario = json.loads((ROOT / "scenarios/lecture-small.json").read_text())
     relays = [0, changes.get("relays", 3) - 1]
     seats = changes.get("max_viewers", 100)
-    scenario["sites"] = [scenario["sites"][0] | {"relays": relays, "max_viewers": seats}]
+    scenario["sites"] = [scenario["sites"][0] | {"relays": relays, "max_viewers": seats,
+                                                 "threads": changes.get("threads", 1)}]
     scenario["stream"]["phases"] = [{"kind": changes.get("screen", "steady"), "frames": 1}]
     for link, fields in changes.get("links", {}).items():
         if round_trips := fields.pop("rtt_ms_by_seed", None):

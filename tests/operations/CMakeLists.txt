@@ -11,6 +11,7 @@ foreach(file ${files})
   set_tests_properties(operations.${name} PROPERTIES
     LABELS operations PROCESSORS 2 SKIP_RETURN_CODE 77 ENVIRONMENT HOLDFAST=$<TARGET_FILE:holdfast>)
 endforeach()
+set_property(TEST operations.recording APPEND PROPERTY LABELS recording)
 # The longest start first, or the run ends by waiting minutes for them alone.
 set_tests_properties(operations.thin_links operations.standby_input PROPERTIES COST 300)
 if(holdfast_lacks)

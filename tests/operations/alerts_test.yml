@@ -240,3 +240,77 @@ tests:
         exp_alerts:
           - exp_labels: { instance: a, severity: warning }
             exp_annotations: { summary: "a has made a wrong picture, and held it back. Please report it." }
+  # A campus with the control hosts `a` and `b`. What only `b` misses is b's own trouble.
+  - interval: 15s
+    input_series:
+      - { series: 'holdfast_campus_trouble{area="relays",instance="a"}', values: 2x60 }
+      - { series: 'holdfast_campus_trouble{area="relays",instance="b"}', values: 2x60 }
+      - { series: 'holdfast_campus_trouble{area="lectures",instance="a"}', values: 1x60 }
+      - { series: 'holdfast_campus_trouble{area="capacity",instance="a"}', values: 1x60 }
+      - { series: 'holdfast_campus_unheard_lectures{instance="a"}', values: 0x30 1x30 }
+      - { series: 'holdfast_campus_unheard_lectures{instance="b"}', values: 9x60 }
+      - { series: 'holdfast_host_missing{host="relay-1",instance="a"}', values: 1x60 }
+      - { series: 'holdfast_host_missing{host="relay-1",instance="b"}', values: 1x60 }
+      - { series: 'holdfast_host_missing{host="relay-2",instance="a"}', values: 0x60 }
+      - { series: 'holdfast_host_missing{host="relay-2",instance="b"}', values: 1x60 }
+      - { series: 'holdfast_lecture_trouble{stream="law",area="source",instance="a"}', values: 2x60 }
+      - { series: 'holdfast_lecture_trouble{stream="law",area="students",instance="a"}', values: 2x60 }
+      - { series: 'holdfast_lecture_viewers{stream="law",instance="a"}', values: 9x60 }
+      - { series: 'holdfast_lecture_trouble{stream="empty",area="source",instance="a"}', values: 2x60 }
+      - { series: 'holdfast_lecture_viewers{stream="empty",instance="a"}', values: 0x60 }
+      - { series: 'holdfast_lecture_trouble{stream="ended",area="source",instance="a"}', values: 2x47 stale }
+      - { series: 'holdfast_lecture_viewers{stream="ended",instance="a"}', values: 9x47 stale }
+    alert_rule_test:
+      - alertname: HoldfastCampusTrouble
+        eval_time: 12m
+        exp_alerts:
+          - exp_labels: { area: relays, severity: page }
+            exp_annotations: { summary: "The campus has a fault, in the area relays. `holdfast status` names the hosts and the lectures." }
+      - { alertname: HoldfastLecturesUnheard, eval_time: 7m }
+      - alertname: HoldfastLecturesUnheard
+        eval_time: 12m
+        exp_alerts:
+          - exp_labels: { severity: page }
+            exp_annotations: { summary: "Some lectures' encoders should run, and no control host hears them." }
+      - alertname: HoldfastHostMissing
+        eval_time: 12m
+        exp_alerts:
+          - exp_labels: { host: relay-1, severity: warning }
+            exp_annotations: { summary: "relay-1 is not heard. Start it, or retire it." }
+      - alertname: HoldfastCampusNearlyFull
+        eval_time: 12m
+        exp_alerts:
+          - exp_labels: { severity: warning }
+            exp_annotations: { summary: "Room is short on the campus. `holdfast status` says where." }
+      - alertname: HoldfastLectureSourceLost
+        eval_time: 12m
+        exp_alerts:
+          - exp_labels: { stream: law, severity: warning }
+            exp_annotations: { summary: "Students of law are watching, and its source gives no pictures." }
+      - alertname: HoldfastLectureFreezes
+        eval_time: 12m
+        exp_alerts:
+          - exp_labels: { stream: law, severity: warning }
+            exp_annotations: { summary: "Many students of law keep freezing, or were cut off." }
+  - interval: 1m
+    input_series:
+      - { series: 'holdfast_recorder_failing{instance="tape1"}', values: "0+0x4 1x10" }
+      - { series: 'holdfast_recorder_unfed_lectures{instance="tape1"}', values: "0+0x4 2x10" }
+      - { series: 'holdfast_recorder_free_bytes{instance="tape1"}', values: "20000000000x4 1000x10" }
+    alert_rule_test:
+      - { alertname: HoldfastRecorderFailing, eval_time: 4m }
+      - alertname: HoldfastRecorderFailing
+        eval_time: 12m
+        exp_alerts:
+          - exp_labels: { instance: tape1, severity: page }
+            exp_annotations: { summary: "The disk of tape1 is full or slow, or it cannot code a recording. Its log says which." }
+      - alertname: HoldfastRecorderUnfed
+        eval_time: 12m
+        exp_alerts:
+          - exp_labels: { instance: tape1, severity: warning }
+            exp_annotations: { summary: "No relay feeds tape1 a lecture that it should record." }
+      - alertname: HoldfastRecorderDiskNearlyFull
+        eval_time: 12m
+        exp_alerts:
+          - exp_labels: { instance: tape1, severity: warning }
+            exp_annotations: { summary: "tape1 has under 10 GB left for recordings." }

@@ -70,7 +70,7 @@ class InstallTest(ProcessTest):
                 pages.add(re.search(r"<title>(.*)</title>", get(int(port[1]), "/")[1])[1])
             if len(pages) == 2:
                 break
-        self.assertIn("Holdfast fleet", pages, demo.log.read_text())
+        self.assertIn("Holdfast campus", pages, demo.log.read_text())
         demo.send_signal(signal.SIGINT)
         demo.wait()
 

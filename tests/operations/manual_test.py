@@ -1,4 +1,4 @@
-"""Follows docs/operations.md word for word, on hosts that are namespaces with a disk overlay each.
+"""Follows docs/operations.md and docs/campus.md word for word, on hosts that are namespaces with a disk overlay each.
 
 The package, apt, the users, the ports and the browser are real. `ssh`, `sudo` and `systemctl` are the
 stand-ins in stand_ins/, and the CA is the test's own.
@@ -10,11 +10,14 @@ import re
 import shlex
 import subprocess
 import sys
+import tempfile
 import unittest
+from pathlib import Path
 
 from rig import HOLDFAST, OVERLAY, SOURCE, ProcessTest, until
 
-ADDRESSES = {"encoder": "192.0.2.10", "relay1": "192.0.2.11", "relay2": "192.0.2.12", "student": "192.0.2.99"}
+ADDRESSES = {name: f"192.0.2.{number}" for number, name in enumerate(
+    ("encoder", "relay1", "relay2", "relay3", "control", "pool1", "pool2", "student"), 10)}
 BOOT = OVERLAY + """
 echo booted
 while sleep 1000; do :; done
@@ -30,19 +33,24 @@ openssl pkey -in privkey.pem -pubout -outform der | openssl dgst -sha256 -binary
 
 
 class ManualTest(ProcessTest):
+    @classmethod
+    def setUpClass(cls):
+        cls.packages = Path(cls.enterClassContext(tempfile.TemporaryDirectory(prefix="holdfast-")))
+        subprocess.run(["cpack", "--config", HOLDFAST.parent / "CPackConfig.cmake", "-B", cls.packages], check=True)
+
     def setUp(self):
         super().setUp()
-        self.run_to_end("cpack", "--config", HOLDFAST.parent / "CPackConfig.cmake", "-B", self.folder)
+        for package in self.packages.glob("*.deb"):
+            (self.folder / package.name).hardlink_to(package)
         self.run_to_end("sh", "-c", CERTIFICATES, cwd=self.folder)
         self.run_to_end("sh", "-ec", "ip link add campus type bridge; ip link set campus up")
+        self.addCleanup(subprocess.run, ["ip", "link", "delete", "campus"])
         names = [f"{address} {name}.example.edu" for name, address in ADDRESSES.items()]
         names += [f"{ADDRESSES[name]} lecture.example.edu" for name in ("relay1", "relay2")]
         (self.folder / "hosts").write_text("\n".join(["127.0.0.1 localhost", *names, ""]))
         self.hosts = {}
-        for name, address in ADDRESSES.items():
-            self.boot(name, address)
 
-    def boot(self, name, address):
+    def boot(self, name):
         (self.folder / name).mkdir()
         host = self.start("unshare", "--net", "--mount", "--pid", "--kill-child", "sh", "-c", BOOT, "sh",
                           self.folder / name)
@@ -50,9 +58,9 @@ class ManualTest(ProcessTest):
         self.hosts[name] = host.pid
         from_a_sibling = [word for word in self.enter(name) if not word.startswith("--pid")]
         (self.folder / f"{name}.example.edu").write_text(shlex.join(from_a_sibling))
-        self.run_to_end("sh", "-ec", f"ip link add {name} type veth peer eth0 netns {host.pid};"
-                                     f"ip link set {name} master campus up")
-        self.on(name, f"ip address add {address}/24 dev eth0; ip link set eth0 up; ip link set lo up;"
+        self.run_to_end("sh", "-ec", f"ip link add v{host.pid} type veth peer eth0 netns {host.pid};"
+                                     f"ip link set v{host.pid} master campus up")
+        self.on(name, f"ip address add {ADDRESSES[name]}/24 dev eth0; ip link set eth0 up; ip link set lo up;"
                       "cp hosts /etc/hosts; cat ca.crt >>/etc/ssl/certs/ca-certificates.crt;"
                       "rm -rf /etc/holdfast")
 
@@ -67,6 +75,16 @@ class ManualTest(ProcessTest):
         return self.run_to_end(*self.enter(name), "bash", "-eo", "pipefail", "-c", script, code=code,
                                env={"PATH": path, "HOME": str(self.folder)})
 
+    def drop(self, name, packets):
+        self.on(name, "nft 'add table inet f; add chain inet f in { type filter hook input priority 0; };"
+                      f"add rule inet f in {packets} drop'")
+
+    def present(self, url):
+        self.presenter = self.start(
+            *self.enter("student"), "setpriv", "--pdeathsig", "KILL", "ffmpeg", "-re", "-f", "lavfi", "-i",
+            "testsrc2=s=640x360:r=30", "-f", "lavfi", "-i", "sine", "-c:v", "libx264", "-tune", "zerolatency",
+            "-g", 30, "-c:a", "aac", "-f", "mpegts", url)
+
     def fleet(self):
         return json.loads(self.on("encoder", "holdfast status --json || true").splitlines()[0])
 
@@ -77,12 +95,43 @@ class ManualTest(ProcessTest):
                    "--remote-debugging-port=0", "--user-data-dir=/run/profile", link,
                    env={"PATH": os.environ["PATH"], "HOME": "/run", "TMPDIR": "/run"})
 
-    def test_the_manual_brings_up_a_secured_fleet(self):
-        steps = re.findall(r"```sh\n# On (.*?)\n(.*?)```", (SOURCE / "docs/operations.md").read_text(), re.S)
-        is_watching = False
+    def follow(self, page):
+        """Boots the hosts that the page names. It gives each step's script and last output as it is done."""
+        steps = [(re.split(", | and ", names), script)
+                 for names, script in re.findall(r"```sh\n# On (.*?)\n(.*?)```", (SOURCE / page).read_text(), re.S)]
+        for name in {"student"}.union(*(names for names, _ in steps)):
+            self.boot(name)
         for names, script in steps:
-            for name in re.split(", | and ", names):
+            for name in names:
                 print(f"--- on {name}\n{script}{(output := self.on(name, script))}", flush=True)
+            yield script, output
+
+    def test_the_manual_brings_up_a_campus(self):
+        def watchers():
+            status = json.loads(self.on("relay3", "holdfast status --json || true").splitlines()[0])
+            return status["well"] and [(each["state"], each["viewers"]) for each in status["lectures"]]
+
+        for _, output in self.follow("docs/campus.md"):
+            if link := re.search(r"https://lecture.example.edu/#ticket=\S+", output):
+                self.present(re.search(r"srt://\S+", output)[0])
+                self.open_in_browser(link[0])
+                until("the student to watch", lambda: watchers() == [("live", 1)])
+        self.assertEqual(output.count("Campus, version"), 6, "every host was restarted")
+        until("the student to watch on", lambda: watchers() == [("live", 1)])
+        self.assertIn("1 members", self.on("pool2", "holdfast status --stream physics --wait 30"))
+        self.assertIn("encoder adopted", self.on("pool1", "cat /run/units/*.log"))
+        self.assertNotRegex(self.on("relay1", "cat /etc/holdfast/*.toml"), r"signing_keys|\ntoken")
+        self.assertNotRegex(self.on("relay1", "holdfast doctor --id 1"), "warn")
+        self.assertIn("1 presenter on the line", output)
+        self.presenter.kill()
+        until("the source to be missed", lambda: "is lost in: physics" in self.on("control", "holdfast status || true"))
+        self.on("control", "holdfast status --wait 30")
+        self.drop("pool2", "tcp dport 7500")
+        self.assertEqual(re.findall(r"FAIL .* (\w+-\d)", self.on("control", "holdfast doctor", code=1)), ["agent-2"])
+
+    def test_the_manual_brings_up_a_secured_fleet(self):
+        is_watching = False
+        for script, output in self.follow("docs/operations.md"):
             if link := re.search(r"https://lecture.example.edu/#ticket=\S+", output):
                 self.open_in_browser(link[0])
                 is_watching = True
@@ -102,8 +151,7 @@ class ManualTest(ProcessTest):
         self.assertEqual(self.on("student", curl + "http://encoder.example.edu:7401/", code=7), "000")
         self.assertIn("denied", self.on("relay1", "runuser -u nobody ls /etc/holdfast", code=2))
 
-        self.on("relay1", "nft 'add table inet f; add chain inet f in { type filter hook input priority 0; };"
-                          "add rule inet f in udp dport 443 drop'")
+        self.drop("relay1", "udp dport 443")
         report = self.on("encoder", "holdfast doctor", code=1)
         self.assertEqual(re.findall(r"FAIL +(relay \d) +(\w+)", report), [("relay 1", "WebTransport")])
 

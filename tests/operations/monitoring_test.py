@@ -38,9 +38,11 @@ class MonitoringTest(SecuredFleetTest):
         until("three targets", lambda: query("sum(up) == 3"))
         until("members", lambda: query("holdfast_fleet_members > 0") and query("holdfast_relay_members > 0"))
         rules_text = (SOURCE / "packaging/alerts.yml").read_text()
-        rules = json.loads(get(port, "/api/v1/rules")[1])["data"]["groups"][0]["rules"]
+        groups = json.loads(get(port, "/api/v1/rules")[1])["data"]["groups"]
+        rules = [rule for group in groups for rule in group["rules"]]
         self.assertEqual([rule["name"] for rule in rules], re.findall(r"alert: (\w+)", rules_text))
-        for metric in set(re.findall(r"holdfast_\w+", rules_text)):
+        # recording_test and campus_test do this for the other groups.
+        for metric in set(re.findall(r"holdfast_\w+", rules_text.partition("name: holdfast-archives")[0])):
             self.assertTrue(query(metric), f"a rule reads {metric}, which no server exports")
         for server in (self.encoder, self.relays[0]):
             subprocess.run(["promtool", "check", "metrics"], input=self.admin(server, "/metrics"), text=True,

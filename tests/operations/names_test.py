@@ -139,6 +139,37 @@ class NamesTest(ProcessTest):
         until("more frames", lambda: metric(new, "frames_total") > frames + 60)
         self.assertEqual(metric(new, "fleet_relays"), 2)
 
+    def test_a_relay_that_restarts_after_the_name_has_changed_takes_no_second_stream(self):
+        old, new = "127.0.0.2", "127.0.0.3"
+        port, admin_ports = free_port(), {old: free_port(), new: free_port()}
+        self.config.write_text(f"""
+            fleet.encoder = "{NAME}:{port}"
+            fleet.secret = "{"f00d" * 16}"
+            relays.1 = {{listen = "127.0.0.1:0", max_viewers = 0}}
+            """)
+
+        def start_encoder(host):
+            self.names.records = {A: host, AAAA: None}
+            return self.serve("encoder", "--listen", f"{host}:{port}",
+                              "--admin-listen", f"127.0.0.1:{admin_ports[host]}")
+
+        def has_the_relay(host):
+            return re.search(r"(?m)^holdfast_fleet_relays(\{\S*)? 1$", get(admin_ports[host], "/metrics")[1])
+
+        old_encoder = start_encoder(old)
+        relay = self.serve("relay", "--id", 1)
+        until("it to note its encoder", lambda: list(self.folder.rglob("relay-1.encoders")))
+        until("a lecture", lambda: re.search(r"(?m)^holdfast_key_frames_total\S* [1-9]",
+                                             get(admin_ports[old], "/metrics")[1]))
+        relay.kill()
+        until("it to be missed", lambda: not has_the_relay(old))
+        start_encoder(new)
+        self.serve("relay", "--id", 1)
+        until("the new host to stand aside", lambda: "has its id and generation" in get(admin_ports[new], "/status")[1])
+        until("the relay at the old host", lambda: has_the_relay(old))
+        old_encoder.kill()
+        until("the relay at the new host", lambda: has_the_relay(new))
+
     def test_a_relay_serves_webtransport_at_every_address_of_its_name_and_doctor_tries_each(self):
         self.serve("encoder")
         doctor = (HOLDFAST, "doctor", "--config", self.config, "--ca-file", self.folder / "fullchain.pem")

@@ -1,62 +1,49 @@
-"""How many seats one link takes in a fleet."""
+"""How many seats one link takes in a fleet with no control service, and how one is revoked there."""
 
-import contextlib
 import json
-import socket
-import threading
+import signal
 import unittest
 
-from known_issue import known_issue
-from protocol_test import HELLO, VERSION, Client
-from rig import PATIENCE_S, SecuredFleetTest, get, until
-
-SEATS_FOR_A_DEVICE = 4
+from person import Person, watching
+from rig import SecuredFleetTest, get, until
 
 
 class SharedLinkTest(SecuredFleetTest):
     def environment(self, changes=None):
         return super().environment(changes) | {"HOLDFAST_ACCESS_MAX_DEVICES": "1"}
 
-    def person(self, relay, ticket, number):
-        """Watches on a thread, which ends if the relay closes the connection."""
-        link = self.enterContext(socket.create_connection(("127.0.0.1", relay.ports["viewer_port"]), PATIENCE_S))
-        client = Client(link, ticket)
-        self.addCleanup(self.hang_up, link)
-        client.send(HELLO, "Hello", {"version": VERSION, "stream": "lecture", "viewer": number})
+    def person(self, relay, ticket, number, tab=None):
+        return Person(self, self.relays[relay].ports["viewer_port"], ticket, number, tab=tab)
 
-        def watch():
-            with contextlib.suppress(OSError, IndexError), client.incoming:
-                while True:
-                    client.step()
+    def door(self, relay, query):
+        return json.loads(get(self.relays[relay].ports["viewer_port"], f"/join?ticket={query}")[1]).get("code", "open")
 
-        thread = threading.Thread(target=watch, daemon=True)
-        thread.has_watched = lambda: len(client.confirmed) > 90
-        thread.start()
-        return thread
-
-    def hang_up(self, link):
-        with contextlib.suppress(OSError):
-            link.shutdown(socket.SHUT_RDWR)
-
-    def watching(self, people):
-        until("each to watch or be closed", lambda: all(each.has_watched() or not each.is_alive() for each in people))
-        return [each.is_alive() for each in people]
-
-    def test_a_personal_link_has_one_limit_in_the_whole_fleet_and_its_first_viewers_stay(self):
+    def test_a_personal_link_has_one_limit_in_the_whole_fleet_and_its_first_device_stays(self):
         ticket = self.ticket("--for", "ada")
-        first = [self.person(self.relays[0], ticket, number) for number in range(1, SEATS_FOR_A_DEVICE + 1)]
-        self.assertTrue(all(self.watching(first)))
-        late = self.person(self.relays[1], ticket, 10)
-        other = self.person(self.relays[1], self.ticket("--for", "grace"), 11)
-        self.assertEqual(self.watching([*first, late, other]), [True] * SEATS_FOR_A_DEVICE + [False, True])
-        answer = get(self.relays[1].ports["viewer_port"], f"/join?ticket={ticket}")[1]
-        self.assertEqual(json.loads(answer).get("code"), "too_many_connections")
+        first = self.person(0, ticket, 1, tab=1)
+        self.assertTrue(all(watching([first])))
+        late, other = self.person(1, ticket, 10, tab=2), self.person(1, self.ticket("--for", "grace"), 11)
+        until("the second device to be closed", lambda: not late.is_alive())
+        self.assertTrue(all(watching([first, other])))
+        self.assertEqual([self.door(1, f"{ticket}&tab={tab:016x}") for tab in (1, 2, 3)],
+                         ["open", "too_many_connections", "too_many_connections"])
 
-    @known_issue("four-seats-for-a-device", "2 not less than or equal to 1")
     def test_a_link_for_one_device_seats_one_person(self):
         ticket = self.ticket("--for", "ada")
-        people = [self.person(relay, ticket, number) for number, relay in enumerate(self.relays, 1)]
-        self.assertLessEqual(sum(self.watching(people)), 1)
+        people = [self.person(number % 2, ticket, number) for number in (1, 2, 3, 4)]
+        until("three to be closed", lambda: sum(each.is_alive() for each in people) <= 1)
+        self.assertEqual(sum(watching(people)), 1)
+
+    def test_a_line_in_the_file_shuts_one_student_out(self):
+        tickets = self.ticket("--for", "ada", "grace").split()
+        people = [self.person(0, ticket, number) for number, ticket in enumerate(tickets, 1)]
+        line = self.holdfast("revoke", "--student", "ada", code=1).splitlines()[-1]
+        self.config.write_text(self.config.read_text().replace("[access]\n", f"[access]\n{line}\n"))
+        self.relays[0].send_signal(signal.SIGHUP)
+        until("her to be closed", lambda: not people[0].is_alive())
+        self.assertEqual(watching(people, 10), [False, True])
+        self.relays[1] = self.serve("relay", "--id", 13)
+        self.assertEqual([self.door(relay, each) for relay in (0, 1) for each in tickets], ["revoked", "open"] * 2)
 
 
 if __name__ == "__main__":

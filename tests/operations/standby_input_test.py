@@ -9,7 +9,6 @@ import time
 import unittest
 from pathlib import Path
 
-from known_issue import known_issue
 from rig import HOLDFAST, PATIENCE_S, ProcessTest, free_port, get, until
 
 RECORDING_S = 12
@@ -45,9 +44,9 @@ class StandbyInputTest(ProcessTest):
         return int(re.search(r"^holdfast_frames_total\S* (\d+)", metrics, re.MULTILINE)[1])
 
     def present(self, place):
-        self.start("ffmpeg", "-v", "error", "-re", "-f", "lavfi", "-i", "testsrc=s=160x90:r=30", "-f", "lavfi",
-                   "-i", "sine", "-c:v", "libx264", "-tune", "zerolatency", "-g", FPS, "-pix_fmt", "yuv420p",
-                   "-f", "mpegts", place)
+        return self.start("ffmpeg", "-v", "error", "-re", "-f", "lavfi", "-i", "testsrc=s=160x90:r=30", "-f", "lavfi",
+                          "-i", "sine", "-c:v", "libx264", "-tune", "zerolatency", "-g", FPS, "-pix_fmt", "yuv420p",
+                          "-f", "mpegts", place)
 
     def present_through_a_relay(self):
         """Gives that relay's process, and the encoders'."""
@@ -59,16 +58,41 @@ class StandbyInputTest(ProcessTest):
         place = f"srt://127.0.0.1:{free_port()}"
         copier = self.serve("relay", 4, "--input", f"{place}?mode=listener")
         encoders = {number: self.serve("encoder", number) for number in (1, 2)}
-        self.present(place)
+        self.presenter = self.present(place)
         until("a standby that could take over", lambda: self.frames() > FPS and self.status(1)["well"])
         return copier, encoders
 
-    @known_issue("source-relay-has-no-spare", "disconnected")
     def test_the_lecture_outlasts_the_relay_that_copies_it(self):
-        copier, _ = self.present_through_a_relay()
+        copier, encoders = self.present_through_a_relay()
+        place = f"srt://127.0.0.1:{free_port()}"
+        self.serve("relay", 5, "--input", f"{place}?mode=listener")
+        self.present(f"{place}?streamid=backup")
+        until("the backup", lambda: "(backup) is connected" in encoders[1].log.read_text())
+        frames = self.frames()
+        until("its next key", lambda: self.frames() > frames + FPS)
         copier.kill()
-        time.sleep(3)
-        self.assertEqual(self.status(1)["source"], "live")
+
+        def has_dropped():
+            self.assertEqual(self.status(1)["source"], "live")
+            return "has dropped" in encoders[1].log.read_text()
+        until("the end of the first call", has_dropped)
+
+    def test_a_relay_that_restarts_ends_its_old_call(self):
+        copier, _ = self.present_through_a_relay()
+        until("its note of the call", lambda: any(path.read_text() for path in self.folder.rglob("*.calls")))
+        copier.kill()
+        copier.wait()
+        self.serve("relay", 4, *copier.args[-2:])
+        self.presenter.wait(3)  # by itself it gives up after 5 s
+
+    def test_an_encoder_that_restarts_is_called_before_its_old_call_times_out(self):
+        _, encoders = self.present_through_a_relay()
+        encoders[2].kill()
+        encoders[2].wait()
+        encoder = self.serve("encoder", 2)
+        started = time.monotonic()
+        until("its presenter", lambda: "is called from" in encoder.log.read_text())
+        self.assertLess(time.monotonic() - started, 3)  # libsrt gives up after 5 s
 
     def test_it_sends_nothing_when_its_source_goes_with_the_leader(self):
         copier, encoders = self.present_through_a_relay()
@@ -230,16 +254,23 @@ class StandbyInputTest(ProcessTest):
         until("the end", lambda: self.status(2)["source"] == "ended")
         self.assertTrue(0 < self.frames_of(2) < 13 * FPS, self.frames_of(2))
 
-    @known_issue("other-recording-on-a-standby", "from its middle")
     def test_another_recording_is_not_played_from_the_leaders_place(self):
-        other = self.record("other.mp4", 12)
-        leader = self.serve("encoder", 1, "--input", self.record("talk.mp4", 20))
-        until("some of it", lambda: self.frames_of(1) > 5 * FPS)
-        self.serve("encoder", 2, "--input", other)
-        time.sleep(1)
+        self.expect_a_refusal(self.record("talk.mp4", 40), self.record("other.mp4", 12))
+
+    def test_nor_is_one_that_has_the_same_intro_and_states_no_length(self):
+        self.expect_a_refusal(self.record("talk.ts", 40), self.record("other.ts", 40, "-vf", "hflip=enable='gt(t,2)'"))
+
+    def expect_a_refusal(self, talk, other):
+        leader = self.serve("encoder", 1, "--input", talk)
+        until("some of it", lambda: self.frames_of(1) > FPS)
+        standby = self.serve("encoder", 2, "--input", other)
+        until("both to say why", lambda: all("another recording" in str(self.status(number)) for number in (1, 2)))
+        self.assertIn("another recording", standby.log.read_text())
         leader.kill()
-        until("the end", lambda: self.status(2)["source"] == "ended")
-        self.assertFalse(0 < self.frames_of(2) < 8 * FPS, "it was played from its middle")
+        until("the takeover", lambda: self.status(2)["encoder"]["leads"])
+        time.sleep(1)
+        self.assertEqual((self.frames_of(2), self.status(2)["source"]), (0, "disconnected"))
+        self.assertIn("another recording", str(self.status(2)))
 
     def test_a_next_lecture_is_refused_beside_one_that_has_ended_and_plays_once_both_were_stopped(self):
         leader = self.serve("encoder", 1, "--input", self.record("first.ts", 2))

@@ -76,7 +76,9 @@ def check_takeovers(run: Run, verdict: Verdict) -> None:
             continue
         made = run.stream.made.get(each.frame)
         verdict.expect("checksums.match", made is not None and made.checksum == each.checksum, each.at, describe)
-        if each.kind not in KEYS:
+        if each.kind == "checkpoint":
+            verdict.expect("checksums.chain", (each.frame, each.checksum) in run.stream.checkpoints, each.at, describe)
+        elif each.kind not in KEYS:
             crosses = each.name == "made" and each.frame[1] != each.reference[1]
             verdict.expect("checksums.takeover" if crosses else "checksums.chain",
                            each.reference in (verified if crosses else known)[each.log], each.at, describe)

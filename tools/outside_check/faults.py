@@ -22,6 +22,7 @@ class Fault:
     peers: frozenset[str]
     peer_viewers: frozenset[int]
     cuts_all_viewers: bool
+    is_slow: bool = False  # with no share at all, its kind is "pause"
 
     def stops(self, node: str) -> bool:
         return self.node == node and self.kind in ("kill", "pause")
@@ -43,10 +44,11 @@ class Block:
     end: int
     is_severe: bool
     is_endless: bool
+    is_slow: bool = False
 
     @staticmethod
     def of(fault: Fault) -> "Block":
-        return Block(fault.start, fault.end, fault.kind in SEVERE, fault.end == NEVER)
+        return Block(fault.start, fault.end, fault.kind in SEVERE, fault.end == NEVER, fault.is_slow)
 
 
 def spans_of(blocks: list[Block]) -> list[Span]:
@@ -58,13 +60,15 @@ def parse_fault(note: Note) -> Fault:
     servers = note.get("peer_servers", [])
     encoders = (0, 1) if ANY_ENCODER in servers else note.get("peer_encoders", [])
     peers = frozenset([*map(relay_node, servers), *map(encoder_node, encoders)])
-    return Fault(note["kind"], node, note["id"], note["from_us"], note["until_us"], peers,
-                 frozenset(note.get("peer_viewers", [])), note.get("peer_all_viewers", False))
+    is_slow = note["kind"] == "slow"
+    kind = "pause" if is_slow and not note.get("share") else note["kind"]
+    return Fault(kind, node, note["id"], note["from_us"], note["until_us"], peers,
+                 frozenset(note.get("peer_viewers", [])), note.get("peer_all_viewers", False), is_slow)
 
 
 class Faults:
     def __init__(self, notes: list[Note], feeds: list[Event], relays: list[str], encoders: list[str]) -> None:
-        self.all = [parse_fault(note) for note in notes if note["kind"] not in HARMLESS]
+        self.all = [parse_fault(note) for note in notes if note["kind"] not in HARMLESS and note.get("share", 0) < 0.5]
         self.of_servers = [fault for fault in self.all if fault.node]
         self.feeds, self.relays, self.encoders = feeds, relays, encoders
 
@@ -115,7 +119,7 @@ class Faults:
             # Once the relay is lost for good, a later fault elsewhere does nothing more to it.
             causes = [each for each in causes if each.end == NEVER and each.stops(relay)] or causes
             block = Block(start, end, any(each.kind == "kill" for each in causes),
-                          all(each.end == NEVER for each in causes))
+                          all(each.end == NEVER for each in causes), all(each.is_slow for each in causes))
             if blocks and replace(blocks[-1], start=blocks[-1].end, end=end) == block:
                 block = replace(block, start=blocks.pop().start)
             blocks.append(block)

@@ -17,6 +17,11 @@ def is_watching(viewer: Viewer, at: int) -> bool:
     return at < viewer.end and viewer.picture_after(at - SECOND) <= at and not touches(viewer.refusals, at, at)
 
 
+def excuses(viewer: Viewer) -> list[Span]:
+    """For an eviction."""
+    return spans_of([each for each in viewer.blocks if not each.is_slow])
+
+
 def check_answers(run: Run, viewer: Viewer, verdict: Verdict) -> None:
     for ask in viewer.named["asked"]:
         answer = min(viewer.answer_after(ask.at), viewer.end)
@@ -29,7 +34,7 @@ def check_answers(run: Run, viewer: Viewer, verdict: Verdict) -> None:
     for refused, _ in viewer.refusals:
         last = max((at for at in viewer.times if at <= refused), default=NEVER)
         if last != NEVER and not any(last < earlier < refused for earlier, _ in viewer.refusals):
-            verdict.expect("join.evicted", touches(spans_of(viewer.blocks), last - SECOND, refused), refused,
+            verdict.expect("join.evicted", touches(excuses(viewer), last - SECOND, refused), refused,
                            lambda: f"{viewer.name} was watching, and is refused")
 
 
@@ -75,7 +80,7 @@ def check_moves(run: Run, viewer: Viewer, verdict: Verdict) -> None:
     seats = [(start - run.clock_error, end) for _, start, end in seats_of(run, viewer)]
     for release in viewer.named["released"]:
         at = release.at
-        if is_watching(viewer, at + run.clock_error) and not touches(spans_of(viewer.blocks), at - SECOND, at):
+        if is_watching(viewer, at + run.clock_error) and not touches(excuses(viewer), at - SECOND, at):
             verdict.expect("join.unseated", any(start <= at < end for start, end in seats), at,
                            lambda: f"{viewer.name} loses its only seat, at {release.node}")
 

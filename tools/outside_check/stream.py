@@ -10,6 +10,7 @@ class Stream:
     def __init__(self, events: dict[str, list[Event]]) -> None:
         self.made = {each.frame: each for each in events["made"] if each.kind != "join_key"}
         self.join_keys = {each.frame: each for each in events["made"] if each.kind == "join_key"}
+        self.checkpoints = {(each.frame, each.checksum) for each in events["checkpointed"]}
         self.sounds = {(each.epoch, each.report, each.checksum): each.at - each.count for each in events["sounded"]}
         self.captures = {each.frame[:3]: each.at - each.count for each in events["captured"]}
         self.made_times: dict[str, list[int]] = defaultdict(list)

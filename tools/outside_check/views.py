@@ -17,6 +17,7 @@ class Membership:
     relay: str
     start: int
     end: int
+    section: int
     first_view: int
     end_view: int = NEVER
 
@@ -26,6 +27,7 @@ class Citing:
     """A report or a declaration, with the reports that it cites."""
     event: Event
     cited: list[Citation] = field(default_factory=list)
+    views: dict[int, int] = field(default_factory=dict)  # of its own relay's other sections
 
 
 class Views:
@@ -43,6 +45,8 @@ class Views:
             elif each.name == "common_declared":
                 citing[each.log] = Citing(each)
                 self.declarations.append(citing[each.log])
+            elif each.name == "cited" and each.count:
+                citing[each.log].views[each.count] = each.view
             elif each.name == "cited":
                 citing[each.log].cited.append((each.session, each.report))
             elif each.name in ("promoted", "demoted", "detached"):
@@ -54,11 +58,13 @@ class Views:
     def apply(self, event: Event) -> None:
         if event.name == "promoted":
             death = self.faults.death_after(event.node, event.at - 20 * MS)
-            member = Membership(event.viewer, event.node, event.at, death, event.view)
+            member = Membership(event.viewer, event.node, event.at, death, event.count, event.view)
             self.in_session[event.session].append(member)
             self.of_viewer[event.viewer].append(member)
             return
         for member in self.in_session[event.session]:
+            if member.section != event.count:
+                continue
             if event.name == "detached":
                 member.end = min(member.end, event.at)
             elif member.viewer == event.viewer and member.end_view == NEVER:
@@ -70,8 +76,9 @@ class Views:
         report = self.reports.get(citation)
         if not report:
             return []
+        views = {0: report.event.view, **report.views}
         own = [(member.viewer, report.event) for member in self.in_session[citation[0]]
-               if member.first_view <= report.event.view < member.end_view]
+               if member.first_view <= views.get(member.section, -1) < member.end_view]
         return own + [each for child in report.cited for each in self.counted_by(child)]
 
     def counted(self, declaration: Citing) -> dict[str, Event]:

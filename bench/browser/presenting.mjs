@@ -1,0 +1,121 @@
+// A 1440p desktop that is shared from the presenter's page, or read from X11, as a student's display shows it.
+//   node bench/browser/presenting.mjs page|x11 [RTT_MS LOSS_PERCENT MBPS] [SECONDS]
+// The link is the presenter's.
+import { execFileSync } from "node:child_process";
+import { readFileSync } from "node:fs";
+import { launch, Tab } from "../../web/tests/rig/browser.js";
+import { startCampus } from "../../web/tests/rig/campus.js";
+import { fillDisplay, startDesktop, startDisplay } from "../../web/tests/rig/desktop.js";
+import { percentile } from "../../web/tests/rig/media.js";
+import { Presenter } from "../../web/tests/rig/presenter.js";
+import { sleep, withScope } from "../../web/tests/rig/processes.js";
+import { holesIn, watchSpeaker } from "../../web/tests/rig/sound.js";
+import { enterFarNetwork, farAddress } from "./far_network.mjs";
+import { clockReader, likenessDb } from "./framebuffer.mjs";
+
+/** @typedef {{defer: (cleanup: () => unknown) => void}} Scope */
+/** @typedef {import("./framebuffer.mjs").Display} Display */
+
+const [way, rttMs = "0", lossPct = "0", mbps = "100", seconds = "30"] = process.argv.slice(2);
+
+/**
+ * @param {Scope} scope
+ * @param {Display} display
+ * @param {string} link
+ * @returns {Promise<void>}
+ */
+async function share(scope, display, link) {
+  const args = [
+    "--auto-select-screen-capture-source",
+    "--use-fake-device-for-media-stream",
+    "--auto-accept-camera-and-microphone-capture",
+    `--window-position=${display.width - 1},${display.height - 1}`,
+  ];
+  const browser = await launch(scope, "chromium", {
+    display: display.name,
+    args,
+  });
+  const presenter = await Presenter.open(browser, link);
+  await presenter.untilState("ready");
+  await presenter.page.click("#share");
+  await presenter.untilState("live");
+  await browser.newPage();
+}
+
+/**
+ * @param {[Display, Display]} displays
+ * @returns {Promise<Record<string, number>>}
+ */
+async function measureDelay(displays) {
+  const screens = displays.map((display) => ({ read: clockReader(display), firstSeen: new Map() }));
+  for (const end = performance.now() + 1000 * Number(seconds); performance.now() < end; await sleep(1)) {
+    for (const { read, firstSeen } of screens) {
+      const clock = read();
+      if (!firstSeen.has(clock)) firstSeen.set(clock, Math.round(performance.now()));
+    }
+  }
+  const [source, viewer] = screens.map(({ firstSeen }) => firstSeen);
+  const shown = [...viewer].filter(([clock]) => source.has(clock)).slice(1);
+  const delays = shown.map(([clock, at]) => at - source.get(clock));
+  return {
+    delay_p50_ms: percentile(delays, 0.5),
+    delay_p99_ms: percentile(delays, 0.99),
+    pictures_a_second: Math.round(shown.length / Number(seconds)),
+    gap_max_ms: Math.max(...shown.slice(1).map(([, at], index) => at - shown[index][1])),
+  };
+}
+
+/**
+ * Turns to a page of 14-pixel code, and gives the student's PSNR after 1, 2, 4 and 8 s.
+ * @param {import("puppeteer-core").Page} page
+ * @param {[Display, Display]} displays
+ * @returns {Promise<string>}
+ */
+async function measureCode(page, displays) {
+  const code = readFileSync(new URL(import.meta.url), "utf8").repeat(3);
+  await page.evaluate((text) => {
+    window.still = true;
+    document.body.style = "display: block; columns: 3; font: 14px/19px monospace; white-space: pre-wrap";
+    document.body.textContent = text;
+  }, code);
+  const [start, readings] = [performance.now(), []];
+  for (const after of [1, 2, 4, 8]) {
+    await sleep(start + 1000 * after - performance.now());
+    readings.push(likenessDb(displays).toFixed(1));
+  }
+  return readings.join(" ");
+}
+
+await withScope(async (scope) => {
+  await enterFarNetwork(scope, Number(rttMs), Number(lossPct));
+  execFileSync("ip", "route add local 127.0.0.0/8 dev lo table main".split(" "));
+  execFileSync("tc", `qdisc add dev far root tbf rate ${mbps}mbit burst 16k latency 300ms`.split(" "));
+  const [desktop, display, campus] = await Promise.all([
+    startDesktop(scope),
+    startDisplay(scope, 2560, 1440),
+    startCampus(scope, { ingests: 2, ingestArgs: ["--advertise", farAddress] }),
+  ]);
+  const { link, presenterLink } = await campus.book("bench", {
+    input: way === "x11" ? desktop.encoderArgs[1] : "",
+  });
+  if (way === "page") await share(scope, desktop.display, presenterLink);
+  const browser = await launch(scope, "chromium", fillDisplay(display));
+  const student = await Tab.open(browser, link, { inPage: [watchSpeaker] });
+  await student.watch();
+  await student.page.click("#stage");
+  // The window is a pixel larger than its display, which would blur the picture.
+  await student.page.$eval("#player", ({ style }) =>
+    Object.assign(style, { width: "2560px", height: "1440px" }),
+  );
+  await sleep(5000);
+
+  const from = Date.now();
+  const figures = await measureDelay([desktop.display, display]);
+  const to = Date.now();
+  const holes = holesIn(await student.page.evaluate(() => window.speaker.played), from, to);
+  const sound_holes_ms = holes.map(({ ms }) => Math.round(ms)).join(" ");
+  const code_db = await measureCode(desktop.page, [desktop.display, display]);
+  console.log(
+    JSON.stringify({ way, link: [rttMs, lossPct, mbps].join(":"), ...figures, sound_holes_ms, code_db }),
+  );
+});

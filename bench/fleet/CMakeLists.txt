@@ -1,0 +1,2 @@
+add_executable(first_bulletin first_bulletin.cpp)
+target_link_libraries(first_bulletin PRIVATE holdfast_world holdfast_bulletin holdfast_net)
