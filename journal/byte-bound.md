@@ -80,3 +80,18 @@ A seat now reserves 1.25 times the cap, and not 1.45, which by itself gives 16% 
 It costs delay on a link that is full at the cap: the median for an audience that is all far went from 395 ms to 541, and that of `egress-full.json` at a playout of 64 ms rose to 229, past its test's limit of 224.
 
 The cap is chosen from the file, when an encoder starts, so both encoders agree with no message. Saved scenarios that would have moved state a cap of 8.
+
+## Freezes with the live encoder
+
+On an idle host, `trial scenarios/full-gigabit.json` had 11, 0 and 1 freezes, with the lectures of seeds 102, 103 and 101. All were on weak links, and the worst gaps were all at page turns.
+The replay in `sim` had hidden the cause. A page takes 105 to 160 ms to code on eight threads, and once took 268. It then takes up to 185 ms to cross the full link. So it is late before any packet is lost, and one outage of a radio makes a freeze.
+
+| cure | verdict |
+|---|---|
+| libaom's speeds 9 and 10 for a page | No clear gain: 166 to 418 ms of CPU, against 271 to 401. |
+| a smaller bound | Not built. Pages of 71 to 88 kB would come in parts, even for a class of ten. |
+| repeats of the old page while the new one is coded | Not built. The count would fall, and a student would see just the same. |
+| **a playout of 320 ms with the bound of 240** | Chosen, for a class that does not fit its links with a relay lost. |
+
+With it, six trials of those lectures had 2 freezes in all, where three had 12. That is weak evidence: 11 of the 12 came in one run, whose host was busier and coded a page slowly.
+The bound now grows only with a playout of over 320 ms, and at 500 it is 168 kB.

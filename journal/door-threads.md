@@ -29,3 +29,39 @@ With a lighter client in C++, 3,000 waited at most 2.9, 3.8 and 4.2 s in three r
 Over 40% of the samples of that run were in libcrypto, most likely in the handshakes, so the second needs work there. On a link of 1 Gbit/s the limit on downloads allows 480 pages a second, whatever the threads do.
 
 `crowd-on-tcp` stays open for hosts with no idle core. Its test needs seconds of signatures within 2.5 s, and on the busy machine it passed in some runs and not in others.
+
+## Cheaper pages and handshakes
+
+These are for a second of CPU, side by side on a Xeon of 2.8 GHz with a load average of 50 to 80, by `http_cost.py --crowd` and `handshake_bench`.
+
+| each added to the last | pages, before | after |
+|---|---|---|
+| one ticket, no session cache, no search for a chain | 586 | 610 |
+| a head and its file's start in one write, and steps of 16 KiB | 676, 641, 535 | 716, 727, 627 |
+| AES-128 before AES-256 | the same | 722, 775, 634 |
+
+| QUIC sessions, with a chain of four | GnuTLS signs | OpenSSL signs |
+|---|---|---|
+| RSA-2048 | 322 | 739 |
+| P-256 | 1,340, 1,260, 1,405 | 1,165, 1,107, 1,257 |
+
+We had expected OpenSSL to win with P-256 too. But the curve's multiplication is under a quarter of its call, so it signs only with RSA.
+**The aim of 2,000 is missed.** The signature is 17% of a session, the key exchange 14% and hashing 12%, and the rest is spread thin.
+
+With the client in C++, a chain of four and the relay on four shared cores, 3,000 pages in 2 s waited at most 0.09 s, at 880 for a second of CPU. Of 10,000 none failed, but the last waited 15 s, and the relay used under one core.
+We did not find whether the clients, the machine's other work or the relay itself held it there. With the slower Python client, 4,411 of 10,000 failed. That was not traced: the likely cause is the limit of 1,500 unfinished handshakes.
+
+## A crowd of players
+
+`bench/overload/crowd.py` sends a class to one relay of four threads, in a fleet of six, with small frames and no page loads.
+
+| who come in 2 s | slowest first picture | freezes of the 30 who were watching | the swarm's worst lateness |
+|---|---|---|---|
+| 1,000 | 0.32 s | 0 | 25 ms |
+| 3,000 | 3.4 s | 6 | 355 ms |
+
+Two earlier runs of 3,000, in which the swarm got under four cores, never settled, and one ended with no report.
+On TCP, 1,000 players at a relay with 75 seats all had an answer within 1.5 s, after 1,029 dials. In 0.5.0 they dialed 5,400 times, and over 70 had none after 21 s.
+A first dial now keeps its place for a minute, where it was given up after 10 s. The dials that stand in for it are withdrawn when it opens, and so cost no handshake.
+
+WebSockets are dealt among as many threads as the relay has workers. What that gains was not measured.

@@ -79,6 +79,23 @@ When all of a class's relays were lost for good, it lost 0, 1, 6 and 1 seats on 
 What remains is a relay that is cut off from its students, but not from the fleet. It takes them for seated for 10 s. One whose own link is down meanwhile cannot claim a seat elsewhere: 3 seeds of 10 of `slow_chase_for_seats`.
 Holding seats for all who are silent would refuse newcomers in every outage of a building, so we did not.
 
+Later we found a cheaper form. A relay none of whose seats has answered for 300 ms counts them as *missing*, against the audience from before. The fleet takes the largest such figure and not the sum,
+so a building's outage holds at most twice one relay's viewers' seats, and those who turn up elsewhere stop counting. `slow_chase_for_seats` then lost a seat on 1 of 60 fresh seeds, against 22.
+
+On that seed two newcomers took the last seats 119 and 194 ms after the cut. The window can shrink, but no system that fills its last seat can close it:
+
+1. Take a run with no fault in which a relay B gives a newcomer its last seat at time t. There is one, or the fleet never fills.
+2. In a second run, relay A is cut off from its viewers for good just before t, by less than any packet's way to B. B has the same inputs until t, and does the same.
+3. Check 11 counts the seats as they were at the cut, so it owes A's watcher that seat. Taking it back from the newcomer is an eviction, which check 7 forbids.
+
+A second reader found that this holds only for one packet's time. Our 300 ms, and the way to the root and back, are beyond it. A system could pass by welcoming a newcomer only on trial, and having it leave by itself before its first picture. The argument then holds for the moment of that picture.
+We did not build that. It would delay the last newcomers by half a second, and only move the window: a watcher whose relay is cut off just after it loses the seat all the same.
+
+## A welcome that came late
+
+One eviction was left, on 1 seed in 60 of `replay_falls_ever_further_behind`. A joiner had asked one relay by both carriers. The first welcome was held up by a lost segment, and came after the second connection had taken the seat over.
+The viewer took it for the newer, and closed the connection that had the seat. A welcome now counts only if it is no older, by the relay's own clock, than the other connection's last notice.
+
 ## A power cut
 
 With the whole map, a viewer that has heard no relay for 4 s dials all of it in 8 s, by WebSocket. We did not start sooner, because the usual cause is its own link, and Chromium delays later sockets for each that fails.

@@ -43,7 +43,22 @@ A term now has two bits of the generation. Two hosts of one slot that lose one l
 ## Two hosts of one generation
 
 An operator may follow the old manual. The older process then keeps the slot, and the other refers its relays there. An encoder finds its twin by asking its own name at its start, and a relay by asking both when its record changes.
-One order is left: the name is changed first, the host starts with the same generation, and a relay starts before any running server has seen the change. No server then knows both addresses. That is the known issue `unseen-twin`.
+One order is left: the name is changed first, the host starts with the same generation, and a relay starts before any running server has seen the change. No server then knows both addresses.
+
+So the encoder also asks the listed relays whom they follow, and then asks that host. We weighed having the relay that starts ask its neighbours. But a twin that has waited alone makes its first key 60 ms after a relay attaches,
+so the relay would have had to wait for the answers, and every start after a power cut would be slower. The encoder's first key waits 2 s anyway.
+
+What is left of `unseen-twin` is a new host that reaches no running relay. Behind a split, nothing can do better without giving up something else. Compare a fleet after a power cut, in which only the encoder, on a new address, and one relay
+come back. Both servers get the same messages in both cases, so they serve in both or in neither, and the promises demand that they serve after the power cut. `fleet.key_consent = "voters"` chooses neither.
+That argument does not cover a file whose relays have no fixed `fleet_listen`, where a question over their viewers' port could work. `holdfast init` writes those ports, so we did not build it.
+
+The argument also overlooked that a relay has a disk. It now notes where it last found each encoder, and after a restart asks both hosts, as a running relay does. That needs no fixed port, and costs 1.2 s only if the name has changed and the old host is gone.
+So what is left needs a relay with an empty disk as well.
+
+## Changing the voters
+
+Two sets of voters need share no member: of 1, 2, 3 and 1, 2, 4, the majorities 1, 3 and 2, 4 do not. So a plan numbers its sets in *rounds*. A relay consents only within its own round, and sits out 2.36 s when that changes.
+The control service first makes a round with no voters, and names the next set once most of the old one has that on disk. `PooledLectures` has the cases.
 
 ## Wrong guesses
 

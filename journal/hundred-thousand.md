@@ -1,6 +1,6 @@
 # 100,000 viewers on real hosts
 
-The latest runs are under [Two runs of 0.5.0](#two-runs-of-050).
+The latest runs are under [One relay on each host](#one-relay-on-each-host).
 
 **Problem.** The largest real run had been 10,000 viewers in one region. The targets for 100,000 were: no violation of checks 1, 2, 3, 9 or 10, nor of check 4's
 rules on who may be counted; at most 1% of viewers with a raw gap over 400 ms; a first picture within 1.5 s at p99; and no more CPU or traffic at the root than at 10,000.
@@ -167,3 +167,101 @@ Starving 900 viewers and six relays on one machine for 5 s drew 4,800 redirects 
 
 **The benchmark itself had rotted.** As released, every swarm of `bench/fleet` exited at once, since swarms had learned not to show a ticket to a relay with no certificate. These runs gave the relays certificates by hand.
 Nothing had run the scripts in between. Now `plan.py` makes a certificate, and `operations.many_hosts` rehearses 30 s on five namespaces in every CI run.
+
+## One relay on each host
+
+`bench/fleet` now gives each host one relay with workers, a certificate of its own, and cores that the host's viewers keep off. That makes each fault ten times as hard on the test's network: all of a host's viewers lose their relay at once,
+and their streams and keys then arrive through that one host's card. In namespaces, with frames of a fifth of the lecture's size, a viewer who had moved took 0.6 to 0.9 Mbit/s, and 2 in the second of its key.
+
+**The question for a small cluster, written before the run.** Can the tunnel between these VMs carry that for 400 viewers on a host of 4 cores, and at what size of frame? Namespaces cannot say, since they have no tunnel.
+It takes 15 relay hosts in three regions. The answer sizes the large run, so that this one tests the fleet and not the tunnel.
+
+**It can, at a fifth.** These two runs of b81e2374 had 6,000 viewers. The hosts had 4 vCPUs of AMD EPYC, two for the relay and two for its viewers, and the tunnel took what it needed from both.
+
+| frames, against the lecture's; seed | 0.2; 101 | 0.05; 102 |
+|---|---|---|
+| violations | `recovery.gap` 2, `recovery.key_sent` 3 | `recovery.key_sent` 2, `no_hiding.delay` 1 |
+| viewers with a raw gap over 250 ms; the worst, ms | 1.32%; 1,118 | 0.98%; 402 |
+| the worst host's worst second: Mbit/s in, thousands of packets, ms queued | 928, 163, 390 | 282, 119, 89 |
+| CPU that the hypervisor took: median host, worst host | 2% to 9%, 59% | 2% to 11%, 59% |
+
+- Nearly all long gaps were of viewers whose relay failed, and who went on through another region. The two that we traced were first sent away by their near spare. With five relays in a region, two faults in 3 s leave few near seats.
+- Those viewers got the delay between regions twice, from the network and from their modelled link. That was a fault of the benchmark, and `swarm --at-home` ends it. The later runs have that, and so do not compare with the earlier ones.
+- The three needless keys of the first run went to viewers whom the relay was not counting when it was killed. Two had joined under a second before, and one had just been demoted.
+
+### What a simulated viewer costs
+
+It took about 2 ms of CPU for each second on those hosts, and its relay 1. The profile is flat: ngtcp2 22%, the kernel 21%, the link model and its delay lines 15%, the viewer's core 13%, GnuTLS 9%, and copying and locks 8%.
+Most turns of a viewer only move a packet along its link. Leaving the browser's memory alone in those saved 2% of the swarm's CPU in one run side by side, or 6% against the relays' in the same run. We had hoped for a quarter.
+Each swarm also opened 64 TLS connections a second to ask for contacts that could not change, and no longer does.
+Only dropping ngtcp2 after the handshake would gain much. We kept it, since it gives the viewers a browser's congestion window, and tests the relay's QUIC against code that is not ours.
+
+### In the simulator
+
+The plan's `simulated.json` ran for its whole 100 s with 40,000 viewers on 100 relays, each with two threads and two modelled cores, at a fifth of the lecture's frames. That was b81e2374 on seed 103, and took 75 CPU minutes and over 8.5 GB. The full size was not simulated.
+Nobody was refused, evicted or stuck, and one viewer had a raw gap over 250 ms. Eleven checks held. Check 5 failed for two needless keys, 2 and 5 s after the first relay was killed.
+
+### 100,000 viewers on 250 hosts
+
+**The question, written before the run.** With overload damped, do 100,000 viewers of one lecture hold on real hosts, through the benchmark's faults? Nobody may be refused, evicted or stuck, checks 1, 2, 3, 9 and 10 must hold, and at most 0.1% may have a raw gap over 250 ms.
+If so, does a second run hold too, and do the other hosts' viewers notice when two hosts starve? One machine carries about 6,000 real viewers, `sim` passed the runs that collapsed, and the collapse never showed at 10,000.
+With 400 viewers, the small cluster's worst hosts were over 90% busy in a failover. So the smallest cluster has 250 relay hosts of 4 cores, and three more for the encoders and the judge.
+
+**No, though nothing collapsed.** This was e0b2c535 on seed 111, with frames of a fifth of the lecture's size and no sound, and 100, 80 and 70 hosts at 2, 40 and 90 ms from the encoders.
+All 100,000 were admitted, and checks 1, 2, 3, 9 and 10 held. But 55 were refused, there were 16 of `join.evicted` and 3,040 of `return.stuck`, and 8.7% had a raw gap over 250 ms. The worst was 55 s.
+
+The trouble stayed on the hosts where the simulated viewers themselves could not run. `gaps.py` gives this, by each viewer's own host:
+
+| its swarm was late by, at worst | hosts | viewers | with a raw gap over 250 ms | over 2 s |
+|---|---|---|---|---|
+| under 100 ms | 187 | 74,757 | 10 | 0 |
+| 100 to 200 ms | 32 | 12,783 | 185 | 0 |
+| 0.2 to 3.7 s | 31 | 12,460 | 8,547 | 1,708 |
+
+That sorts the hosts after the fact, and lateness is partly a result: a viewer in trouble dials, which takes its swarm's CPU. Six of the seven hosts whose relay we broke are in the last row, so it says little about failover.
+
+- Everyone who was refused was on one of the four hosts whose swarm ran over 1.2 s late, and was told that the lecture could not be reached. The two evicted viewers that we traced were on the worst of those, and the relay had recorded their connection as closed.
+- The host of relay 227 had no fault. From 45 s on it was 95% busy: the relay had half a core, the hypervisor took half, and the swarm got only 0.9 of its two. We take the rest for the tunnel. Almost none of its 390 viewers had a picture again.
+- The hypervisor took over 30% of 15 hosts' CPU over the run, and up to 78% in a second. The small cluster had shown such hosts, but none quite so bad. Our wrong guess was that 15 hosts would show the worst of 250.
+- Against the first run of 0.5.0, 11 of 250 hosts were over 90% busy at 90 s, where 25 of 100 had been. At 95 s there were 3,400 seats taken and 8 redirects in a second, against 13,300 seats and 2,100 redirects and refusals.
+- Even in the calm at 35 s, 2,000 seats were taken in a second. The takeover's second had 12,400.
+
+**The second question, written before the run.** Does the same run, with the same frames, faults and seed, hold once the viewers and the tunnel have four cores of each host in place of two? The relay keeps its two. It takes 240 hosts of 6 cores.
+
+**No, but the trouble shrank to three hosts.** This was 6d736132, so the build changed too, with 96, 77 and 67 hosts and 417 viewers for each.
+
+| | 250 hosts of 4 cores | 240 of 6 |
+|---|---|---|
+| frames, against the lecture's | 0.2 | 0.2 |
+| checks 1, 2, 3, 9 and 10 | hold | hold |
+| viewers admitted; ever refused | 100,000; 55 | 100,079; 2 |
+| `join.evicted`; `return.stuck`; `membership.left_out` | 16; 3,040; 4,975 | 2; 468; 385 |
+| viewers with a raw gap over 250 ms; the worst | 8.7%; 55 s | 1.2%; 26 s |
+| swarms that were ever 200 ms late | 31 | 1 |
+| hosts over 90% busy at 20, 40, 55 and 90 s | 1, 5, 12, 11 | 0, 0, 1, 0 |
+| Gbit/s between hosts at 15 s and at 90 s | 1.8, 6.7 | 1.7, 5.6 |
+| seats taken in a second at 35, 84 and 95 s | 2,000, 12,400, 3,400 | 1,300, 13,300, 2,100 |
+| relay CPU for a viewer's second | 1.25 ms | 0.95 ms |
+| the busiest hub's children; the clocks' error | 65; 15 ms | 62; 17 ms |
+
+`gaps.py` finds 1,176 viewers with a long gap, a few less than the checker, since it excuses a gap at any event on the viewer. Only 13 were on the 237 hosts that are not in this table.
+
+| the host of relay | its viewers with a long gap | what happened there |
+|---|---|---|
+| 106 | 434 of 434 | No fault of ours. The hypervisor took half of its CPU nearly throughout, and from 47 s its viewers fell behind for over 30 s. Both refusals, both evictions, and the twelve stuck viewers whom the report lists were here. |
+| 238 | 387 of 397 | This hub was cut off at 68 s, and its viewers took 786 seats in that second. In the next, the median welcome took 208 ms longer than the modelled link explains, of which another region would explain 65. In the first second of the other six faults that was 5 to 15. The gaps ended by 73 s, came back with the takeover at 84 s, and then went on in waves until 97 s. |
+| 90 | 342 of 422 | It was paused at 45 s. Nearly all its gaps began in the 48th second, when its viewers' keys were due and the leader changed too. |
+
+- The viewers of the other five broken relays, 2,055 in all, included nine with a long gap.
+- Nobody had planned the change of leader at 47.3 s. The leader's host, which was losing 30% of its CPU, stood still for about 50 ms, and its echoes queued for 84. Both encoders made frames for 0.3 s.
+- The swarms of hosts 238 and 90 kept up, so we blame the queue in their tunnel. That is not proven: the probe kept only each second's worst echo, which may be another host's doing. It now keeps the median too.
+  If it is so, these are 400 students behind one full link, whose second seats and keys fill it further. That is the known issue `crowded-building`, and the fleet's fault as much as the test's.
+
+### What is left of the target
+
+Neither run met it, so there was no second run in a row, and **no run with hosts starved on purpose**. Host 106 is some evidence, since no other host had long gaps that we can lay to it. But that is one host, by chance.
+
+- A viewer who is late behind a shared queue should not take two more seats, and the keys after a relay's loss should yield to such a queue. `sim` can try that with a `shared` link of about 600 Mbit/s for one relay's viewers, which the simulated run lacked.
+- A takeover still makes an eighth of the class take a second seat.
+- A fair run needs viewers' hosts that keep their CPU. With these VMs, one in 240 did not even at 70 viewers a core, and a host's first idle seconds foretold that poorly.
+- Each large run took 110 to 160 core-hours, of which over half went on starting the hosts.

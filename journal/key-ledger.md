@@ -56,3 +56,9 @@ Reports and notices grew by some bytes, which may change what a relay is allowed
 ## Not built
 
 The links between servers keep their three leases, of 1.5, 1.7 and 1.8 s. One lease of 1.63 s there would spare the key after a block of just under 1.5 s, which was 2 of 1,800 everyday faults. A relay that stood still also still demotes at once.
+
+## A counter beyond a split
+
+A viewer that was fed on one side of a split and counted on the other trailed at its counter, was let go after 1.35 s, and counted nowhere for about 300 ms until its release.
+A relay now hands over a member that is fed elsewhere and confirms another run's frames, as if it were draining. On six fresh seeds each, `clean-splits` went from 5 with a viewer left out to none, and `one-way-splits` from 4 to none.
+The second build also had other changes of that hour. Letting the counter always follow the feeder was not built, since viewers would then never go back to their first relay.

@@ -25,6 +25,11 @@ Random ids fail in two ways. Two encoders that end a lecture together would choo
 A presenter who reconnects and the next presenter look the same: the same passphrase, often the same hall, and an orderly close in both cases. No rule can part them, so there is a command, and an absence of 5 minutes for those who do not use it.
 That is longer than a laptop's reboot, and shorter than a change of rooms. It is a judgement and was not measured.
 
+Here is why no rule can. Take a hall with one computer and one OBS profile. In one run the lecturer stops the stream for a break of two minutes, and then starts it again. In another she leaves, and the next lecturer starts it two minutes later.
+Every packet, address and time that the fleet sees can be the same in both, up to the pictures, and those may be the same desktop. So the fleet does the same in both. If it goes on, the second run shows the new lecture to the old class.
+If it ends the lecture, the first run breaks the promise that a presenter may reconnect. The caller's address is no way out: it is the same for two lecturers at one computer, and differs for one lecturer who moves from Wi-Fi to a cable.
+Only something that a person gives can tell the runs apart. That is `lecture end`, a timetable, or the key of each lecture on [a campus](../docs/pool.md#presenting).
+
 The absence must count across restarts, or encoders that are switched off between lectures would join two into one. The leader therefore revises the plan while its source is live, and the plan's age is the absence. Passing on "last live" as an age
 that each server takes the maximum of was dropped on paper: each hop adds its delay, so the age creeps.
 

@@ -30,6 +30,7 @@ Of 108 allowances, 40 were no longer needed. 18 are new and one is higher, in 14
 
 **What is not luck.** `recovery.gap` appears in six scenarios that had none in 0.5.0, on 9 seeds of 180. That is not traced. A guess is the viewer that now stays dark while it catches up, where it used to show an old picture.
 The stuck viewers of `search-10029510` and the eviction are not traced either. The eviction has a test, `AStrandedViewer.IsNotEvictedOnARareSeed`.
+They were [traced later](failure-classes.md#the-regressions).
 
 ## The same cores on fresh seeds
 
@@ -43,3 +44,39 @@ The stuck viewers of `search-10029510` and the eviction are not traced either. T
 | worst gap, ms | 164, 192, 118 | 118, 193, 155 |
 | first picture p99, ms | 1,018, 1,001, 1,012 | 1,035, 1,059, 1,037 |
 | relay CPU for a viewer's second, ms | 1.91, 1.84, 1.79 | 1.95, 1.84, 1.92 |
+
+## After batches, workers and the budget against overload
+
+Those changes moved the seeds again. 30 allowances were no longer needed, and 19 were added, in ten scenarios. Three cases of `OnceStuck` are marked `stuck`, a far viewer on TCP may also have one gap,
+and a full link's median delay went from 230 to 233 ms, which we did not trace. These are the failing runs among 24 fresh seeds, before and after:
+
+| scenario | any rule | stuck |
+|---|---|---|
+| `two_starved_relays_take_turns` | 9, **16** | 6, **13** |
+| `redirected_back_to_a_flapping_relay` | | 2, 4 |
+| `lossy_relay_in_a_full_fleet` | 1, 2 | 1, 2 |
+| `dead_relays_are_tried_by_each_carrier` | 5, 7 | 0, 0 |
+| `silent_spare_is_dialed_first` | 12, 12 | 0, 0 |
+| `search-10034407` | 9, 8 | 6, 1 |
+
+The first row is a regression of the [restraint under overload](overload.md): it had 8 stuck just before that, and has 10 if a viewer's spent budget is ignored.
+All but the second were played before the rest between probes was taken out. The other scenarios with new allowances were not compared.
+
+## After paced membership keys, the last resorts and the joiner's step
+
+Twenty saved scenarios failed. Four were regressions, which we cured: `search-10050276`, `third_site_is_never_dialed`, `small-fleet`, and `short_pauses_in_a_row` on fresh seeds.
+Then 14 allowances were no longer needed, and 16 were added, in 13 scenarios. These are the failing runs on fresh seeds, before and after:
+
+| scenario | seeds | rule | before, after |
+|---|---|---|---|
+| `flapping_relay_in_a_full_fleet` | 16 | any | 13, 14 |
+| `redirected_back_to_a_flapping_relay` | 16 | any | 14, 14 |
+| `two-leaders` | 16 | any | 0, 0 |
+| `far_joiner_at_a_flapping_relay` | 15 | `join.late` | 0, 0 |
+| `restarted_relay_waits_behind_dead_ones` | 15 | `join.late` | 1, 1 |
+| `short_pauses_in_a_row` | 12 | any | 0, 0 |
+| `refused_with_a_key_in_hand` | 12 | any | 1, 0 |
+| `dead_relays_spend_the_dial_budget` | 12 | any | 5, 3 |
+| `promoted_where_it_was_handed_over`, `relay_is_briefly_unavailable` | 10 | any | 0, 0 |
+
+Only the first three were played after the last cure. `big-hall` and `small-fleet-full` were not compared. `open-day` has 11 new gaps at one site that touch no fault, and is not traced; on one fresh seed it had none, and two before.

@@ -43,6 +43,16 @@ It now has four, since viewers behind a long queue leave within half a second. T
 - A figure that doubled every 10 s in one step brought eight viewers back at once, and one second had 16 frames. It now grows smoothly, and the worst second of a retry has 24 to 27.
 - The first benchmark left the encoder on its default stream, which is light for 23 s. It reported 30 frames a second just after the limit began, for the old code too.
 
+## A try ends at its first queue
+
+A try of the link ended as the first jam was found, after four queued samples in a row. But a spine frame queues for one sample well before the link is full, and during a try that is evidence enough.
+In `sim`, with 36 viewers and 130 s of a slow link:
+
+| link, Mbit/s | 15 | 20 | 30 | 40 |
+|---|---|---|---|---|
+| seats given in the try, before; after | 66; 9 | 25; 12 | 17; 12 | 13; 12 |
+| frames in any viewer's worst second, before; after | 29; 30 | 30; 30 | 28; 30 | 29; 30 |
+
 ## Misses
 
 - **With a queue of 5 ms the relay notices nothing,** and its viewers get 2.7 frames a second. A policer would be the same. The relay's small messages to its parent mostly pass such a link, so their loss is weak evidence.

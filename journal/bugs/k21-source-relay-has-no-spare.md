@@ -20,3 +20,6 @@ The same 5 s are why a leader's death costs 7 s where the sender calls the encod
 That takes the caller's address and socket id from a file that outlives the process, and a packet made by hand. A relay keeps no such file, and libsrt's interface gives neither that id nor a way to send the packet.
 
 **Test.** `test_the_lecture_outlasts_the_relay_that_copies_it` in `tests/operations/standby_input_test.py`, marked `source-relay-has-no-spare`.
+
+**Closed.** A sender's second output may now call another relay as its [backup](../presenters-page.md#where-two-paths-meet), and a relay that restarts ends its old call as an ingest host does.
+The marked test had one output and a relay that stayed dead, which no system can pass. It now has a backup, and asks that the source is live at every look. A second test restarts the relay.

@@ -19,3 +19,5 @@ A surplus viewer can also watch for about a second at each relay before it is ba
 so whatever it does to one it does to the other, and it must seat the first. Telling them apart needs each holder's identity, which is what a personal link or a platform's token adds.
 
 **Cost.** With personal links, up to 4 messages a second from a relay to each encoder, within check 10. With none, nothing.
+
+Devices have since been counted: see [revocation](../revocation.md#devices).

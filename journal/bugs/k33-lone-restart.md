@@ -28,3 +28,5 @@ A frame with no reference is a key, which check 5 forbids here and check 9 delay
 The packaged unit restarts after 1 s, which is longer than the default playout delay, so check 6 applies to a crash. A standby has none of this cost.
 
 **Test.** `LoneEncoder.SendsJoinersNoOldKeyWhileANewOneIsOnItsWay`, marked `lone-restart`.
+
+Checkpoints have since been built, and close this: see [their entry](../checkpoints.md).

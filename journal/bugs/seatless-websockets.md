@@ -18,7 +18,13 @@ Trials of 75 WebSocket viewers, with one relay paused and one killed, had the sa
 
 **Cost.** During such a flood, an honest spare or joiner on WebSocket waits its turn too: up to 0.3 s for an answer beside 300 flooders, where it was 30 ms, and longer beside more.
 
-**Still open** (`seatless-flood`). The relay's own thread still answers those Hellos, and the gauge sees that. With five viewers, the flood left 144 to 172 of the CPU's 213 to 308 seats, which is still over the 86 of the default link.
+**What was then still open.** The relay's own thread still answers those Hellos, and the gauge sees that. With five viewers, the flood left 144 to 172 of the CPU's 213 to 308 seats, which is still over the 86 of the default link.
 WebTransport sessions with no seat have no bound at all: 200 of them, at up to 400 Hellos a second each, took an empty relay from 86 seats to about 30. At 10 a second they did not.
 `Waiters.OnWebTransportLeaveARelayItsSeats` shows it. No cure was built. A lower limit for each connection would only call for more connections. A shared one must drop packets before they are decrypted,
 on the path that carries every watcher's confirmations, and would drop honest spares' requests with them. The flood needs a ticket, and a course link can take every free seat anyway (`four-seats-for-a-device`).
+
+**Later.** A shared limit need not drop packets: it can hang up. A connection with no seat keeps a player's pace for itself, and all of them share what goes beyond. One that finds both spent is closed, so an honest spare never is.
+The gauge also counts answers to the seatless as the door's work, as it does handshakes, and no longer takes them for a slow host. `BadViewer.ThatSpreadsAFloodOverConnectionsWithNoSeatIsCutOff` has the first.
+Thousands of connections that each keep to a player's pace still cost what such a crowd would, and nothing tells the two apart.
+
+**Still open** (`seatless-flood`). Each new connection has a fresh burst, so a flood that dials again goes on, at the price of a handshake for 150 messages. With 200 connections it cost under a quarter of the seats in ten runs of ten, but nothing bounds it.
