@@ -19,9 +19,15 @@ add_custom_command(OUTPUT ${built}/player.js ${built}/worker.js ${built}/decoder
   COMMENT "Bundling the player"
   VERBATIM)
 
-set(named_by_hash ${web}/static/player.css ${built}/player.js ${built}/worker.js ${built}/viewer.wasm
+set(styles ${web}/static/player.css ${web}/static/presenter.css)
+add_custom_command(OUTPUT ${built}/player.css ${built}/presenter.css
+  COMMAND ${ESBUILD} ${styles} --bundle --minify-whitespace --log-level=warning --outdir=${built}
+  DEPENDS ${styles} ${web}/static/base.css
+  VERBATIM)
+
+set(named_by_hash ${built}/player.css ${built}/player.js ${built}/worker.js ${built}/viewer.wasm
   ${built}/decoder.js ${dav1d_wasm} ${opus_wasm} ${hls_js}
-  ${web}/static/presenter.css ${built}/presenter.js ${built}/sender.js)
+  ${built}/presenter.css ${built}/presenter.js ${built}/sender.js)
 set(pages ${web}/static/index.html ${web}/static/presenter.html)
 add_custom_command(OUTPUT ${built}/index.html ${built}/presenter.html ${built}/folder.txt
   COMMAND ${CMAKE_COMMAND} "-Dfiles=${named_by_hash}" "-Dpages=${pages}" -Dbuilt=${built}
@@ -41,10 +47,10 @@ add_dependencies(holdfast_page viewer_wasm dav1d_wasm opus_wasm colour_wasm)
 holdfast_embed(holdfast_page page_folder ${built}/folder.txt)
 embed_asset(player_html ${built}/index.html)
 embed_asset(presenter_html ${built}/presenter.html)
-embed_asset(presenter_css ${web}/static/presenter.css)
+embed_asset(presenter_css ${built}/presenter.css)
 embed_asset(presenter_js ${built}/presenter.js)
 embed_asset(sender_js ${built}/sender.js)
-embed_asset(player_css ${web}/static/player.css)
+embed_asset(player_css ${built}/player.css)
 embed_asset(licenses_txt ${player_licenses})
 embed_asset(player_icon ${web}/static/icon.svg)
 embed_asset(player_js ${built}/player.js)
