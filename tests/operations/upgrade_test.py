@@ -35,9 +35,10 @@ class UpgradeTest(SecuredFleetTest):
 
 class OldScenariosTest(ProcessTest):
     def test_those_of_the_stored_records_still_run(self):
-        for folder in ("version-1", "version-1-full-pause", "version-2"):
-            told = self.run_to_end(HOLDFAST, "sim", SOURCE / "tests/lab/check" / folder / "scenario.json")
-            self.assertIn("All twelve checks hold", told)
+        scenarios = sorted(SOURCE.glob("tests/lab/check/version-*/scenario.json"))
+        self.assertGreaterEqual(len(scenarios), 6)
+        for scenario in scenarios:
+            self.assertIn("All twelve checks hold", self.run_to_end(HOLDFAST, "sim", scenario))
 
 
 class OldAnswers(BaseHTTPRequestHandler):

@@ -67,16 +67,35 @@ TEST_F(Bookings, ABulletinIsStoredOnlyOverTheOneThatItWasMadeFrom) {
   EXPECT_EQ(catalogue.bulletin().made_at, kNow);
 }
 
-TEST(StoredFormat, TheCatalogueAndAHostsBulletinOfRelease060OpenWhole) {
-  const std::filesystem::path samples = HOLDFAST_SOURCE_DIR "/tests/control/store/0.6.0";
-  const std::string copy = testing::TempDir() + "catalogue-" + std::to_string(getpid());
-  std::filesystem::copy_file(samples / "catalogue.sqlite", copy,
-                             std::filesystem::copy_options::overwrite_existing);
-  Catalogue catalogue(copy);
+class StoredFormat : public testing::Test {
+ protected:
+  ~StoredFormat() override { std::filesystem::remove(copy); }
+
+  Catalogue open(const std::string& name) {
+    std::filesystem::copy_file(samples / name, copy, std::filesystem::copy_options::overwrite_existing);
+    return Catalogue(copy);
+  }
+
+  std::filesystem::path samples = HOLDFAST_SOURCE_DIR "/tests/control/store/0.6.0";
+  std::string copy = testing::TempDir() + "catalogue-" + std::to_string(getpid());
+};
+
+TEST_F(StoredFormat, TheStudentsAndRevocationsOfRelease060OpenWhole) {
+  Catalogue catalogue = open("catalogue.sqlite");
+  const std::vector<BookedLecture> listed = catalogue.list({});
+  EXPECT_TRUE(listed.at(2).record);
+  EXPECT_EQ(catalogue.students().courses().at(0).stream, "physics");
+  EXPECT_EQ(catalogue.students().find_students("Zoë", 9).at(0).email, "s1024@example.edu");
+  EXPECT_THAT(catalogue.students().attendance(listed[0]), HasSubstr(R"("s1024","Zoë",52,3120,)"));
+  EXPECT_EQ(catalogue.revocations().in_force(0, 9).at(0).student, "s1025");
+  EXPECT_TRUE(catalogue.revocations().words().shuts_out(RevocationId{0x25ab642c2272560c}));
+}
+
+TEST_F(StoredFormat, TheCatalogueAndAHostsBulletinOfRelease060OpenWhole) {
+  Catalogue catalogue = open("bookings-only.sqlite");
   const std::vector<BookedLecture> listed = catalogue.list({});
   const Bulletin bulletin = catalogue.bulletin();
   EXPECT_TRUE(catalogue.has_stream("botany")) << "its one lecture was removed";
-  std::filesystem::remove(copy);
 
   ASSERT_EQ(listed.size(), 3U);
   const BookedLecture& open = listed[0];

@@ -63,6 +63,34 @@ TEST(Version2, OpensWholeAndGivesTheSameFigures) {
   EXPECT_FALSE(report.server_sent_bytes);
 }
 
+// Release 0.4.0 wrote them, and the figures are its own.
+TEST(Version2, OpensWithSoundAndTheServersBytes) {
+  const Report report = check_records(read_records(HOLDFAST_SOURCE_DIR "/tests/lab/check/version-2-sound"));
+  EXPECT_TRUE(report.passed());
+  EXPECT_EQ(report.events, 9454U);
+  EXPECT_EQ(report.all.frames_displayed, 668U);
+  EXPECT_EQ(report.all.sound.skew_ms.samples, 1793U);
+  EXPECT_EQ(report.server_sent_bytes, 24329119U);
+}
+
+// The same of 0.5.0, whose blocks have checksums.
+TEST(Version2, OpensWithALostSourceAndADrain) {
+  const Report report = check_records(read_records(HOLDFAST_SOURCE_DIR "/tests/lab/check/version-2-drain"));
+  EXPECT_TRUE(report.passed());
+  EXPECT_EQ(report.events, 9452U);
+  EXPECT_EQ(report.all.frames_displayed, 672U);
+  EXPECT_EQ(report.all.sound.worst_holes.at(0).ms, 880);
+}
+
+// The same of 0.6.0.
+TEST(Version3, OpensWithEachLecturesFigures) {
+  const Report report = check_records(read_records(HOLDFAST_SOURCE_DIR "/tests/lab/check/version-3"));
+  EXPECT_TRUE(report.passed());
+  EXPECT_EQ(report.events, 10143U);
+  EXPECT_EQ(report.lectures.at("algebra").frames_displayed, 448U);
+  EXPECT_EQ(report.lectures.at("botany").frames_displayed, 79U);
+}
+
 // Between them they have two encoders, and a second start of an encoder and of a relay.
 TEST(StoredRun, IsRefusedWithoutAnyOneOfItsLogs) {
   for (const char* folder : {"version-1", "version-2"}) {

@@ -223,12 +223,13 @@ TEST_F(ConfigTest, RefusesDeepNestingOfEveryKind) {
   EXPECT_EQ(load("encoder.input = '" + dots + "' # " + dots).encoder.input, folder / dots);
 }
 
-void expect_sample_links(const std::filesystem::path& samples, const AccessSettings& access) {
+void expect_sample_links(const std::filesystem::path& samples, const AccessSettings& access,
+                         std::string_view stream = "lecture") {
   const auto start = std::chrono::sys_days(2027y / 2 / 1) + 8h;
   std::ifstream links(samples / "links.txt");
   std::vector<std::string> holders;
   for (std::string link; std::getline(links, link);) {
-    const auto verified = Keyring(access).verify(link.substr(link.find('=') + 1), "lecture", {}, start);
+    const auto verified = Keyring(access).verify(link.substr(link.find('=') + 1), stream, {}, start);
     ASSERT_TRUE(verified) << link;
     EXPECT_EQ(verified->ticket.starts, start);
     EXPECT_EQ(verified->ticket.expires, start + 2h);
@@ -256,7 +257,7 @@ TEST_F(ConfigTest, TheFileAndTheLinksOfVersion020StillWork) {
 }
 
 class ConfigOfRelease : public ConfigTest, public testing::WithParamInterface<const char*> {};
-INSTANTIATE_TEST_SUITE_P(Earlier, ConfigOfRelease, testing::Values("0.3.0", "0.5.0"));
+INSTANTIATE_TEST_SUITE_P(Earlier, ConfigOfRelease, testing::Values("0.3.0", "0.4.0", "0.5.0"));
 
 // The same commands, with a standby. The file of 0.3.0 names no voters.
 TEST_P(ConfigOfRelease, AndItsLinksStillWork) {
@@ -274,6 +275,21 @@ TEST_P(ConfigOfRelease, AndItsLinksStillWork) {
   for (const RelaySettings& relay : relays) EXPECT_NO_THROW(require_fit(relay));
   EXPECT_EQ(relays[2].advertise, "r3.example.edu:443");
   expect_sample_links(samples, relays[0].access);
+}
+
+// `init --control` wrote the file, and the control service signed the links.
+TEST_F(ConfigTest, TheFileAndTheLinksOfACampusOfVersion060StillWork) {
+  const std::filesystem::path samples = HOLDFAST_SOURCE_DIR "/tests/service/config/0.6.0";
+  sources.file = samples / "holdfast.toml";
+  for (const char* key : {"relay.id", "agent.id", "ingest.id", "recorder.id"}) sources.flags[key] = "1";
+  const Settings settings = load_settings(sources);
+  EXPECT_NO_THROW(require_fit(settings.control));
+  EXPECT_NO_THROW(require_fit(settings.relay));
+  EXPECT_NO_THROW(require_fit(settings.agent));
+  EXPECT_NO_THROW(require_fit(settings.ingest));
+  EXPECT_NO_THROW(require_fit(settings.recorder));
+  expect_sample_links(samples, settings.relay.access, "physics");
+  EXPECT_EQ(student_id("s1025", "physics"), RevocationId{0x25ab642c2272560c}) << "stored revocations hold it";
 }
 
 TEST_F(ConfigTest, KeepsStateWhereSystemdSaysOrElseBesideAFileThatIsOnADisk) {
