@@ -2,7 +2,6 @@
 #include "core/base/random.h"
 #include "core/fleet/key_vote.h"
 #include "kits/core_kit/key_spacing.h"
-#include "kits/known_kit/known_issue.h"
 
 namespace holdfast {
 namespace {
@@ -305,7 +304,22 @@ TEST(PooledLectures, KeepKeysApartWhenAnEncoderIsRestoredBesideAllItsFormerVoter
   lecture.cut_off.insert(lecture.host(0));
   lecture.start_encoder_from_disk(0, first_round);
   run_asking_for_keys(lecture.fleet, 15s);
-  const KnownIssue issue("old-disk-beside-old-voters", "least_key_spacing");
+  EXPECT_EQ(lecture.status(0).keys, 0U);
+  EXPECT_GE(least_key_spacing(lecture.fleet, kLongAgo), 2s);
+}
+
+TEST(PooledLectures, KeepKeysApartWhenTheirOnlyVoterIsRestoredBesideALeaderThatWasLeftBehind) {
+  PooledLecture lecture(3, {1});
+  const wire::VoterRound first_round = lecture.round;
+  lecture.cut_off = {lecture.host(0)};
+  lecture.name_voters({1, 2, 3});
+  lecture.fleet.run(kVoterTrustedFor);
+  lecture.drop_former_voters();
+  lecture.cut_off.insert(1);
+  lecture.start_from_disk(1, first_round);
+  const std::uint64_t keys = lecture.status(0).keys;
+  run_asking_for_keys(lecture.fleet, 15s);
+  EXPECT_EQ(lecture.status(0).keys, keys);
   EXPECT_GE(least_key_spacing(lecture.fleet, kLongAgo), 2s);
 }
 

@@ -9,7 +9,7 @@ bool Electorate::follow(const wire::VoterRound& planned) {
   return round_.advance_to(planned);
 }
 
-bool Electorate::hear(Instant asked_at, const wire::VoterNews& news) {
+bool Electorate::hear(Instant asked_at, const wire::VoterNews& news, bool has_peer) {
   const bool has_begun = round_.advance_to(news.round);
   if (!round_.names(news.voter)) return has_begun;
   const Instant lately = asked_at - kVoterTrustedFor;
@@ -17,14 +17,19 @@ bool Electorate::hear(Instant asked_at, const wire::VoterNews& news) {
   answers.last_at = std::max(answers.last_at, asked_at);
   if (!news.round.is_recalled || answers.trusted_at > lately)
     answers.trusted_at = std::max(answers.trusted_at, asked_at);
-  // Most of them would know of a later round, so one old disk cannot hide it. This is how a campus comes back
-  // from a power cut without control.
+  // Two of these hosts would know of a later round, so one old disk cannot hide it. This is how a campus
+  // comes back from a power cut without control. A lone voter has nobody to bear it out.
   const wire::Voters voters = everyone();
-  if (std::ranges::all_of(voters, [&](RelayId voter) { return answers_of(voter).last_at > lately; })) {
-    is_caught_up_ = true;
+  const auto has_answered = [&](RelayId voter) { return answers_of(voter).last_at > lately; };
+  if (voters.size() > 1 && std::ranges::all_of(voters, has_answered)) {
+    is_caught_up_ |= !has_peer || peer_agreed_at_ > lately;
     for (const RelayId voter : voters) answers_[voter].trusted_at = answers_[voter].last_at;
   }
   return has_begun;
+}
+
+void Electorate::hear_peer(Instant now, const wire::VoterRound& peers) {
+  peer_agreed_at_ = peers.number != 0 && peers.number <= round_.number ? now : kLongAgo;
 }
 
 wire::Voters Electorate::everyone() const {

@@ -16,7 +16,9 @@ class Electorate {
 
   // Each is true if a new round has begun.
   bool follow(const wire::VoterRound& planned);
-  bool hear(Instant asked_at, const wire::VoterNews& news);
+  bool hear(Instant asked_at, const wire::VoterNews& news, bool has_peer);
+
+  void hear_peer(Instant now, const wire::VoterRound& peers);
 
   [[nodiscard]] const wire::VoterRound& round() const { return round_; }
   // The round's voters and its former ones.
@@ -34,6 +36,7 @@ class Electorate {
 
   wire::VoterRound round_;
   bool is_caught_up_ = false;
+  Instant peer_agreed_at_ = kLongAgo;
   std::map<RelayId, Answers> answers_;
 };
 

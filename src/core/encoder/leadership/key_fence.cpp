@@ -45,8 +45,9 @@ void KeyFence::on_message(Instant now, const Address& from, ByteView message) {
     if (consent.voter != kRoot) note_others_voters(now, consent.others);
   });
   wire::dispatch<wire::VoterNews>(message, [&](const wire::VoterNews& news) {
-    if (news.life == life_ && news.stamp <= now - began_at_ && electorate_.hear(began_at_ + news.stamp, news))
-      begin_round();
+    if (news.life != life_ || news.stamp > now - began_at_) return;
+    const bool has_peer = config_.peer.value_or(Address{}) != Address{};
+    if (electorate_.hear(began_at_ + news.stamp, news, has_peer)) begin_round();
   });
 }
 
@@ -60,6 +61,7 @@ void KeyFence::on_peer_vote_request(Instant now, const Address& from, const wire
   const wire::PeerHello* hello = peer_.word(now);
   if (hello == nullptr || vote_request.life != hello->life || vote_request.stamp < hello->stamp) return;
   is_peer_declared_dead_ = false;
+  electorate_.hear_peer(now, vote_request.round);
   limiter_.on_others_wait(now, std::min(vote_request.key_wait, kKeySpacing));
   // A relay may remember an older file of the other encoder's, and its word counts for as long as it is
   // repeated.
