@@ -66,8 +66,7 @@ LecturePlan Carriage::plan(Instant now) const {
 }
 
 bool Carriage::has_run_out(sys_seconds wall, SourceState source, Duration control_silence) const {
-  return wall >= until_ && (source == SourceState::kDisconnected || source == SourceState::kEnded) &&
-         control_silence >= 2 * kHostReportPeriod;
+  return wall >= until_ && source == SourceState::kEnded && control_silence >= 2 * kHostReportPeriod;
 }
 
 }  // namespace holdfast::inline control

@@ -27,9 +27,8 @@ class Carriage {
 
   // For the host to follow.
   [[nodiscard]] LecturePlan plan(Instant now) const;
-  // Whether it must end the lecture without control's word. Any one of the three may mislead: a clock can be
-  // wrong, a presenter can drop out, and a control service that is not heard can have made the lecture
-  // longer.
+  // Whether it must end the lecture without control's word. A clock can be wrong, and a control service that
+  // is not heard can have made the lecture longer. So a presenter who may come back is waited for.
   [[nodiscard]] bool has_run_out(sys_seconds wall, SourceState source, Duration control_silence) const;
 
  private:

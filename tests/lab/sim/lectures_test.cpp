@@ -2,7 +2,6 @@
 #include <nlohmann/json.hpp>
 
 #include "core/wire/lecture_id.h"
-#include "kits/known_kit/known_issue.h"
 #include "run.h"
 
 namespace holdfast {
@@ -166,7 +165,6 @@ TEST(LecturesUnderControl, AreNotEndedByTheClockOfARelayThatCannotHearIt) {
 }
 
 TEST(LecturesUnderControl, AreNotEndedByAWrongClockAndABrokenLineWhileItIsDown) {
-  const KnownIssue issue("early-end-without-control", "early_end");
   const SimulatedRun run(timetable(R"({"duration_s": 12, "events": [
     {"at_s": 2, "kind": "kill", "who": {"role": "control"}, "for_s": null},
     {"at_s": 5, "kind": "clock", "who": {"relay_ids": [0, 1, 2]}, "for_s": null, "step_ms": 7200000, "drift_ppm": 0},
