@@ -23,6 +23,8 @@ struct OpenLecture {
   // The revisions that named the plan's voters, and that found every encoder to know of them.
   std::uint64_t voters_named_at = 0;
   std::uint64_t voters_known_at = 0;
+  // Since its voters last changed, the first round in which an encoder could catch up from them alone.
+  std::uint32_t unpaired_round = 0;
   std::vector<std::uint32_t> recorders;
   std::uint32_t playout_ms = 0;  // zero for the usual delay
 

@@ -104,6 +104,7 @@ void fields(auto io, Is<OpenLecture> auto& self) {
   io("former_agents", self.former_agents);
   io("voters_named_at", self.voters_named_at);
   io("voters_known_at", self.voters_known_at);
+  io("unpaired_round", self.unpaired_round);
   io("recalled", self.plan.is_recalled);
   io("recorders", self.recorders);
 }

@@ -87,7 +87,7 @@ Steered steer(sys_seconds now, const Bulletin& last, const HeardHosts& hosts,
   for (auto& [id, lecture] : next.lectures) {
     if (lecture.plan.relays.empty()) steered.faults[id] = "The campus has no relay for it.";
     const auto before = last.lectures.find(id);
-    if (before != last.lectures.end()) note_former_agents(hosts, before->second, lecture);
+    note_agents(hosts, before == last.lectures.end() ? lecture : before->second, lecture);
     if (before == last.lectures.end() || before->second != lecture) lecture.plan.revision = revision;
   }
   for (const auto& [id, host] : hosts) {

@@ -34,6 +34,14 @@ bool have_encoders_moved_on(const HeardHosts& hosts, const OpenLecture& lecture)
          std::ranges::all_of(lecture.agents, has_moved_on);
 }
 
+// An encoder that is restored to a plan with no other encoder believes its voters if they all agree.
+bool would_an_old_disk_be_told(const HeardHosts& hosts, const OpenLecture& lecture) {
+  return lecture.unpaired_round == 0 || lecture.unpaired_round == lecture.plan.voter_round ||
+         std::ranges::any_of(lecture.plan.former_voters, [&](RelayId voter) {
+           return heard_of(hosts, host_of(voter)).report.kept >= lecture.voters_named_at;
+         });
+}
+
 // The last such key is old, too.
 bool are_former_voters_unasked(const HeardHosts& hosts, const OpenLecture& lecture) {
   return lecture.voters_known_at != 0 && std::ranges::any_of(lecture.plan.voters, [&](RelayId voter) {
@@ -75,13 +83,15 @@ void steer_voters(std::uint64_t revision, const HeardHosts& hosts, wire::Voters 
   } else if (is_changing &&
              (have_former_voters_moved_on(hosts, lecture) || are_former_voters_unasked(hosts, lecture))) {
     plan.former_voters.clear();
+    lecture.unpaired_round = 0;
     ++plan.voter_round;
-  } else if (is_changing && lecture.voters_known_at == 0 && have_encoders_moved_on(hosts, lecture)) {
+  } else if (is_changing && lecture.voters_known_at == 0 && have_encoders_moved_on(hosts, lecture) &&
+             would_an_old_disk_be_told(hosts, lecture)) {
     lecture.voters_known_at = revision;
   }
 }
 
-void note_former_agents(const HeardHosts& hosts, const OpenLecture& before, OpenLecture& lecture) {
+void note_agents(const HeardHosts& hosts, const OpenLecture& before, OpenLecture& lecture) {
   std::set<std::uint32_t> former(before.agents.begin(), before.agents.end());
   for (const std::uint32_t agent : before.former_agents) {
     const HostReport& report = heard_of(hosts, {HostKind::kAgent, agent}).report;
@@ -92,6 +102,11 @@ void note_former_agents(const HeardHosts& hosts, const OpenLecture& before, Open
   for (const std::uint32_t agent : lecture.agents) former.erase(agent);
   former.erase(kNoAgent);
   lecture.former_agents.assign(former.begin(), former.end());
+
+  const LecturePlan& plan = lecture.plan;
+  const bool is_unpaired = std::ssize(lecture.agents) - std::ranges::count(lecture.agents, kNoAgent) == 1;
+  if (lecture.unpaired_round == 0 && is_unpaired && plan.voters.size() + plan.former_voters.size() > 1)
+    lecture.unpaired_round = plan.voter_round;
 }
 
 }  // namespace holdfast::inline control

@@ -231,6 +231,26 @@ TEST_F(Campus, MostVotersAreGivenUpOnceEveryEncoderKnowsOfIt) {
   EXPECT_THAT(relays(), testing::AllOf(SizeIs(3), Not(Contains(old[0])), Not(Contains(old[1]))));
 }
 
+TEST_F(Campus, AllVotersAreGivenUpOnceBothEncodersKnowOfIt) {
+  hosts[{HostKind::kRelay, 6}] = {relay_report(6)};
+  for (const RelayId voter : open_hall()) silent.insert(host_of(voter));
+  run(1min);
+  EXPECT_EQ(plan().voter_round, 3U);
+  EXPECT_THAT(plan().former_voters, IsEmpty());
+}
+
+TEST_F(Campus, ALoneEncodersVotersStayUntilOneOfThemKnowsOfTheChange) {
+  hosts[{HostKind::kRelay, 6}] = {relay_report(6)};
+  for (std::uint32_t number = 2; number <= 5; ++number) hosts.erase({HostKind::kAgent, number});
+  const wire::Voters old = open_hall();
+  for (const RelayId voter : old) silent.insert(host_of(voter));
+  run(1min);
+  EXPECT_EQ(plan().former_voters, old);
+  silent.erase(host_of(old[0]));
+  run(6s);
+  EXPECT_THAT(plan().former_voters, IsEmpty());
+}
+
 TEST_F(Campus, VotersStayWhileMostOfThemAreOutOfReachWithAnEncoder) {
   const wire::Voters old = open_hall();
   const HostId lost = agent(0);
