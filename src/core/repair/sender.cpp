@@ -2,6 +2,7 @@
 
 #include <cmath>
 #include <span>
+#include <tuple>
 #include <utility>
 
 #include "core/base/prefetch.h"
@@ -46,8 +47,8 @@ std::size_t message_bytes(const Transfer& transfer) {
 }
 
 // Frames go in the order of their display, and a join key uses what they leave.
-auto urgency(const FrameHeader& frame) {
-  return std::pair(is_copy(frame.kind), frame.id);
+auto urgency(const FrameHeader& frame, bool is_spine_first) {
+  return std::tuple(is_spine_first && !frame.on_spine(), is_copy(frame.kind), frame.id);
 }
 
 bool is_join_key(const Transfer& transfer) {
@@ -71,7 +72,7 @@ Sender::Sender(const LinkProfile& profile)
 
 void Sender::start(const Clearance& clearance, const Transfer* earlier) {
   const auto later = std::find_if(transfers_.begin(), transfers_.end(), [&](const Transfer& each) {
-    return urgency(each.frame().header()) > urgency(clearance.frame()->header());
+    return urgency(each.frame().header(), is_shifted_) > urgency(clearance.frame()->header(), is_shifted_);
   });
   allowance_.on_frame(*clearance.frame());
   if (std::ranges::none_of(transfers_, is_owed)) late_from_ = kNever;
@@ -185,6 +186,9 @@ void Sender::learn(Instant now, SourceTime fleet_time, const wire::Arrivals& arr
 
   // An answer that was held up by a stall or a break is no measure of the path.
   const Duration longest = path_.is_measured() ? 2 * path_.round_trip() + 50ms : kLongestFirstRoundTrip;
+  // The receiver has found its link to be long, so the first answer was not held up after all.
+  if (is_shifted_ && path_.least_round_trip_ever() == kLongestFirstRoundTrip)
+    path_ = Path(delivery.round_trip);
   path_.add_round_trip(now, std::min(delivery.round_trip, longest));
   path_.add_outcomes(arrived, lost);
   rate_.add(now, delivery, path_.loss());

@@ -72,6 +72,8 @@ class Sender {
   void set_own_queue(Duration queue) { own_queue_ = queue; }
   // Another sender may be using the same link for the same frames.
   void share_link(Instant now, bool is_shared);
+  // The receiver has seconds in hand, so the spine, on which all else waits, goes before older inner frames.
+  void set_shifted(bool is_shifted) { is_shifted_ = is_shifted; }
   [[nodiscard]] bool owes_only_key() const;
   // What has been learnt since the last call.
   Outcomes take_outcomes() { return std::exchange(outcomes_, {}); }
@@ -167,6 +169,7 @@ class Sender {
   TokenBucket key_pacer_;
   Instant late_from_ = kNever;  // when the pacers are full again, if the last burst left pieces owed
   bool is_link_shared_ = false;
+  bool is_shifted_ = false;
   Allowance allowance_;
   std::vector<Transfer> transfers_;  // the most urgent first
   std::uint32_t transfers_started_ = 0;

@@ -15,12 +15,16 @@ constexpr Duration kLongestBundle = 30ms;
 constexpr Duration kReserve = 120ms;
 constexpr double kAcceptedLoss = 1e-5;
 constexpr int kMostCopies = 6;
+// From here no word of a loss comes in time, so the last copies are the only ones.
+constexpr Duration kBlindRoundTrip = 400ms;
+constexpr int kBlindCopies = 2;
 
 // Long enough for so many copies that hardly ever all are lost.
 Duration last_call(const Path& path) {
   int copies = 1;
   for (double risk = path.whole_loss(); risk > kAcceptedLoss && copies < kMostCopies; ++copies)
     risk *= path.whole_loss();
+  if (path.is_measured() && path.least_round_trip_ever() > kBlindRoundTrip) copies += kBlindCopies;
   return (copies - 1) * kAudioPacketTime;
 }
 

@@ -71,7 +71,10 @@ class Viewer::Core {
         expected_at_(now) {}
 
   void on_opened(Instant now, ConnectionId connection) {
-    if (Link* link = links_.find(connection)) links_.on_opened(now, *link);
+    Link* link = links_.find(connection);
+    if (link == nullptr) return;
+    if (link->state == Link::State::kDialing) playout_.shift().on_handshake(now - link->since, link->carrier);
+    links_.on_opened(now, *link);
   }
 
   void on_closed(Instant now, ConnectionId connection) {
@@ -130,6 +133,7 @@ class Viewer::Core {
                         .refusal = links_.refusal().value_or(RefusalReason{}),
                         .retry_in = std::max(links_.retry_at() - now, Duration{}),
                         .delay = counts.delay,
+                        .shift = playout_.shift().value(),
                         .frames_verified = counts.verified,
                         .frames_displayed = counts.displayed,
                         .checksum_failures = assembler_.checksum_failures() + counts.broken_chains,
@@ -167,15 +171,27 @@ class Viewer::Core {
     links_.leave(false);
   }
 
+  void on_packet(Instant now, Link& link, std::uint64_t sequence, wire::Echo echo) {
+    const Instant before = link.seat.arrivals.answered_at();
+    note_packet(now, link, sequence, echo);
+    const Instant answered_at = link.seat.arrivals.answered_at();
+    if (answered_at != before) playout_.shift().on_round_trip(now, now - answered_at);
+  }
+
   void on_notice(Instant now, Link& link, const wire::Notice& notice) {
     const bool is_newest = notice.sequence >= link.seat.notice.sequence;
-    note_packet(now, link, notice.sequence, notice.echo);
+    on_packet(now, link, notice.sequence, notice.echo);
     if (notice.sequence > link.seat.notice.sequence &&
         notice.source_now + kClockStep < link.seat.notice.source_now)
       playout_.on_clock_step(now, notice.epoch, notice.source_now);
     links_.on_notice(now, link, notice);
     if (link.state != Link::State::kSeated) return;
     link.seat.arrivals.add(now, notice.sequence);
+    // No frame is owed, so their absence is no stall.
+    if (playout_.is_sound_only() && !notice.starved) {
+      link.seat.fed_at = now;
+      link.seat.on_passage(now);
+    }
 
     if (is_newest && !notice.starved) playout_.on_notice(now, notice, link.carrier);
     if (notice.starved) playout_.on_starved(now);
@@ -185,7 +201,8 @@ class Viewer::Core {
 
   void on_piece(Instant now, Link& link, const wire::Piece& piece) {
     if (link.state != Link::State::kSeated) return;
-    note_packet(now, link, piece.sequence, piece.echo);
+    on_packet(now, link, piece.sequence, piece.echo);
+    playout_.shift().on_piece(now, piece.data.size(), link.carrier);
     link.seat.arrivals.add(now, piece.sequence);
     if (piece.data.size() > kLargePieceBytes) link.seat.on_passage(now);
     record_first_piece(link, piece.frame);
@@ -315,7 +332,7 @@ class Viewer::Core {
   [[nodiscard]] ViewerState state(Instant now) const {
     if (is_ended_) return ViewerState::kEnded;
     const Link* link = links_.feeder();
-    const bool has_watched = playout_.counts().displayed > 0;
+    const bool has_watched = playout_.counts().displayed > 0 || playout_.counts().live_at != kLongAgo;
     if (link == nullptr && links_.refusal()) {
       return links_.refusal() == RefusalReason::kVersion ? ViewerState::kOutdated : ViewerState::kRefused;
     }
@@ -328,10 +345,13 @@ class Viewer::Core {
         return has_watched ? ViewerState::kSourceDisconnected : ViewerState::kNotStarted;
       }
     }
+    if (playout_.is_sound_only() && now - playout_.counts().live_at < kStalePicture)
+      return ViewerState::kLive;
     if (links_.is_stranded()) return ViewerState::kStranded;
     if (link != nullptr && link->seat.notice.too_slow && now - link->heard_at < kStalePicture)
       return ViewerState::kTooSlow;
-    if (is_fresh && playout_.counts().delay < 2 * kStalePicture) return ViewerState::kLive;
+    if (is_fresh && playout_.counts().delay < 2 * kStalePicture + playout_.shift().value())
+      return ViewerState::kLive;
     return has_watched && !is_fresh ? ViewerState::kReconnecting : ViewerState::kJoining;
   }
 
@@ -375,6 +395,10 @@ Instant Viewer::poll(Instant now) {
 
 void Viewer::set_visible(bool visible) {
   core_->playout().set_visible(visible);
+}
+
+void Viewer::set_sound_only(bool sound_only) {
+  core_->playout().set_sound_only(sound_only);
 }
 
 void Viewer::add_contacts(const std::vector<std::string>& contacts) {

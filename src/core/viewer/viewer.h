@@ -50,6 +50,7 @@ struct ViewerStatus {
   Carrier carrier{};
   Duration round_trip{};
   Duration delay{};
+  Duration shift{};  // by which it watches late, on a link that cannot be live
   double loss = 0;
   std::uint64_t frames_verified = 0;
   std::uint64_t frames_displayed = 0;
@@ -76,6 +77,8 @@ class Viewer {
 
   // A hidden viewer goes on confirming and decoding what later frames need, and displays nothing.
   void set_visible(bool visible);
+  // It keeps its seat, gives up its picture and is sent no frame. The picture comes back by a key.
+  void set_sound_only(bool sound_only);
   // More relays to try, from a fresh call of the join endpoint.
   void add_contacts(const std::vector<std::string>& contacts);
   // A relay has just answered the page, so the viewer's own network works, though no dial may have.

@@ -31,6 +31,8 @@ struct ViewerReport {
   bool wants_offers = false;
   bool asks_for_key = false;  // to pay for this tenure
   bool holds_key = false;     // it has a whole key, and waits for a former counter to let it go
+  Duration shift{};           // it plays this long after a frame could first arrive; zero if it is live
+  bool sound_only = false;
 
   static void fields(auto& io, auto& self) {
     io.number(self.number);
@@ -54,6 +56,8 @@ struct ViewerReport {
     io.flags(self.settled, self.member, self.wants_offers, self.asks_for_key, self.holds_key);
     io.tagged(60, self.begun_key);
     io.tagged(61, self.key_blocks);
+    io.tagged(62, self.shift);
+    io.tagged(63, self.sound_only);
   }
 };
 

@@ -82,16 +82,44 @@ TEST(Sound, StaysWithAPictureThatIsOver600MillisecondsBehind) {
   EXPECT_EQ(run.report.all.sound.holes_per_min, 0);
 }
 
-TEST(Sound, IsNeverFarAheadOfAPictureThatCannotKeepUp) {
-  const SimulatedRun run =
-      run_with_sound(R"("duration_s": 60, "links": {"plain": {"covered": false, "rtt_ms": 600}})");
+class SoundOnALongLink : public testing::TestWithParam<int> {};
+
+TEST_P(SoundOnALongLink, StaysWithAWholePicture) {
+  const SimulatedRun run = run_with_sound(fmt::format(
+      R"("duration_s": 60, "links": {{"plain": {{"covered": false, "rtt_ms": {}}}}})", GetParam()));
   EXPECT_EQ(run.failures(), "");
-  EXPECT_LT(run.report.all.sound.skew_ms.p99.value_or(1e9), 2500);
+  EXPECT_LT(run.report.all.sound.skew_ms.p90.value_or(1e9), 80);
+  // The sound waits once, if it began before the link was known to be long.
+  EXPECT_LT(run.report.all.sound.holes_per_min.value_or(1e9), 1.2);
+  EXPECT_LT(run.report.all.sound.skew_ms.p99.value_or(1e9), 200);
+  EXPECT_GT(run.report.all.fps_min, 28);
+  EXPECT_LT(run.report.all.age_ms.p99.value_or(1e9), 9 * GetParam());
 }
 
-TEST(Sound, StaysWithThePictureOnAVeryLongLink) {
-  const KnownIssue issue("slide-show-on-a-long-link", "skew_ms");
-  const SimulatedRun run = run_with_sound(R"("links": {"plain": {"covered": false, "rtt_ms": 600}})");
+INSTANTIATE_TEST_SUITE_P(RoundTrips, SoundOnALongLink, testing::Values(300, 400, 600));
+
+// Each slide takes a link of 1 Mbit/s nearly 2 s.
+SimulatedRun run_on_thin_link(int change_bytes) {
+  return SimulatedRun(small_scenario(fmt::format(R"({{"duration_s": 70,
+      "stream": {{"sound": true, "key_bytes": 200000,
+                  "kinds": {{"work": {{"change_bytes": {}, "carry": 1}}, "flip": {{"change_bytes": 200000, "carry": 1}}}},
+                  "phases": [{{"kind": "work", "frames": 200}}, {{"kind": "flip", "frames": 1}}]}},
+      "links": {{"plain": {{"covered": false, "rtt_ms": 80, "down": {{"mbps": 1}}}}}}}})",
+                                                 change_bytes)));
+}
+
+TEST(Sound, WaitsForSlidesOnAThinLink) {
+  const SimulatedRun run = run_on_thin_link(100);
+  EXPECT_EQ(run.failures(), "");
+  // The last hundredths are from before the link was known to be thin.
+  EXPECT_LT(run.report.all.sound.skew_ms.p90.value_or(1e9), 80);
+  EXPECT_GT(run.report.all.fps_min, 26);
+  EXPECT_LT(run.report.all.age_ms.p99.value_or(1e9), 6000);
+}
+
+TEST(Sound, StaysWithThePictureOnALinkThatIsTooThinForTheSpine) {
+  const KnownIssue issue("slide-show-on-a-thin-link", "skew_ms");
+  const SimulatedRun run = run_on_thin_link(8000);
   EXPECT_LT(run.report.all.sound.skew_ms.p90.value_or(0), 80);
 }
 

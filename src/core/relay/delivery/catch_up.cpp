@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "core/fleet/key_vote.h"
+
 namespace holdfast::inline core {
 namespace {
 
@@ -26,6 +28,13 @@ bool stands_in(const FeedView& view, RecoveryCase known) {
 bool is_outrun(const FeedView& view) {
   const Path& path = view.sender.path();
   return path.is_measured() && path.least_round_trip_ever() > view.spine_period() * 3 / 4;
+}
+
+// Its spine loses ground with every step, and its link has room for every key. Each key then starts a run of
+// steps, and the runs overlap, so that together they bring a viewer who watches late every frame.
+bool is_only_outrun(const FeedView& view, const RecoveryCase& known) {
+  return is_outrun(view) && view.gate.report().settled && replay_load(known) >= 1 &&
+         known.cached_key.bytes < known.bytes_per_second * to_seconds(kKeySpacing) / 2;
 }
 
 }  // namespace
@@ -58,7 +67,8 @@ void CatchUp::recover(const FeedView& view, bool can_replay) {
   if (has_picture && behind == Duration{} && !has_just_begun_key) return;
 
   RecoveryCase known = recovery_case(view, behind, can_replay);
-  wants_.faster_link = behind > 1500ms && replay_load(known) >= 1;
+  wants_.faster_link =
+      behind > std::max<Duration>(1500ms, view.gate.report().shift) && replay_load(known) >= 1;
   // One joiner is seldom alone, so the next key is asked for before this one is too old to use.
   wants_.new_key = has_just_begun_key && known.cached_key.age > kAgingKey;
   // A link that is too thin would only fall further behind by a key, so it makes do with those that others
@@ -71,7 +81,13 @@ void CatchUp::recover(const FeedView& view, bool can_replay) {
                           time_to_live(known, Remedy::kReplay).value_or(Duration::max()) > kLongestReplay &&
                           known.may_use_next_key && !known.may_use_cached_key;
   if (!is_present(view)) return;
-  switch (choose_remedy(known)) {
+  const bool rides_keys =
+      view.is_shifted() && can_replay && behind > known.round_trip && is_only_outrun(view, known);
+  wants_.new_key = wants_.new_key || rides_keys;
+  const bool takes_key = rides_keys && cache.newest_key_id() > view.position &&
+                         !view.gate.report().holds_key &&
+                         keys_.may_start(view.now, KeyDelivery::Purpose::kPicture);
+  switch (takes_key ? Remedy::kCachedKey : choose_remedy(known)) {
     case Remedy::kReplay:
       break;
     case Remedy::kAnchor:

@@ -32,6 +32,14 @@ bool can_decode(const wire::ViewerReport& viewer, const FrameHeader& inner) {
   return fps > before && turn * (fps - before) % (before + 1) < fps - before;
 }
 
+// A key or an anchor has taken a viewer who watches late past this spine frame, which it can still show.
+bool fills_hole(const FeedView& view, const FrameHeader& spine) {
+  const wire::ViewerReport& report = view.gate.report();
+  return view.is_shifted() && spine.id > report.decoded && !is_key(spine.kind) &&
+         term_of(spine.id) == term_of(view.position) &&
+         view.source_now - spine.captured < std::min(report.shift, FrameCache::kInnerKept);
+}
+
 }  // namespace
 
 void Feed::plan(Instant now, const Stream& stream, Attendee& attendee, Sender& sender) {
@@ -45,6 +53,12 @@ void Feed::plan(Instant now, const Stream& stream, Attendee& attendee, Sender& s
                       .sender = sender,
                       .position = position};
   is_held_by_gate_ = false;
+  sender.set_shifted(view.is_shifted());
+  if (gate.report().sound_only) {
+    sender.cancel_if([](const Transfer& /*transfer*/) { return true; });
+    catch_up_.give_up();
+    return;
+  }
   // What it needs is decided afresh once it answers again, or once the leader has reached a term that it can
   // follow.
   if (is_out_of_touch(view) ||
@@ -66,6 +80,7 @@ void Feed::plan(Instant now, const Stream& stream, Attendee& attendee, Sender& s
   if (yields_to_key && now >= replay_held_until_) replay_held_until_ = now + kSpineRetry;
   is_held_by_gate_ = can_replay && sender.path().least_round_trip() > kFarRoundTrip && !is_too_slow() &&
                      stream.cache.spine_trail(position, view.source_now) > 2 * sender.path().round_trip();
+  if (view.is_shifted()) fill_in_spine(view);
   add_inner_frames(view);
   catch_up_.plan(view, can_replay);
 }
@@ -85,7 +100,8 @@ void Feed::cancel_useless(const FeedView& view) {
              (frame.id < view.gate.report().confirmed.newest && is_expired(view, frame));
     }
     if (transfer.is_delivered()) spine_held_until_ = view.now + kSpineRetry;
-    return frame.id <= view.position || transfer.is_delivered();
+    const bool is_passed = frame.id <= view.position && !fills_hole(view, frame);
+    return is_passed || transfer.is_delivered();
   });
 }
 
@@ -129,19 +145,34 @@ bool Feed::leads_to_live(const FeedView& view, const FrameHeader& step) const {
   return age <= (step.id < view.stream.cache.chain_from() ? wire::kAlwaysReplayed : kFarthestReplay);
 }
 
-void Feed::add_inner_frames(const FeedView& view) {
-  const auto& inner = view.stream.cache.inner();
-
-  for (const SharedFrame& frame : std::views::reverse(inner)) {
+void Feed::fill_in_spine(const FeedView& view) const {
+  if (view.now < spine_held_until_) return;
+  for (const SharedFrame& frame : view.stream.cache.spine()) {
     const FrameHeader& header = frame->header();
-    if (header.id <= view.gate.report().decoded || view.position == FrameId{}) break;
-    if (view.gate.holds(header.epoch, header.id) || view.sender.find(frame->tag()) != nullptr) continue;
-    if (awaits_next_frame(view, header)) continue;
-    const std::optional<Clearance> clearance = view.gate.clear(frame);
-    if (clearance && header.level <= view.stream.deepest_level && can_decode(view.gate.report(), header) &&
-        !is_expired(view, header) && has_time_for(view, *frame))
-      view.sender.start(*clearance);
+    if (header.id >= view.position) break;
+    if (!fills_hole(view, header) || view.gate.holds(header.epoch, header.id) ||
+        view.sender.find(frame->tag()) != nullptr)
+      continue;
+    if (const std::optional<Clearance> clearance = view.gate.clear(frame)) view.sender.start(*clearance);
   }
+}
+
+void Feed::add_inner_frames(const FeedView& view) {
+  if (view.position == FrameId{}) return;
+  for (const SharedFrame& frame : std::views::reverse(view.stream.cache.inner())) {
+    if (frame->header().id <= view.gate.report().decoded) break;
+    offer_inner(view, frame);
+  }
+}
+
+void Feed::offer_inner(const FeedView& view, const SharedFrame& frame) {
+  const FrameHeader& header = frame->header();
+  if (view.gate.holds(header.epoch, header.id) || view.sender.find(frame->tag()) != nullptr) return;
+  if (awaits_next_frame(view, header)) return;
+  const std::optional<Clearance> clearance = view.gate.clear(frame);
+  if (clearance && header.level <= view.stream.deepest_level && can_decode(view.gate.report(), header) &&
+      !is_expired(view, header) && has_time_for(view, *frame))
+    view.sender.start(*clearance);
 }
 
 // Nothing is predicted from a leaf, and the next frame does not wait for it, so the two can share a batch.
@@ -155,7 +186,8 @@ bool Feed::awaits_next_frame(const FeedView& view, const FrameHeader& inner) {
 
 bool Feed::has_time_for(const FeedView& view, const CutFrame& inner) {
   const Duration sending = from_seconds(inner.bytes() / view.sender.bytes_per_second());
-  const bool holds_up_spine = view.stream.cache.newest_spine() > view.position && sending > kLongestSpineWait;
+  const bool holds_up_spine =
+      !view.is_shifted() && view.stream.cache.newest_spine() > view.position && sending > kLongestSpineWait;
   return !holds_up_spine && (view.sender.backlog() + sending) * inner.header().level <= kLongestBacklog;
 }
 
@@ -171,6 +203,7 @@ bool Feed::is_out_of_touch(const FeedView& view) {
 }
 
 Duration Feed::inner_life(const FeedView& view) {
+  if (view.is_shifted()) return view.gate.report().shift;
   return view.stream.stream_status.playout + 160ms + 2 * view.sender.path().least_round_trip();
 }
 

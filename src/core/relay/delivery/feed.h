@@ -29,7 +29,9 @@ class Feed {
   bool continue_spine(const FeedView& view) const;
   static double need_for(const FeedView& view, const CutFrame& spine);
   [[nodiscard]] bool leads_to_live(const FeedView& view, const FrameHeader& step) const;
+  void fill_in_spine(const FeedView& view) const;
   static void add_inner_frames(const FeedView& view);
+  static void offer_inner(const FeedView& view, const SharedFrame& frame);
   static bool awaits_next_frame(const FeedView& view, const FrameHeader& inner);
   static bool has_time_for(const FeedView& view, const CutFrame& inner);
   static bool is_out_of_touch(const FeedView& view);

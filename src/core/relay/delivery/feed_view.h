@@ -16,6 +16,7 @@ struct FeedView {
   Sender& sender;
   FrameId position;  // its newest spine frame, or zero if it has no picture
 
+  [[nodiscard]] bool is_shifted() const { return gate.report().shift > Duration{}; }
   [[nodiscard]] Duration spine_period() const {
     return std::max<Duration>(stream.stream_status.spine_period, 1ms);
   }

@@ -1,5 +1,7 @@
 #include "core/viewer/playout/playout.h"
 
+#include <utility>
+
 namespace holdfast::inline core {
 namespace {
 
@@ -8,6 +10,7 @@ constexpr Duration kLiveAge = 900ms;  // its clock may be behind by the way from
 constexpr Duration kAgeError = 500ms;
 constexpr Duration kLongestBacklog = 5s;
 constexpr std::size_t kMaxQueued = 160;
+constexpr Duration kShortestFrameInterval = 16ms;
 
 }  // namespace
 
@@ -24,6 +27,17 @@ void Playout::on_notice(Instant now, const wire::Notice& notice, Carrier carrier
     presenter_.on_notice(now, notice, carrier);
 }
 
+void Playout::on_served(Instant now) {
+  presenter_.absence().on_served(now);
+  if (is_sound_only_) counts_.live_at = now;
+}
+
+void Playout::set_sound_only(bool sound_only) {
+  if (std::exchange(is_sound_only_, sound_only) || !sound_only) return;
+  withdraw();
+  presenter_.on_woken();
+}
+
 // The terms of two epochs do not compare. A run's first frame can come long after its term, so only a run
 // that began after this one was seen is surely later.
 Term Playout::least_term(Instant now, Epoch epoch, SourceTime source_now) const {
@@ -38,12 +52,14 @@ bool Playout::accept(Instant now, Frame frame, RelayId from) {
   using enum ReferenceStore::Outcome;
   const FrameHeader header = frame.header();
   const Run before = store_.run();
+  const std::size_t bytes = frame.sealed().size();
+  store_.set_filling_in(presenter_.is_shifted());
   const ReferenceStore::Outcome outcome = store_.accept(std::move(frame), from);
   if (outcome == kRejected) return false;
   if (store_.run() != before) run_seen_at_ = now;
   ++counts_.verified;
   if (is_key(header.kind)) ++counts_.keys;
-  if (outcome != kVerified) presenter_.on_arrival(now, header);
+  if (outcome != kVerified) presenter_.on_arrival(now, header, bytes);
   return true;
 }
 
@@ -54,12 +70,14 @@ SoundBuffer::Point Playout::sound_point(Instant now) const {
 void Playout::poll(Instant now) {
   sound_.poll(now, sound_point(now));
   using enum Presenter::Action;
+  longest_shift_ = std::max(longest_shift_, shift().value());
   // Past the cap, the decoder has stopped for good.
-  if (store_.queue().size() > kMaxQueued) withdraw();
+  if (store_.queue().size() > kMaxQueued + static_cast<std::size_t>(longest_shift_ / kShortestFrameInterval))
+    withdraw();
   // One that cannot keep up with the spine would fall ever further behind.
   if (pace_.is_slowest() && !store_.queue().empty() &&
       store_.queue().back().frame.header().captured - store_.queue().front().frame.header().captured >
-          kLongestBacklog) {
+          kLongestBacklog + shift().value()) {
     withdraw();
   }
   while (picture_deadline(now) <= now) {
@@ -133,6 +151,8 @@ void Playout::describe(wire::ViewerReport& report) const {
   report.decode_fps = pace_.fps();
   report.sound = sound_.held();
   report.freezes = counts_.freezes;
+  report.shift = shift().value();
+  report.sound_only = is_sound_only_;
 }
 
 }  // namespace holdfast::inline core

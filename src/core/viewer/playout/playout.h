@@ -17,7 +17,7 @@ class Playout {
     std::uint32_t freezes = 0;
     Duration longest_gap{};
     Duration delay{};
-    Instant live_at = kLongAgo;  // when it last showed a picture that was under a second old
+    Instant live_at = kLongAgo;  // when it last had what it wants, under a second later than it meant to
   };
 
   // Each decode is ordered up to `decode_time` before its picture is to be shown.
@@ -27,7 +27,7 @@ class Playout {
   void on_clock_step(Instant now, Epoch epoch, SourceTime reading) {
     presenter_.on_clock_step(now, epoch, reading);
   }
-  [[nodiscard]] bool wants(const wire::FrameTag& tag) const { return store_.wants(tag); }
+  [[nodiscard]] bool wants(const wire::FrameTag& tag) const { return !is_sound_only_ && store_.wants(tag); }
   // The lowest term of that epoch whose run began after the one that it is in. `source_now` is by that
   // epoch's clock.
   [[nodiscard]] Term least_term(Instant now, Epoch epoch, SourceTime source_now) const;
@@ -38,12 +38,13 @@ class Playout {
   void on_spine_piece(double still_to_come) { presenter_.on_spine_piece(still_to_come); }
   void withdraw() { store_.withdraw(); }
   void set_asked_at(Instant at, bool holds_refusal) { presenter_.absence().on_asked(at, holds_refusal); }
-  void on_served(Instant now) { presenter_.absence().on_served(now); }
+  void on_served(Instant now);
   void on_slept(Duration span) { presenter_.absence().on_slept(span); }
   void on_key_piece(Instant now) { presenter_.absence().on_key_piece(now); }
   void on_answered(Instant now) { presenter_.absence().on_answered(now); }
   void on_starved(Instant now) { presenter_.absence().on_starved(now); }
   void set_visible(bool visible) { presenter_.set_visible(visible); }
+  void set_sound_only(bool sound_only);
   void on_woken() { presenter_.on_woken(); }
 
   void poll(Instant now);
@@ -59,8 +60,14 @@ class Playout {
   }
   [[nodiscard]] Epoch epoch() const { return store_.run().epoch; }
   [[nodiscard]] const Counts& counts() const { return counts_; }
-  [[nodiscard]] bool is_visible() const { return presenter_.is_visible(); }
-  [[nodiscard]] Instant last_displayed_at() const { return presenter_.displayed_at(); }
+  [[nodiscard]] bool is_visible() const { return presenter_.is_visible() && !is_sound_only_; }
+  [[nodiscard]] bool is_sound_only() const { return is_sound_only_; }
+  [[nodiscard]] TimeShift& shift() { return presenter_.shift(); }
+  [[nodiscard]] const TimeShift& shift() const { return presenter_.shift(); }
+  // One who only listens lacks no picture while its relay has the stream.
+  [[nodiscard]] Instant last_displayed_at() const {
+    return std::max(presenter_.displayed_at(), counts_.live_at);
+  }
   [[nodiscard]] std::uint32_t withdrawals() const { return store_.confirmed().withdrawals; }
 
  private:
@@ -79,6 +86,8 @@ class Playout {
   Instant run_seen_at_;  // when it confirmed the first frame of the run that it is in
   SoundBuffer sound_{host_};
   Counts counts_;
+  Duration longest_shift_{};
+  bool is_sound_only_ = false;
 };
 
 }  // namespace holdfast::inline core

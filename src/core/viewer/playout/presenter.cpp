@@ -37,10 +37,11 @@ void Presenter::on_clock_step(Instant now, Epoch epoch, SourceTime reading) {
   clock_.observe(now, reading);
 }
 
-void Presenter::on_arrival(Instant now, const FrameHeader& header) {
+void Presenter::on_arrival(Instant now, const FrameHeader& header, std::size_t bytes) {
   if (header.epoch != clock_epoch_) set_clock(now, header.epoch, header.captured);
   newest_captured_ = std::max(newest_captured_, header.captured);
   if (store_.queue().size() == 1) resumed_at_ = now;
+  if (header.id == store_.newest_spine()) shift_.on_step(now, bytes, lateness(now, header));
   if (!is_replayed(now, header)) delay_.on_arrival(lateness(now, header));
 }
 
@@ -58,6 +59,8 @@ void Presenter::set_visible(bool visible) {
 }
 
 Instant Presenter::due_at(Instant now) const {
+  // Seconds of frames are in hand, and one that went early would shut out those still to come before it.
+  if (is_shifted()) return std::max(now + delay() - lateness(now, first()), displayed_at_ + kRefreshInterval);
   if (const std::optional<Instant> at = restart_at(now)) return *at;
   // A link that carries few frames has longer holes to cover.
   const Duration longest = std::clamp(2 * usual_gap_, kLongestGap, kFreeze);
@@ -91,7 +94,7 @@ std::optional<Instant> Presenter::restart_at(Instant now) const {
 Presenter::Action Presenter::action(Instant now, bool may_never_catch_up) const {
   const auto& queue = store_.queue();
   const auto not_due = std::ranges::find_if(queue, [&](const ReferenceStore::Queued& each) {
-    return lateness(now, each.frame.header()) < delay_.value();
+    return lateness(now, each.frame.header()) < delay();
   });
   // A replay keeps only the frames that it needs to last through a burst of loss, and passes over none of
   // those.
@@ -118,7 +121,7 @@ bool Presenter::is_unseen(Instant now) const {
   const Duration oldest = displayed_ == FrameId{}
                               ? wire::kOldestKey + absence_.key_time() + delay_.round_trip() + kFreeze
                               : wire::kAlwaysReplayed * 2 / 3;
-  return absence_.state(now) == Absence::State::kDark && lateness(now, first()) > oldest;
+  return absence_.state(now) == Absence::State::kDark && lateness(now, first()) > oldest + shift_.value();
 }
 
 Duration Presenter::overdue(Instant now) const {
@@ -127,7 +130,7 @@ Duration Presenter::overdue(Instant now) const {
 
 // The viewer is catching up, and the frame is not merely late.
 bool Presenter::is_replayed(Instant now, const FrameHeader& header) const {
-  return lateness(now, header) > delay_.value() + 300ms;
+  return lateness(now, header) > delay() + 300ms;
 }
 
 Duration Presenter::age(Instant now, const FrameHeader& header) const {

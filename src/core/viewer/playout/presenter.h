@@ -6,6 +6,7 @@
 #include "core/viewer/playout/absence.h"
 #include "core/viewer/playout/playout_delay.h"
 #include "core/viewer/playout/reference_store.h"
+#include "core/viewer/playout/time_shift.h"
 #include "core/wire/viewer_messages.h"
 
 namespace holdfast::inline core {
@@ -27,13 +28,16 @@ class Presenter {
 
   void on_notice(Instant now, const wire::Notice& notice, Carrier carrier);
   void on_clock_step(Instant now, Epoch epoch, SourceTime reading);
-  void on_arrival(Instant now, const FrameHeader& header);
+  void on_arrival(Instant now, const FrameHeader& header, std::size_t bytes);
   // Its frame lacks that many pieces for each that has come.
   void on_spine_piece(double still_to_come) { still_to_come_ = still_to_come; }
   // Returns the gap that this ends, unless the page was hidden or asleep in it.
   std::optional<Duration> on_displayed(Instant at, const FrameHeader& header);
   [[nodiscard]] Absence& absence() { return absence_; }
   [[nodiscard]] const Absence& absence() const { return absence_; }
+  [[nodiscard]] TimeShift& shift() { return shift_; }
+  [[nodiscard]] const TimeShift& shift() const { return shift_; }
+  [[nodiscard]] bool is_shifted() const { return shift_.value() > Duration{}; }
   void set_visible(bool visible);
   [[nodiscard]] bool is_visible() const { return visible_; }
   void on_woken() { gap_counts_ = false; }
@@ -45,7 +49,7 @@ class Presenter {
 
   // The playout point is `delay` behind the source's clock.
   [[nodiscard]] SourceTime source_now(Instant now) const { return clock_.at(now); }
-  [[nodiscard]] Duration delay() const { return delay_.value(); }
+  [[nodiscard]] Duration delay() const { return is_shifted() ? shift_.value() : delay_.value(); }
   // An estimate of the time since its capture.
   [[nodiscard]] Duration age(Instant now, const FrameHeader& header) const;
   // How much later than usual the frame after the newest is.
@@ -65,6 +69,7 @@ class Presenter {
   Epoch clock_epoch_{};
   SourceClock clock_;
   PlayoutDelay delay_;
+  TimeShift shift_;
   SourceTime newest_captured_{};
   Instant resumed_at_ = kLongAgo;  // when a frame last came with none in hand
   Instant welcomed_at_ = kNever;

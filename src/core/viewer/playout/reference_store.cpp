@@ -17,7 +17,7 @@ ReferenceStore::Outcome ReferenceStore::accept(Frame frame, RelayId from) {
   const FrameHeader& header = frame.header();
   if (is_key(header.kind)) return accept_key(std::move(frame), from);
   if (header.epoch != confirmed_.epoch || !is_awaited(header.id) ||
-      (header.on_spine() && header.id < newest_spine_)) {
+      (header.on_spine() && header.id < newest_spine_ && !fills_in_)) {
     return Outcome::kRejected;
   }
   if (!holds_reference_of(header)) {
@@ -42,7 +42,8 @@ ReferenceStore::Outcome ReferenceStore::accept_key(Frame frame, RelayId from) {
     record_confirmation(frame);
     return Outcome::kVerified;
   }
-  if (header.kind == FrameKind::kJoinKey) forget_pictures();
+  const bool goes_on = fills_in_ && term_of(header.id) == term_of(newest_spine_);
+  if (header.kind == FrameKind::kJoinKey && !goes_on) forget_pictures();
   enqueue(std::move(frame), from);
   return Outcome::kQueued;
 }
@@ -75,7 +76,7 @@ void ReferenceStore::enqueue(Frame frame, RelayId from) {
   record_confirmation(frame);
   confirmed_.add(id);
   newest_term_ = std::max(newest_term_, term_of(id));
-  if (frame.header().on_spine()) newest_spine_ = id;
+  if (frame.header().on_spine()) newest_spine_ = std::max(newest_spine_, id);
   const auto later = std::find_if(queue_.begin(), queue_.end(),
                                   [&](const Queued& each) { return each.frame.header().id > id; });
   queue_.insert(later, {std::move(frame), from});

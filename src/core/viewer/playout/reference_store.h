@@ -29,6 +29,9 @@ class ReferenceStore {
 
   [[nodiscard]] bool wants(const wire::FrameTag& tag) const;
   Outcome accept(Frame frame, RelayId from);
+  // For a viewer who watches late. A key then replaces no frame that is still to be shown, and the spine
+  // before it may come after it.
+  void set_filling_in(bool fills_in) { fills_in_ = fills_in; }
   // Takes back every confirmation.
   void withdraw();
 
@@ -64,6 +67,7 @@ class ReferenceStore {
   FrameId newest_spine_{};
   FrameId decoded_{};
   std::uint64_t decoded_serial_ = 0;
+  bool fills_in_ = false;
 };
 
 }  // namespace holdfast::inline core

@@ -18,6 +18,9 @@ constexpr Duration kLongestWait = (wire::SoundHeld::kSpan - 2) * kAudioPacketTim
 constexpr Duration kLargestDrift = 200ms;
 // Concealment has faded to silence by then.
 constexpr int kMostConcealed = 6;
+// The host gets no packet sooner, so that the sound can still follow a change of the time shift.
+constexpr Duration kLongestNotice = 1s;
+constexpr std::size_t kMostWaiting = 30s / kAudioPacketTime;
 
 }  // namespace
 
@@ -28,6 +31,7 @@ void SoundBuffer::follow(Epoch epoch) {
   next_ = {};
   concealments_left_ = 0;
   held_ = {};
+  waiting_.clear();
   deadline_ = kNever;
 }
 
@@ -48,7 +52,7 @@ void SoundBuffer::poll(Instant now, const Point& point) {
   const Duration drift = origin_ - wanted_origin;
   const bool lacks_room = delay + drift < std::min(least, kLongestWait) - kLeastRoom;
   if (concealments_left_ == 0 || lacks_room || std::chrono::abs(drift) > kLargestDrift)
-    origin_ = wanted_origin;
+    move_origin(wanted_origin);
 
   while (true) {
     const SoundTrack::Entry* entry = track_.first_from(sound_number(next_));
@@ -63,6 +67,18 @@ void SoundBuffer::poll(Instant now, const Point& point) {
     concealments_left_ = conceals ? concealments_left_ - 1 : kMostConcealed;
   }
   held_ = track_.describe(now + notice - origin_);
+  release(now);
+}
+
+void SoundBuffer::move_origin(Instant origin) {
+  for (Waiting& packet : waiting_) packet.play_at += origin - origin_;
+  origin_ = origin;
+}
+
+void SoundBuffer::release(Instant now) {
+  for (; !waiting_.empty() && waiting_.front().play_at <= now + kLongestNotice; waiting_.pop_front())
+    play(now, waiting_.front().number, waiting_.front().opus, waiting_.front().play_at);
+  if (!waiting_.empty()) deadline_ = std::min(deadline_, waiting_.front().play_at - kLongestNotice);
 }
 
 void SoundBuffer::hand_over(Instant now, SourceTime captured, ByteView opus, Instant wanted_origin) {
@@ -71,9 +87,17 @@ void SoundBuffer::hand_over(Instant now, SourceTime captured, ByteView opus, Ins
   if (captured != next_ && sound_number(captured) == sound_number(next_)) origin_ -= captured - next_;
   next_ = captured + kAudioPacketTime;
   const Instant play_at = origin_ + captured;
+  if (waiting_.empty() && play_at <= now + kLongestNotice) {
+    play(now, sound_number(captured), opus, play_at);
+  } else if (waiting_.size() < kMostWaiting) {
+    waiting_.push_back({sound_number(captured), Bytes(opus.begin(), opus.end()), play_at});
+  }
+}
+
+void SoundBuffer::play(Instant now, std::uint32_t number, ByteView opus, Instant play_at) {
   if (play_at < now || play_at < played_at_ + kAudioPacketTime - kMostSoundStretch) return;
   played_at_ = play_at;
-  host_.play({.epoch = epoch_, .number = sound_number(captured), .opus = opus, .play_at = play_at});
+  host_.play({.epoch = epoch_, .number = number, .opus = opus, .play_at = play_at});
 }
 
 }  // namespace holdfast::inline core

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <deque>
+
 #include "core/repair/sound_track.h"
 #include "core/viewer/viewer_host.h"
 
@@ -29,7 +31,16 @@ class SoundBuffer {
   [[nodiscard]] const wire::SoundHeld& held() const { return held_; }
 
  private:
+  struct Waiting {
+    std::uint32_t number = 0;
+    Bytes opus;
+    Instant play_at;
+  };
+
   void follow(Epoch epoch);
+  void move_origin(Instant origin);
+  void release(Instant now);
+  void play(Instant now, std::uint32_t number, ByteView opus, Instant play_at);
   void hand_over(Instant now, SourceTime captured, ByteView opus, Instant wanted_origin);
 
   ViewerHost& host_;
@@ -42,6 +53,7 @@ class SoundBuffer {
   int concealments_left_ = 0;
   Instant deadline_ = kNever;
   wire::SoundHeld held_;
+  std::deque<Waiting> waiting_;  // in order, and too early for the host
 };
 
 }  // namespace holdfast::inline core
