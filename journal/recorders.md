@@ -62,6 +62,25 @@ No real power was cut. The test kills the process and cuts its file short within
 - A second reader found that an expiry spread like a deletion, so one wrong clock would have erased both archives. It also found that relays took the pass which a recorder gives for an expired link.
 - One run in ten of the full-disk test found the copy's process dead. A writer that cannot write a new file's head removes the file, and a reader that had just listed it failed. That cause was found by reading, since 78 further runs did not show it. A unit test did.
 
+## A recording's age
+
+`keep_days` compared today's date with the one on a recording's last entry. So a lecture that only a recorder with a slow clock had taken was too old for its twin to fetch, and was erased once that clock was set right.
+A fast clock erased all that a lone recorder had. Both were found by reading.
+
+| way | why not |
+|---|---|
+| date a recording by control's clock | a fleet of one lecture has none, and it leaves the fast clock |
+| note each step of the clock, and allow for it | a step across a restart looks like time switched off, and the twin sees no step at all |
+| count the age in each recording's note | a write for each recording, for good |
+| **count all ages by the steady clock, in one file each minute, and take the twin's if that is greater** | built |
+
+An age so counted is never too great. It is too small by the time for which all of the recording's recorders were down.
+
+## Revocations
+
+A recorder read them from the bulletin alone, so one that was cut off from control went on serving a revoked student. It now has the relays' `RevocationKeeper`, and asks them.
+The first try of its test failed by a mistake that showed a second hole: with an empty state folder the recorder knew of no relay, and after 2 s served everyone.
+
 ## `--save-stream`
 
 It shares only `Slots` with the archive's reader, and stays as it is. It writes each frame before that is sent, into a file or a pipe that FFmpeg reads, and needs no other host. A recorder does none of those.

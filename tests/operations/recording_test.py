@@ -73,8 +73,8 @@ class OnACampus(WithRecorders, PoolRig):
 
     def start_recorder(self, number, *arguments):
         address, listen = (f"127.0.0.1:{port}" for port in self.ports[number])
-        return self.serve("recorder", "--config", self.hosts_config, "--id", number, "--address", address,
-                          "--listen", listen, *arguments)
+        config = () if "--config" in arguments else ("--config", self.hosts_config)
+        return self.serve("recorder", *config, "--id", number, "--address", address, "--listen", listen, *arguments)
 
     def speak(self, lecture, size):
         return self.start("ffmpeg", "-v", "error", "-re", "-f", "lavfi", "-i", f"testsrc=size={size}:rate=30",
@@ -147,7 +147,8 @@ class OnACampus(WithRecorders, PoolRig):
             self.assertFalse(self.archive(number, unrecorded).exists())
         until("equal copies", lambda: len({self.recordings(each, ticket)[0]["seconds"] for each in self.ports}) == 1)
         self.check_serving(lecture, ticket, other_ticket)
-        self.check_a_wrong_clock(lecture, ticket)
+        self.check_a_wrong_keep_days(lecture, ticket)
+        self.check_revoking_with_no_control(ticket)
         self.check_deleting(lecture, ticket)
 
     def decode(self, folder):
@@ -190,7 +191,7 @@ class OnACampus(WithRecorders, PoolRig):
         self.assertEqual(fetch(self.site(2) + recording["url"] + "index.m3u8")[0], 403)
         self.assertEqual(fetch(folder + "index.m3u8")[0], 200)
 
-    def check_a_wrong_clock(self, lecture, ticket):
+    def check_a_wrong_keep_days(self, lecture, ticket):
         """To one recorder the recording seems too old for a while."""
         whole = contents(self.archive(2, lecture))
         self.kill(self.recorders[1])
@@ -201,6 +202,28 @@ class OnACampus(WithRecorders, PoolRig):
         self.kill(self.recorders[1])
         self.serve_recorder(1)
         until("its return", lambda: contents(self.archive(1, lecture)) == whole and self.recordings(1, ticket))
+
+    def check_revoking_with_no_control(self, ticket):
+        """One link is revoked while the recorder is down, and one after it is back. Only the relays can tell it."""
+        early, late = (self.holdfast("ticket", "--bare", "--stream", "physics", "--for", name).strip()
+                       for name in ("early", "late"))
+        cut_off = self.folder / "cut-off.toml"
+        cut_off.write_text(self.hosts_config.read_text().replace(f":{self.apis[0]}", f":{free_port()}"))
+        self.kill(self.recorders[2])
+        self.api("/revocations", {"students": ["early"]})
+        for relay in self.relays:
+            until("the relay's refusal", lambda: self.door(early, relay) == "revoked")
+        self.serve_recorder(2, "--config", cut_off)  # with an empty state folder, it knows of no relay
+        time.sleep(2.5)  # it has then given up waiting for them
+        self.assertEqual(fetch(f"{self.site(2)}/recordings?ticket={early}")[0], 503)
+        self.kill(self.recorders[2])
+        self.serve_recorder(2, "--config", cut_off, "--state-dir", f"{self.hosts_config}.state")
+        self.assertEqual(self.recordings(2, early), "revoked")
+        [recording] = self.recordings(2, late)
+        self.api("/revocations", {"students": ["late"]})
+        until("the revocation", lambda: self.recordings(2, late) == "revoked")
+        self.assertEqual(fetch(self.site(2) + recording["url"] + "index.m3u8")[0], 403)
+        self.assertEqual(len(self.recordings(2, ticket)), 1)
 
     def check_deleting(self, lecture, ticket):
         self.assertRegex(self.holdfast("recording", "list"), f"^{lecture} .* recorder-1,recorder-2  physics *\n$")

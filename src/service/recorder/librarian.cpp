@@ -2,7 +2,6 @@
 
 #include "core/wire/lecture_id.h"
 #include "service/server/log.h"
-#include "transport/net/clock.h"
 
 namespace holdfast::inline service {
 namespace {
@@ -21,6 +20,8 @@ Librarian::Report Librarian::tidy(const RecorderNews& news) {
       report.fault = std::string("It cannot keep its recordings: ") + error.what() + '.';
     }
   };
+  const Instant now = monotonic_now();
+  attempt([&] { library_->grow_older(now - std::exchange(tidied_at_, now)); });
   for (const RecordingNote& note : news.taped) {
     attempt([&] {
       if (std::filesystem::exists(library_->folder_of(note.lecture))) library_->adopt(note);

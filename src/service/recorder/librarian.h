@@ -4,6 +4,7 @@
 
 #include "service/recorder/copy_maker.h"
 #include "service/settings/recorder_settings.h"
+#include "transport/net/clock.h"
 
 namespace holdfast::inline service {
 
@@ -40,6 +41,7 @@ class Librarian {
   std::shared_ptr<Library> library_;
   std::filesystem::path program_;
   double keep_days_;
+  Instant tidied_at_ = monotonic_now();
   std::map<LectureId, CopyMaker> makers_;
   std::set<LectureId> cleared_;  // deleted, with all their copies
 };

@@ -19,6 +19,8 @@ using std::chrono::seconds;
 using Copy = RecordingNote::Copy;
 
 constexpr const char* kNoteFile = "recording.json";
+constexpr const char* kAgesFile = "ages";
+constexpr Duration kAgesPeriod = 1min;
 constexpr Duration kWrittenWithin = 3s;
 constexpr Duration kRestAfter = 1min;
 // A fifth of a second of sound or inner frames is not worth coding a lecture again.
@@ -41,6 +43,15 @@ std::size_t weight_of(const ArchiveEntry& entry) {
   const std::optional<Frame> frame = Frame::verify(entry.body);
   if (!frame || is_copy(frame->header().kind)) return 0;
   return frame->header().on_spine() ? kTrifle : 1;
+}
+
+// In seconds, by the names of the folders.
+std::map<std::string, std::int32_t> read_ages(const fs::path& file) {
+  std::map<std::string, std::int32_t> ages;
+  std::ifstream words(file);
+  std::string name;
+  for (std::int32_t age = 0; words >> name >> age;) ages[name] = age;
+  return ages;
 }
 
 int open_folder(const fs::path& folder) {
@@ -67,6 +78,7 @@ void Recording::publish() {
     std::tie(stored_.until, stored_.digest, stored_.bytes, stored_.seconds) =
         std::tie(note_.until, note_.digest, note_.bytes, note_.seconds);
   }
+  stored_.age = note_.age;  // the library stores that
   if (stored_ == note_) return;
   if (note_.has_ended && !note_.is_deleted) mark_archive_ended(folder_);
   const std::string text = write_notes({note_});
@@ -92,12 +104,19 @@ void Recording::learn(const RecordingNote& other) {
   const std::scoped_lock lock(mutex_);
   if (note_.is_deleted) return;
   note_.recorders.insert(other.recorders.begin(), other.recorders.end());
+  note_.age = std::max(note_.age, other.age);
   if (!note_.has_ended) {
     note_.title = other.title;
     if (fs::exists(folder_)) inventory();
     note_.has_ended = other.has_ended;
   }
   publish();
+}
+
+void Recording::grow_older(Duration by) {
+  const std::scoped_lock lock(mutex_);
+  if (note_.has_ended) note_.age += by;
+  published_.publish(note_);
 }
 
 void Recording::review() {
@@ -129,7 +148,8 @@ void Recording::erase(bool has_expired) {
            .until = note_.until,
            .has_ended = true,
            .is_deleted = true,
-           .has_expired = has_expired && !note_.is_deleted};
+           .has_expired = has_expired && !note_.is_deleted,
+           .age = note_.age};
   published_.publish(note_);
   inventory_.reset();
   filler_.reset();
@@ -197,11 +217,13 @@ std::size_t Recording::fill(ByteView answer) {
 Library::Library(fs::path folder) : folder_(std::move(folder)), lock_(open_folder(folder_)) {
   if (flock(lock_.get(), LOCK_EX | LOCK_NB) != 0)
     throw std::runtime_error("another recorder is running with " + folder_.string());
+  auto ages = read_ages(folder_ / kAgesFile);
   for (const fs::directory_entry& each : fs::directory_iterator(folder_)) {
     std::string text;
     if (!std::getline(std::ifstream(each.path() / kNoteFile), text, '\0')) continue;
     try {
-      const RecordingNote note = read_notes(text).at(0);
+      RecordingNote note = read_notes(text).at(0);
+      note.age = std::max<Duration>(note.age, seconds(ages[each.path().filename()]));
       if (each.path() != folder_of(note.lecture)) throw std::invalid_argument("its folder has another name");
       recordings_[note.lecture] = std::make_shared<Recording>(each.path(), note, true);
     } catch (const std::logic_error& error) {
@@ -249,6 +271,19 @@ std::shared_ptr<Recording> Library::adopt(const RecordingNote& other) {
   lock.unlock();
   recording->learn(other);
   return recording;
+}
+
+void Library::grow_older(Duration by) {
+  for (const std::shared_ptr<Recording>& recording : all()) recording->grow_older(by);
+  unstored_ += by;
+  if (unstored_ < kAgesPeriod) return;
+  unstored_ = {};
+  std::string text;
+  for (const std::shared_ptr<Recording>& recording : all()) {
+    const RecordingNote note = recording->note();
+    text += format_lecture_id(note.lecture) + ' ' + std::to_string(note.age / 1s) + '\n';
+  }
+  replace_file(folder_ / kAgesFile, Bytes(text.begin(), text.end()));
 }
 
 }  // namespace holdfast::inline service

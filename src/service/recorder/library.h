@@ -23,8 +23,10 @@ class Recording {
   [[nodiscard]] const std::filesystem::path& folder() const { return folder_; }
   [[nodiscard]] std::filesystem::path copy_folder(std::uint32_t number) const;
 
-  // Takes over who records it, its title and its end.
+  // Takes over who records it, its title, its end and its age.
   void learn(const RecordingNote& other);
+  // Only once it has ended.
+  void grow_older(Duration by);
   // Brings the note up to date with the archive.
   void review();
   void serve_copy(std::uint32_t number, RecordingNote::Copy state, std::uint32_t repairs_at_start);
@@ -70,10 +72,13 @@ class Library {
   [[nodiscard]] std::vector<RecordingNote> notes_of(const std::string& stream) const;
   // Makes it if need be, and has it learn from `other`.
   std::shared_ptr<Recording> adopt(const RecordingNote& other);
+  // For one thread alone. All the ages are stored in one file each minute, and it throws if that fails.
+  void grow_older(Duration by);
 
  private:
   const std::filesystem::path folder_;
   Descriptor lock_;
+  Duration unstored_{};
   mutable std::mutex mutex_;
   std::map<LectureId, std::shared_ptr<Recording>> recordings_;
 };

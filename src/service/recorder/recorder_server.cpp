@@ -19,7 +19,6 @@ namespace {
 // Relays go on for a second after a lecture's end, and may hear of it later.
 constexpr Duration kLinger = 3s;
 constexpr Duration kCallerMemory = 30s;
-constexpr Duration kLongestCatchUp = 2s;
 constexpr Duration kLastWrite = 3s;
 constexpr Duration kTidyPeriod = 500ms;
 constexpr Duration kTwinPeriod = 2s;
@@ -67,6 +66,7 @@ RecorderServer::RecorderServer(const RecorderSettings& settings, ServerClock& cl
       fleet_(basics_.loop(), offer_.address, settings.server.fleet_secret,
              [this](const Address& from, ByteView datagram) { on_datagram(from, datagram); }) {
   desk_.publish(std::make_shared<ReplayDesk>(settings, *library_));
+  revocations_.take(settings.access);
   raise_file_limit();
   if (settings.server.is_of_campus()) {
     control_.emplace(basics_.loop(), settings.server, offer_.id, [this] { follow_bulletin(); });
@@ -77,7 +77,6 @@ RecorderServer::RecorderServer(const RecorderSettings& settings, ServerClock& cl
         LectureKeeper::Hooks{
             [this](const Address& to, ByteView message) { send_in_session(*keeper_, to, {}, message); },
             [] { return std::vector<Address>(); }, [this] { follow_own_fleet(monotonic_now()); }});
-    bulletin_.publish(std::make_shared<Bulletin>());
     // A fleet that has lost all its state would otherwise give a new class the id of an old recording.
     LecturePlan next{.stream = settings.server.stream};
     for (const RecordingNote& note : library_->notes_of(next.stream)) {
@@ -117,12 +116,14 @@ void RecorderServer::start_side_threads(const std::filesystem::path& program, Re
                               load = std::move(reload)](bool is_asked) mutable -> Sequel {
                                try {
                                  if (is_asked) settings = load();
-                                 return
-                                     [this, is_asked, desk = std::make_shared<ReplayDesk>(settings, *library),
-                                      identity = load_identity(settings)] {
-                                       if (identity) students_->set_identity(identity);
-                                       if (is_asked) desk_.publish(desk);
-                                     };
+                                 return [this, is_asked, access = settings.access,
+                                         desk = std::make_shared<ReplayDesk>(settings, *library),
+                                         identity = load_identity(settings)] {
+                                   if (identity) students_->set_identity(identity);
+                                   if (!is_asked) return;
+                                   desk_.publish(desk);
+                                   revocations_.take(access);
+                                 };
                                } catch (const std::exception& error) {
                                  log_event(LogLevel::kError, "reload failed", {{"cause", error.what()}});
                                  return {};
@@ -142,6 +143,7 @@ RecorderServer::Tape& RecorderServer::tape_of(const RecordingNote& note) {
 
 void RecorderServer::follow_bulletin() {
   const Bulletin& bulletin = control_->bulletin();
+  revocations_.take(bulletin);
   for (auto& [id, tape] : tapes_) {
     // Of a lecture that goes on, it keeps nothing more once it has been told not to.
     tape.closes_at =
@@ -186,6 +188,7 @@ void RecorderServer::on_datagram(const Address& from, ByteView datagram) {
   const Instant now = monotonic_now();
   const std::optional<LectureDatagram> opened = LectureDatagram::open(datagram);
   if (!opened || (keeper_ && keeper_->sort(from, datagram).is_foreign)) return;
+  if (control_ && opened->lecture == LectureId{}) revocations_.on_message(now, from, opened->rest);
   if (keeper_ && callers_.insert_or_assign(from, now).second) follow_own_fleet(now);
   if (const auto found = tapes_.find(opened->lecture); found != tapes_.end()) {
     found->second.tap.on_message(now, from, opened->rest);
@@ -202,8 +205,6 @@ void RecorderServer::publish_news() {
       if (id.kind == HostKind::kRecorder)
         news.others.push_back({id.number, format_address(host.offer.address)});
     }
-    if (control_->is_current() || monotonic_now() - started_at_ > kLongestCatchUp)
-      bulletin_.publish(control_->share());
   } else {
     news.has_ended = [current = keeper_->plan().id](LectureId id) {
       return !are_of_one_stream(id, current) || id < current;
@@ -212,10 +213,13 @@ void RecorderServer::publish_news() {
   }
   std::erase_if(news.others, [this](const ListedRecorder& other) { return other.id == offer_.id.number; });
   news_->publish(std::move(news));
+  const bool knows_nobody = control_ && control_->bulletin().revision == 0;
+  if (!knows_nobody && !revocations_.is_behind(monotonic_now())) revoked_.publish(revocations_.all());
 }
 
 void RecorderServer::keep_house(Instant now) {
   if (keeper_) follow_own_fleet(now);
+  revocations_.keep_house(now, !control_ || control_->is_current());
   std::erase_if(tapes_, [now](const auto& each) {
     return now >= each.second.closes_at && each.second.spool.is_empty();
   });
@@ -257,10 +261,10 @@ void RecorderServer::keep_house(Instant now) {
 }
 
 HttpResponse RecorderServer::answer_student(const HttpRequest& request) const {
-  const std::shared_ptr<const Bulletin> bulletin = bulletin_.get();
-  if (!bulletin)
+  const std::shared_ptr<const Revocations> revoked = revoked_.get();
+  if (!revoked)
     return {.status = 503, .body = "starting\n", .headers = {{"Access-Control-Allow-Origin", "*"}}};
-  return desk_.get()->answer(std::chrono::floor<std::chrono::seconds>(basics_.clock().wall()), *bulletin,
+  return desk_.get()->answer(std::chrono::floor<std::chrono::seconds>(basics_.clock().wall()), *revoked,
                              request);
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "service/control_link/control_link.h"
+#include "service/control_link/revocation_keeper.h"
 #include "service/recorder/librarian.h"
 #include "service/recorder/replay_desk.h"
 #include "service/recorder/spool.h"
@@ -55,18 +56,18 @@ class RecorderServer {
   ServerBasics basics_;
   std::shared_ptr<Library> library_;
   FleetSocket fleet_;
+  RevocationKeeper revocations_{offer_.id, fleet_};
   std::map<LectureId, Tape> tapes_;
   std::optional<ControlLink> control_;
   std::optional<LectureKeeper> keeper_;  // with no campus
   std::map<Address, Instant> callers_;   // the same: when each relay was last heard
-  Instant started_at_ = monotonic_now();
   Librarian::Report shelves_;
   std::string fault_;
   std::uint64_t dropped_ = 0;
   std::uint64_t filled_ = 0;
   // For other threads.
   std::shared_ptr<Snapshot<RecorderNews>> news_ = std::make_shared<Snapshot<RecorderNews>>();
-  Snapshot<std::shared_ptr<const Bulletin>> bulletin_;  // none while it may lack a revocation
+  Snapshot<std::shared_ptr<const Revocations>> revoked_;  // null while it may lack one
   Snapshot<std::vector<Figure>> figures_;
   Snapshot<std::shared_ptr<const ReplayDesk>> desk_;
   std::shared_ptr<int> errands_ = std::make_shared<int>();  // each request that waits for the disk holds it

@@ -78,7 +78,8 @@ HttpResponse respond_with(const std::filesystem::path& path, const char* type, c
 
 }  // namespace
 
-HttpResponse ReplayDesk::answer(sys_seconds now, const Bulletin& bulletin, const HttpRequest& request) const {
+HttpResponse ReplayDesk::answer(sys_seconds now, const Revocations& revoked,
+                                const HttpRequest& request) const {
   HttpResponse response;
   if (request.method != "GET") {
     response = {.status = 405, .body = "only GET and HEAD are served\n", .headers = {{"Allow", "GET, HEAD"}}};
@@ -86,7 +87,7 @@ HttpResponse ReplayDesk::answer(sys_seconds now, const Bulletin& bulletin, const
     response = json_response(
         403, {{"error", "Without tickets, only pages of this machine may watch."}, {"code", "origin"}});
   } else {
-    response = request.path() == "/recordings" ? list(now, bulletin, request) : file(now, bulletin, request);
+    response = request.path() == "/recordings" ? list(now, revoked, request) : file(now, revoked, request);
   }
   response.headers.insert({{"Access-Control-Allow-Origin", "*"},
                            {"Cache-Control", "no-store"},
@@ -101,7 +102,7 @@ bool ReplayDesk::is_own_link(const VerifiedTicket& verified) const {
 
 // A link goes on playing what it let its holder watch. But on a campus one for a whole stream opens all of
 // the course's recordings, and so only while it is valid.
-ReplayDesk::Verdict ReplayDesk::verify(sys_seconds now, const Bulletin& bulletin, const std::string& text,
+ReplayDesk::Verdict ReplayDesk::verify(sys_seconds now, const Revocations& revoked, const std::string& text,
                                        const std::string& stream) const {
   if (!keys_.settings().asks_for_tickets()) return VerifiedTicket{{.is_pass = true}};
   Verdict verdict = keys_.verify(text, stream, {}, now);
@@ -112,12 +113,7 @@ ReplayDesk::Verdict ReplayDesk::verify(sys_seconds now, const Bulletin& bulletin
   }
   // A student may be revoked in one stream.
   if (verdict && stream.starts_with(kReplayOf)) verdict->ticket.stream = stream.substr(kReplayOf.size());
-  const auto is_in_file = [this](RevocationId id) {
-    return std::ranges::count(keys_.settings().revoked, raw(id), parse_hex_id) > 0;
-  };
-  if (verdict && (is_revoked(verdict->ticket, bulletin.revocations) ||
-                  std::ranges::any_of(ids_of(verdict->ticket), is_in_file)))
-    return tl::unexpected(TicketFault::kRevoked);
+  if (verdict && is_revoked(verdict->ticket, revoked)) return tl::unexpected(TicketFault::kRevoked);
   return verdict;
 }
 
@@ -134,10 +130,10 @@ std::string ReplayDesk::url_of(sys_seconds now, const RecordingNote& note,
          std::to_string(note.copy) + '/';
 }
 
-HttpResponse ReplayDesk::list(sys_seconds now, const Bulletin& bulletin, const HttpRequest& request) const {
+HttpResponse ReplayDesk::list(sys_seconds now, const Revocations& revoked, const HttpRequest& request) const {
   const std::string text = request.query("ticket");
   const std::string stream = server_.is_of_campus() ? claimed_stream(text).value_or("") : server_.stream;
-  const Verdict verdict = verify(now, bulletin, text, stream);
+  const Verdict verdict = verify(now, revoked, text, stream);
   if (!verdict) return refusal(verdict.error());
   const Ticket& ticket = verdict->ticket;
   const LectureId named{parse_hex_id(request.query("lecture")).value_or(0)};
@@ -159,7 +155,7 @@ HttpResponse ReplayDesk::list(sys_seconds now, const Bulletin& bulletin, const H
   return json_response(200, {{"recordings", recordings}});
 }
 
-HttpResponse ReplayDesk::file(sys_seconds now, const Bulletin& bulletin, const HttpRequest& request) const {
+HttpResponse ReplayDesk::file(sys_seconds now, const Revocations& revoked, const HttpRequest& request) const {
   std::array<std::string, 7> parts;
   std::istringstream path{std::string(request.path())};
   for (std::string& part : parts) std::getline(path, part, '/');
@@ -167,7 +163,7 @@ HttpResponse ReplayDesk::file(sys_seconds now, const Bulletin& bulletin, const H
   const std::shared_ptr<Recording> recording = library_.find(LectureId{parse_hex_id(lecture).value_or(0)});
   if (route != "replay" || !rest.empty() || !recording) return not_found();
   const RecordingNote note = recording->note();
-  const Verdict verdict = verify(now, bulletin, pass, std::string(kReplayOf) + note.stream);
+  const Verdict verdict = verify(now, revoked, pass, std::string(kReplayOf) + note.stream);
   if (!verdict) return refusal(verdict.error());
   if (keys_.settings().asks_for_tickets() &&
       (!verdict->ticket.is_pass || verdict->ticket.lecture != note.lecture))

@@ -14,18 +14,17 @@ class ReplayDesk {
   ReplayDesk(const RecorderSettings& settings, const Library& library)
       : server_(settings.server), keys_(settings.access, settings.server.fleet_secret), library_(library) {}
 
-  // With no campus the bulletin is an empty one.
-  [[nodiscard]] HttpResponse answer(sys_seconds now, const Bulletin& bulletin,
+  [[nodiscard]] HttpResponse answer(sys_seconds now, const Revocations& revoked,
                                     const HttpRequest& request) const;
 
  private:
   using Verdict = tl::expected<VerifiedTicket, TicketFault>;
 
-  [[nodiscard]] Verdict verify(sys_seconds now, const Bulletin& bulletin, const std::string& text,
+  [[nodiscard]] Verdict verify(sys_seconds now, const Revocations& revoked, const std::string& text,
                                const std::string& stream) const;
-  [[nodiscard]] HttpResponse list(sys_seconds now, const Bulletin& bulletin,
+  [[nodiscard]] HttpResponse list(sys_seconds now, const Revocations& revoked,
                                   const HttpRequest& request) const;
-  [[nodiscard]] HttpResponse file(sys_seconds now, const Bulletin& bulletin,
+  [[nodiscard]] HttpResponse file(sys_seconds now, const Revocations& revoked,
                                   const HttpRequest& request) const;
   [[nodiscard]] bool is_own_link(const VerifiedTicket& verified) const;
   [[nodiscard]] std::string url_of(sys_seconds now, const RecordingNote& note,

@@ -24,7 +24,8 @@ std::string write_notes(const std::vector<RecordingNote>& notes) {
                     {"bytes", note.bytes},
                     {"copy", note.copy},
                     {"copy_state", note.copy_state},
-                    {"seconds", note.seconds}});
+                    {"seconds", note.seconds},
+                    {"age", note.age / 1s}});
   }
   return list.dump(-1, ' ', false, json::error_handler_t::replace);
 }
@@ -51,7 +52,8 @@ std::vector<RecordingNote> read_notes(std::string_view text) try {
                        .bytes = number("bytes"),
                        .copy = static_cast<std::uint32_t>(number("copy")),
                        .copy_state = static_cast<RecordingNote::Copy>(number("copy_state")),
-                       .seconds = each.value("seconds", 0.0)};
+                       .seconds = each.value("seconds", 0.0),
+                       .age = time("age").time_since_epoch()};
     for (const json& recorder : each.value("recorders", json::array()))
       note.recorders.insert(static_cast<std::uint32_t>(recorder.get_ref<const std::uint64_t&>()));
     if (!are_of_one_stream(note.lecture, first_lecture_of(note.stream)))

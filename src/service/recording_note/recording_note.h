@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "core/base/ids.h"
+#include "core/base/time.h"
 
 namespace holdfast::inline service {
 
@@ -23,19 +24,22 @@ struct RecordingNote {
   std::chrono::sys_seconds until;
   bool has_ended = false;
   bool is_deleted = false;
-  bool has_expired = false;  // it was deleted by this recorder's own clock, which may be wrong
+  bool has_expired = false;  // it was deleted by this recorder's own keep_days, which may be wrong
   std::uint64_t digest = 0;  // the sum of its entries' identities
   std::uint64_t bytes = 0;
   // Of the copy that seeks:
   std::uint32_t copy = 0;  // the number of the one that is served, if any
   Copy copy_state{};
   double seconds = 0;
+  // For how long a recorder has run since its end. No date goes into that, since any clock may have been
+  // wrong.
+  Duration age{};
 
   friend bool operator==(const RecordingNote&, const RecordingNote&) = default;
 
-  // Since its end. Zero days are for good.
+  // Zero days are for good.
   [[nodiscard]] bool is_older_than(double days) const {
-    return has_ended && days > 0 && std::chrono::system_clock::now() - until > days * std::chrono::days(1);
+    return has_ended && days > 0 && age > days * std::chrono::days(1);
   }
 };
 

@@ -2,8 +2,8 @@
 
 #include "core/relay/admission/ledger.h"
 #include "service/control_link/control_link.h"
+#include "service/control_link/revocation_keeper.h"
 #include "service/relay_server/attendance_taker.h"
-#include "service/relay_server/revocation_keeper.h"
 #include "service/relay_server/served_stream.h"
 
 namespace holdfast::inline service {
@@ -45,7 +45,7 @@ class ServedStreams {
   std::map<LectureId, ServedStream> streams_;
   std::shared_ptr<RequestRouter> front_;
   Switchboard switchboard_;
-  RevocationKeeper revocations_{server_.id, server_.driver};
+  RevocationKeeper revocations_{host_of(server_.id), server_.driver};
   std::shared_ptr<Ledger> ledger_ = std::make_shared<Ledger>();
   Ledger::Account later_classes_{ledger_};
   std::uint64_t ended_caption_lines_ = 0;

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "core/wire/lecture_id.h"
+#include "service/recorder/librarian.h"
 
 namespace holdfast {
 namespace {
@@ -32,6 +33,11 @@ class TwoLibraries : public testing::Test {
     return filled;
   }
 
+  static bool keeps_for_a_week(Library& library) {
+    Librarian({&library, [](Library* /*borrowed*/) {}}, "/bin/true", 7).tidy({});
+    return !library.all().at(0)->note().is_deleted;
+  }
+
   const fs::path root = fs::temp_directory_path() / ("library-test-" + std::to_string(getpid()));
   const RecordingNote note{.lecture = first_lecture_of("law"), .stream = "law", .has_ended = true};
   Library first{root / "first"};
@@ -46,6 +52,33 @@ TEST_F(TwoLibraries, OnlyWhatIsLackingIsFetchedAndOnlyAHoleHasTheCopyMadeAgain) 
   EXPECT_EQ(second.find(note.lecture)->repairs(), 0U);
   EXPECT_EQ(record(FrameKind::kSharedKey, 1), 1U);
   EXPECT_EQ(second.find(note.lecture)->repairs(), 1U);
+}
+
+TEST_F(TwoLibraries, WhatWasRecordedByAClockIn1970IsKeptForItsWholeTime) {
+  record(FrameKind::kSharedKey, 1);
+  for (Library* library : {&first, &second}) {
+    EXPECT_TRUE(keeps_for_a_week(*library));
+    library->grow_older(7 * 24h - 1h);
+    EXPECT_TRUE(keeps_for_a_week(*library));
+    library->grow_older(2h);
+    EXPECT_FALSE(keeps_for_a_week(*library));
+  }
+}
+
+TEST_F(TwoLibraries, AnAgeOutlivesARestartAndPassesToANewDisk) {
+  record(FrameKind::kSharedKey, 1);
+  first.grow_older(50h);
+  fs::copy(first.folder(), root / "restarted", fs::copy_options::recursive);
+  const std::vector<RecordingNote> told =
+      read_notes(write_notes(Library(root / "restarted").notes_of("law")));
+  EXPECT_EQ(second.adopt(told.at(0))->note().age, 50h);
+  EXPECT_EQ(second.adopt(note)->note().age, 50h);
+}
+
+TEST_F(TwoLibraries, ALectureThatGoesOnGrowsNoOlder) {
+  const std::shared_ptr<Recording> recording = first.adopt({.lecture = note.lecture, .stream = note.stream});
+  first.grow_older(50h);
+  EXPECT_EQ(recording->note().age, 0h);
 }
 
 TEST_F(TwoLibraries, NeverShareAFolder) {

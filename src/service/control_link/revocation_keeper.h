@@ -8,11 +8,12 @@
 
 namespace holdfast::inline service {
 
-// All the revocations that a relay knows of: from its file, from the bulletin, and while control is out of
-// reach from other relays. So neither an old disk nor a cut line to control lets anyone back in.
+// All the revocations that a relay or a recorder knows of: from its file, from the bulletin, and while
+// control is out of reach from the relays. So neither an old disk nor a cut line to control lets anyone back
+// in.
 class RevocationKeeper {
  public:
-  RevocationKeeper(RelayId id, ServerPort& fleet) : id_(id), fleet_(fleet, LectureId{}) {}
+  RevocationKeeper(HostId id, ServerPort& fleet) : id_(id), fleet_(fleet, LectureId{}) {}
 
   void take(const AccessSettings& settings);
   void take(const Bulletin& bulletin);
@@ -30,7 +31,7 @@ class RevocationKeeper {
   void publish();
   void ask(const Address& relay);
 
-  RelayId id_;
+  HostId id_;
   LecturePort fleet_;
   Revocations of_file_;
   Revocations of_campus_;

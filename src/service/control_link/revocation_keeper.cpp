@@ -1,4 +1,4 @@
-#include "service/relay_server/revocation_keeper.h"
+#include "service/control_link/revocation_keeper.h"
 
 #include "core/wire/lecture_id.h"
 #include "core/wire/server_messages.h"
@@ -57,7 +57,7 @@ void RevocationKeeper::take(const AccessSettings& settings) {
 void RevocationKeeper::take(const Bulletin& bulletin) {
   peers_.clear();
   for (const auto& [id, host] : bulletin.hosts) {
-    if (id.kind == HostKind::kRelay && id != host_of(id_)) peers_.push_back(host.offer.address);
+    if (id.kind == HostKind::kRelay && id != id_) peers_.push_back(host.offer.address);
   }
   of_campus_.forget_lapsed(bulletin.made_at);
   learn(bulletin.revocations);
@@ -84,7 +84,7 @@ void RevocationKeeper::keep_house(Instant now, bool is_current) {
   if (is_current || (now < ask_at_ && !is_behind(now))) return;
   ask_at_ = now + kAskPeriod;
   for (std::size_t count = std::min(kAskedAtOnce, peers_.size()); count > 0; --count)
-    ask(peers_[(raw(id_) + asked_++) % peers_.size()]);
+    ask(peers_[(id_.number + asked_++) % peers_.size()]);
 }
 
 void RevocationKeeper::on_message(Instant now, const Address& from, ByteView message) {
