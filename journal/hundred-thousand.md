@@ -265,3 +265,11 @@ Neither run met it, so there was no second run in a row, and **no run with hosts
 - A takeover still makes an eighth of the class take a second seat.
 - A fair run needs viewers' hosts that keep their CPU. With these VMs, one in 240 did not even at 70 viewers a core, and a host's first idle seconds foretold that poorly.
 - Each large run took 110 to 160 core-hours, of which over half went on starting the hosts.
+
+## A broken relay's viewers on many hosts
+
+Real students do not sit behind their relay's network card. Here they did, so a relay's loss put 400 streams, keys and dials into one tunnel at once. Running every viewer away from its relay would put that load on every host all the time.
+So `swarm --scatter` moves only viewers of the relays that may be broken, and deals them to the other hosts of their region. Their relay's host must then send through its tunnel what it no longer has to take in.
+
+**The question for a small cluster, written before the run.** With 424 viewers for each relay, which share of them should be scattered, 0, 50 or 100%, so that the tunnel queues least both before a fault and after it? Namespaces have no tunnel.
+It takes 16 relay hosts of 6 cores in two regions, and also proves the scripts.

@@ -29,6 +29,7 @@ LECTURES_APART_S = 7  # so that they do not all turn a page at once
 ENCODERS_S, RELAYS_S, SWARM_S = 21, 20, 15  # seconds before the start
 EVERY_ENCODER = 0xFFFFFFFF
 HUB_AGREED_S = 1.2
+HUB_CHILDREN = 12  # in a flat fleet a relay is the spare of fewer
 HOSTS_PATIENCE_S = 120
 JUDGE_PATIENCE_S = 1800
 
@@ -42,6 +43,8 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--set-clock", action="store_true", help="first step this host's clock to the first host's")
     parser.add_argument("--relay-share", type=float, default=0.4,
                         help="of this host's cores; its viewers have the rest, or with 1 share them all")
+    parser.add_argument("--scatter-pct", type=int, default=100,
+                        help="of the viewers of a relay that may be broken, so many run on its region's other hosts")
     parser.add_argument("--keep", action="store_true", help="leave the records in place, for you to copy")
     parser.add_argument("--program", type=Path, default=PROGRAM)
     return parser.parse_args()
@@ -137,11 +140,18 @@ class Host:
     def start_server(self) -> None:
         self.server = self.start_encoder("server", 0) if self.is_encoder else self.start_relay()
 
-    def start_swarm(self) -> None:
+    async def find_targets(self) -> list[int]:
+        """The relays that a fault names, and the hubs."""
+        is_named = any(self.number in fault["who"].get("relay_ids", []) for fault in self.layout.faults)
+        is_one = not self.is_encoder and (is_named or await self.children() >= HUB_CHILDREN)
+        return [host - ENCODER_HOSTS for host in await asyncio.wait_for(self.probe.poll(is_one), HOSTS_PATIENCE_S)]
+
+    def start_swarm(self, scattered: list[int]) -> None:
         plan, hosts = self.arguments.plan, self.layout.relay_hosts
         self.swarm = self.launch(
             "swarm", self.swarm_cores, "swarm", plan / "scenario.json", "--seed", self.arguments.seed, "--by-home",
             "--at-home", "--share", f"{self.number + 1}/{len(hosts)}", "--start-at", self.probe.start_at,
+            "--scatter-pct", self.arguments.scatter_pct, *(f"--scatter={relay}" for relay in scattered),
             "--ca-file", plan / "authority.pem", "--relay", ",".join(f"https://{host}:{VIEWER_PORT}" for host in hosts))
 
     def note(self, name: str, **fields: Any) -> None:
@@ -181,10 +191,12 @@ class Host:
                 log.writelines(f"{second} {line}\n" for line in sorted(lines - known))
                 known = lines
 
+    async def children(self) -> int:
+        return sum(map(int, re.findall(r"^holdfast_relay_children\S* (\d+)", await self.metrics(), re.M)))
+
     async def is_hub(self) -> bool:
         """Whether it feeds most. Asking the encoder from every host would add to the cost that is measured."""
-        children = sum(map(int, re.findall(r"^holdfast_relay_children\S* (\d+)", await self.metrics(), re.M)))
-        self.probe.own_hub = children, self.number
+        self.probe.own_hub = await self.children(), self.number
         await asyncio.sleep(HUB_AGREED_S)
         children, relay = self.probe.fleet_hub
         self.summary["most_children"] = max(self.summary["most_children"], children)
@@ -244,9 +256,10 @@ class Host:
         if self.is_encoder:
             self.other_encoders = [self.start_encoder(stream, lecture)
                                    for lecture, stream in enumerate(self.layout.streams) if lecture > 0]
-        else:
-            await self.until(-SWARM_S)
-            self.start_swarm()
+        await self.until(-SWARM_S)
+        self.summary["scattered"] = await self.find_targets()
+        if not self.is_encoder:
+            self.start_swarm(self.summary["scattered"])
 
     async def run(self) -> None:
         probing = asyncio.create_task(self.probe.run())
@@ -259,6 +272,7 @@ class Host:
             self.summary["troubles"].append(f"the swarm ended with {status}")
         if not probing.cancel():
             self.summary["troubles"].append(f"the probe failed: {probing.exception()!r}")
+        self.probe.transport.close()  # the next run may start before the judge has come
         start = self.probe.start_at
         self.summary |= self.probe.sum_up(start, start + int(self.layout.duration_s))
         (self.arguments.records / "host.json").write_text(json.dumps(self.summary))

@@ -69,7 +69,7 @@ def plan_starving(layout: Layout, hosts: int) -> list[dict[str, Any]]:
 
 
 def plan_cohorts(scenario: Any, layout: Layout, arguments: argparse.Namespace) -> list[dict[str, Any]]:
-    """A fifth join within 10 s. A starved host's viewers starve with it, so they are reported apart."""
+    """A fifth join within 10 s. A starved relay's viewers are reported apart."""
     pace = layout.duration_s / DURATION_S
 
     def cohort(name: str, link: str, count: int, relays: range) -> dict[str, Any]:

@@ -2,6 +2,7 @@
 
 It answers the other hosts' echoes and sends its own: to the first host, for the clocks, and to the others in turn.
 The echoes also tell the first host of each host's busiest relay, and bring back the busiest of all, and the start.
+One poll of all hosts can ride on them too.
 """
 
 import asyncio
@@ -19,6 +20,7 @@ from layout import PROBE_PORT
 
 ECHO = struct.Struct("!HddHHI")  # the host asked; when; its clock as it answered, or 0 in the request; a Hub; the start
 Hub = tuple[int, int]  # how many relays it feeds, and its id
+VOTE = struct.Struct("!H?")  # after a request: the host, and its vote. After an answer come all the votes
 PERIOD_S = 0.05
 LEAD_S = 25  # from hearing the last host to the start
 CLOCK_WINDOW_S = 10
@@ -54,25 +56,45 @@ class Probe(asyncio.DatagramProtocol):
         self.own_hub: Hub = (0, 0)
         self.fleet_hub: Hub = (0, 0)
         self.hubs: dict[str, Hub] = {}  # by the host that told of it
+        self.vote = b""  # until it has heard the result
+        self.votes: dict[int, bool] = {}  # at the first host
+        self.result = b""
         self.sent: list[tuple[int, float]] = []
         self.answers: dict[tuple[int, float], tuple[float, float]] = {}  # the round trip, and the clock's offset
         self.seconds: dict[int, dict[str, float]] = defaultdict(lambda: defaultdict(float))
 
     def datagram_received(self, data: bytes, addr: tuple[Any, ...]) -> None:
-        if len(data) != ECHO.size:
+        if len(data) < ECHO.size:
             return
-        host, asked, answered, children, relay, start_at = ECHO.unpack(data)
-        now = time.time()
+        host, asked, answered, children, relay, start_at = ECHO.unpack_from(data)
+        now, rest = time.time(), data[ECHO.size:]
         if answered == 0:
             self.hubs[addr[0]] = children, relay
             if self.own == 0 and self.start_at == 0 and len(self.hubs) == len(self.addresses):
                 self.start_at = int(now) + LEAD_S
-            self.transport.sendto(ECHO.pack(host, asked, now, *max(self.hubs.values()), self.start_at), addr)
+            echo = ECHO.pack(host, asked, now, *max(self.hubs.values()), self.start_at)
+            self.transport.sendto(echo + self.count(rest), addr)
         else:
             if host == 0:
                 self.fleet_hub = children, relay
                 self.start_at = self.start_at or start_at
+                self.result = self.result or rest
             self.answers[host, asked] = now - asked, (asked + now) / 2 - answered
+
+    def count(self, vote: bytes) -> bytes:
+        if len(vote) != VOTE.size:
+            return b""
+        host, says_yes = VOTE.unpack(vote)
+        self.votes[host] = says_yes
+        return bytes(each for _, each in sorted(self.votes.items())) if len(self.votes) == len(self.addresses) else b""
+
+    async def poll(self, vote: bool) -> list[int]:
+        """The hosts that said yes, once all have voted. So every host gets the same list."""
+        self.vote = VOTE.pack(self.own, vote)
+        while not self.result:
+            await asyncio.sleep(PERIOD_S)
+        self.vote = b""
+        return [host for host, each in enumerate(self.result) if each]
 
     async def run(self) -> None:
         self.transport, _ = await asyncio.get_running_loop().create_datagram_endpoint(
@@ -81,7 +103,8 @@ class Probe(asyncio.DatagramProtocol):
         for turn in itertools.count(self.own + 1):
             for host in {0, turn % len(self.addresses)}:
                 self.sent.append((host, time.time()))
-                self.transport.sendto(ECHO.pack(*self.sent[-1], 0, *self.own_hub, 0), self.addresses[host])
+                echo = ECHO.pack(*self.sent[-1], 0, *self.own_hub, 0)
+                self.transport.sendto(echo + (self.vote if host == 0 else b""), self.addresses[host])
             due = time.monotonic() + PERIOD_S
             await asyncio.sleep(PERIOD_S)
             now, second = time.monotonic(), self.seconds[int(time.time())]

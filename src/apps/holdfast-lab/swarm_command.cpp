@@ -55,6 +55,12 @@ std::function<int()> declare(CLI::App& app) {
       ->option_text("K/N");
   app.add_flag("--by-home", swarm.shares_by_home,
                "A share is the viewers whose home is among the K-th of N equal runs of relays");
+  app.add_option("--scatter", swarm.scattered, "Deal these relays' viewers to the other shares of their site")
+      ->delimiter(',')
+      ->allow_extra_args(false)
+      ->needs("--by-home");
+  app.add_option("--scatter-pct", swarm.scattered_pct, "Deal out only so many of them")
+      ->check(CLI::Range(0, 100));
   app.add_flag("--at-home", flags->is_at_home,
                "This host is at its viewers' home site, so the real network delays their way to other sites");
   app.add_option("--start-at", flags->start_at, "When the run starts, in seconds since 1970; default: now")

@@ -19,14 +19,44 @@ std::uint32_t leader(const World& world, std::uint32_t viewer) {
   return group ? world.groups()[*group].first_viewer : viewer;
 }
 
+// Says beside which relay each viewer runs. Every share must ask about all viewers, in the same order.
+class Lodgings {
+ public:
+  Lodgings(const World& world, const SwarmOptions& options) : world_(world), pct_(options.scattered_pct) {
+    for (const RelayPlan& relay : world.relays()) {
+      if (std::ranges::count(options.scattered, raw(relay.id)) > 0) {
+        asked_[relay.id] = 0;
+      } else {
+        hosts_[relay.site].push_back(relay.id);
+      }
+    }
+  }
+
+  RelayId next(RelayId home) {
+    std::vector<RelayId>& hosts = hosts_[world_.relays()[world_.position(home)].site];
+    if (!asked_.contains(home) || hosts.empty() || ++asked_[home] * pct_ % 100 >= pct_) return home;
+    std::ranges::rotate(hosts, hosts.begin() + 1);
+    return hosts.back();
+  }
+
+ private:
+  const World& world_;
+  std::size_t pct_;
+  std::map<RelayId, std::size_t> asked_;                 // of those that are scattered
+  std::map<std::uint32_t, std::vector<RelayId>> hosts_;  // the others by site, with the next in turn first
+};
+
 std::vector<std::uint32_t> viewers_of_share(const World& world, const SwarmOptions& options) {
   std::vector<std::uint32_t> viewers;
-  std::uint32_t turn = 0;
+  Lodgings lodgings(world, options);
+  std::size_t turn = 0;
+  std::size_t share = 0;
   for (const ViewerPlan& plan : world.viewers()) {
-    if (plan.index > 0 && leader(world, plan.index) == plan.index) ++turn;
-    const std::size_t home = world.position(world.viewers()[leader(world, plan.index)].contacts.front());
-    const std::size_t share =
-        options.shares_by_home ? home * options.shares / world.relays().size() : turn % options.shares;
+    if (leader(world, plan.index) == plan.index) {
+      const std::size_t host = world.position(lodgings.next(plan.contacts.front()));
+      share =
+          options.shares_by_home ? host * options.shares / world.relays().size() : turn++ % options.shares;
+    }
     if (share == options.share) viewers.push_back(plan.index);
   }
   // One relay's viewers mostly share a thread, and so seldom wait for its gate's lock.

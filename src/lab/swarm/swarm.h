@@ -19,6 +19,9 @@ struct SwarmOptions {
   unsigned threads = 0;           // zero: as many as its viewers need
   std::optional<TrueTime> start;  // on the wall clock; by default, once every relay has answered
   bool shares_by_home = false;    // each takes the viewers of a run of relays, and not every N-th viewer
+  // With that, so many of these relays' viewers are dealt to the shares of the other relays of their site.
+  std::vector<std::uint32_t> scattered;
+  std::uint32_t scattered_pct = 100;
 };
 
 struct SwarmStatus {
