@@ -8,8 +8,8 @@
 
 namespace holdfast::inline core {
 
-// When a site's relays fail, all its viewers need a key for their membership at the same moment, and through
-// the same few uplinks. No picture waits for such a key. So it starts slowly, and takes only the room that
+// When a relay fails, all its viewers need a key for their membership at the same moment, and often through
+// the same few links. No picture waits for such a key. So it starts slowly, and takes only the room that
 // shows, until the membership is nearly due. journal/overload.md has the runs.
 class KeyPace {
  public:
