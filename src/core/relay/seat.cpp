@@ -206,7 +206,8 @@ Seat::Ration Seat::ration(Instant now) const {
   const bool is_replaying =
       attendee_.is_candidate() &&
       stream.cache.trail(report.confirmed.newest, stream.clock.at(now)) > (now - admitted_at_) / 5;
-  if (!report.settled || is_replaying || report.decode_fps != 0 || now - admitted_at_ < kRationSpan)
+  if (!report.settled || is_replaying || report.decode_fps != 0 || report.sound_only ||
+      report.shift > Duration{} || now - admitted_at_ < kRationSpan)
     return Ration::kUnclear;
   double made = 0;
   double held = 0;
