@@ -100,7 +100,7 @@ INSTANTIATE_TEST_SUITE_P(RoundTrips, SoundOnALongLink, testing::Values(300, 400,
 
 // Each slide takes a link of 1 Mbit/s nearly 2 s.
 SimulatedRun run_on_thin_link(int change_bytes) {
-  return SimulatedRun(small_scenario(fmt::format(R"({{"duration_s": 70,
+  return SimulatedRun(small_scenario(fmt::format(R"({{"duration_s": 200,
       "stream": {{"sound": true, "key_bytes": 200000,
                   "kinds": {{"work": {{"change_bytes": {}, "carry": 1}}, "flip": {{"change_bytes": 200000, "carry": 1}}}},
                   "phases": [{{"kind": "work", "frames": 200}}, {{"kind": "flip", "frames": 1}}]}},
@@ -111,7 +111,7 @@ SimulatedRun run_on_thin_link(int change_bytes) {
 TEST(Sound, WaitsForSlidesOnAThinLink) {
   const SimulatedRun run = run_on_thin_link(100);
   EXPECT_EQ(run.failures(), "");
-  // The last hundredths are from before the link was known to be thin.
+  // For its first 10 s, the link is not known to be thin.
   EXPECT_LT(run.report.all.sound.skew_ms.p90.value_or(1e9), 80);
   EXPECT_GT(run.report.all.fps_min, 26);
   EXPECT_LT(run.report.all.age_ms.p99.value_or(1e9), 6000);
