@@ -273,3 +273,6 @@ So `swarm --scatter` moves only viewers of the relays that may be broken, and de
 
 **The question for a small cluster, written before the run.** With 424 viewers for each relay, which share of them should be scattered, 0, 50 or 100%, so that the tunnel queues least both before a fault and after it? Namespaces have no tunnel.
 It takes 16 relay hosts of 6 cores in two regions, and also proves the scripts.
+
+**The question for the large cluster, written before the run.** With those viewers all scattered, and viewers that ask less behind a queue, do 100,000 hold twice in a row, and do the others notice when two relays starve? The targets are as before.
+Only so many hosts have hubs of 60 children and the takeover's surge. It takes 236 relay hosts of 6 cores, as last time, and 15 more, so that before each run the least fit can be left out.

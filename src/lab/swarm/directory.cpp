@@ -12,7 +12,8 @@ namespace holdfast::inline lab {
 namespace {
 
 constexpr Duration kRefreshPeriod = 1s;
-constexpr Duration kAnswerTime = 2s;
+// Hundreds of swarms start at once, and one that gave up early would only queue again.
+constexpr Duration kAnswerTime = 4s;
 constexpr Duration kPatience = 5s;
 constexpr Duration kStep = 50ms;
 // A hundred swarms that each asked a thousand relays every second would be a load of their own.
