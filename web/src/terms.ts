@@ -51,6 +51,8 @@ export interface ViewerStatus {
   carrier: Carrier;
   roundTripMs: number;
   delayMs: number;
+  /** By which it plays late, on a link that cannot be live. It is part of the delay. */
+  shiftMs: number;
   loss: number;
   framesVerified: number;
   framesDisplayed: number;
@@ -204,6 +206,7 @@ export type ToWorker =
   | { type: "start"; invitation: Invitation; visible: boolean; formerSeat: Seat | undefined }
   | { type: "renew"; invitation: Invitation }
   | { type: "visible"; visible: boolean }
+  | { type: "soundOnly"; soundOnly: boolean }
   | { type: "wantTranscript"; isWanted: boolean }
   | { type: "taken"; what: "picture" | "sound" | "status" }
   | { type: "leave" };

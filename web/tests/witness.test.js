@@ -38,7 +38,7 @@ function openPage() {
       nowMs += 4000;
       counts.receivedBytes += 100;
       if (status.state === "live") counts.framesVerified += 1;
-      witness.onStatus({ seated: true, retryInMs: 5000, delayMs: 200, ...counts, ...status });
+      witness.onStatus({ seated: true, retryInMs: 5000, delayMs: 200, shiftMs: 0, ...counts, ...status });
       return witness.situation().state;
     },
     async join(answer, afterMs = 4000) {

@@ -222,6 +222,10 @@ FOR_HOST(setVisible) void set_visible(bool visible) {
   module().viewer().set_visible(visible);
 }
 
+FOR_HOST(setSoundOnly) void set_sound_only(bool sound_only) {
+  module().viewer().set_sound_only(sound_only);
+}
+
 // A page cannot tell being closed from being reloaded.
 FOR_HOST(leave) void leave(double now) {
   module().viewer().leave(to_instant(now), true);
@@ -240,6 +244,7 @@ FOR_HOST(tellStatus) void tell_status(double now) {
   tell("carrier", raw(status.carrier));
   tell("roundTripMs", to_ms(status.round_trip));
   tell("delayMs", to_ms(status.delay));
+  tell("shiftMs", to_ms(status.shift));
   tell("loss", status.loss);
   tell("framesVerified", status.frames_verified);
   tell("framesDisplayed", status.frames_displayed);

@@ -85,7 +85,7 @@ export class Controls {
   }
 
   update(isPlaying: boolean, hasPicture: boolean): void {
-    if (!isPlaying) {
+    if (!isPlaying || !hasPicture) {
       this.bar.show();
       this.fullScreen.uncoverNotice();
     }

@@ -6,6 +6,7 @@ import type { Denial } from "./join";
 export type PlayerState =
   | Exclude<ViewerState, "refused">
   | Denial
+  | "listening"
   | "full"
   | "unavailable"
   | "unknownStream"
@@ -31,6 +32,8 @@ export interface Situation {
   aside?: string;
   /** The lecture has ended, and the link is for the next one too. */
   hasNext?: boolean;
+  /** By which a lecture that plays well is late. */
+  shiftMs?: number;
 }
 
 type Tone = "live" | "wait" | "idle" | "trouble" | "warn" | "stop" | "over";
@@ -41,6 +44,12 @@ const keepOpen = "Keep this page open:";
 
 export const wordings: Record<PlayerState, Wording> = {
   live: ["live", "Live", "The lecture is live", ""],
+  listening: [
+    "live",
+    "Sound only",
+    "You are listening with no picture",
+    "Press the headphones to see it again.",
+  ],
   joining: ["wait", "Joining", "Joining the lecture", "This takes a moment."],
   notStarted: [
     "idle",
@@ -64,7 +73,7 @@ export const wordings: Record<PlayerState, Wording> = {
     "warn",
     "Slow connection",
     "Your connection is too slow",
-    "Move closer to the Wi-Fi, stop other downloads, or try another network.",
+    "Move closer to the Wi-Fi, stop other downloads, or choose sound only.",
   ],
   slowDevice: [
     "warn",
@@ -187,7 +196,7 @@ export const wordings: Record<PlayerState, Wording> = {
 
 /** Whether pictures arrive in that state, however late. */
 export function isPlaying(state: PlayerState): boolean {
-  return ["live", "tooSlow", "slowDevice", "stranded"].includes(state);
+  return ["live", "listening", "tooSlow", "slowDevice", "stranded"].includes(state);
 }
 
 export class Notice {
@@ -200,8 +209,13 @@ export class Notice {
     };
   }
 
-  show({ state, aside = "", hasNext = false }: Situation, stream: string, supportCode: string): void {
-    const [tone, badge, headline, advice] = wordings[state];
+  show(
+    { state, aside = "", hasNext = false, shiftMs = 0 }: Situation,
+    stream: string,
+    supportCode: string,
+  ): void {
+    const [tone, usualBadge, headline, advice] = wordings[state];
+    const badge = state === "live" && shiftMs > 0 ? `${Math.round(shiftMs / 1000)} s behind` : usualBadge;
     Object.assign(this.player.dataset, { state, tone });
     const texts = { badge, headline, advice, aside, stream, "support-code": supportCode };
     for (const [id, text] of Object.entries(texts)) setText(element(id, HTMLElement), text);

@@ -11,9 +11,10 @@ import type { JoinAnswer } from "./join";
 import { LocalNetwork } from "./local_network";
 import { recall, remember } from "./memory";
 import { isPlaying, Notice } from "./notice";
-import type { PlayerState } from "./notice";
+import type { PlayerState, Situation } from "./notice";
 import { PictureQueue } from "./picture_queue";
 import { Screen } from "./screen";
+import { SoundOnly } from "./sound_only";
 import { Speaker } from "./speaker";
 import { Statistics } from "./statistics";
 import { Supervisor } from "./supervisor";
@@ -49,6 +50,7 @@ export class Player {
   private readonly statistics = new Statistics();
   private readonly speaker = new Speaker(this.render.bind(this));
   private readonly controls = new Controls(this.speaker, this.surface);
+  private readonly soundOnly = new SoundOnly(this.onSoundOnly.bind(this));
   private readonly captions = new Captions();
   private readonly transcript = new Transcript(this.askForTranscript.bind(this));
   private readonly replay = new Replay({
@@ -102,6 +104,14 @@ export class Player {
     this.render();
   }
 
+  private onSoundOnly(): void {
+    const { isOn } = this.soundOnly;
+    this.witness.listen(isOn);
+    this.worker.tell({ type: "soundOnly", soundOnly: isOn });
+    if (isOn) this.screen.clear();
+    this.render();
+  }
+
   private rejoinMs(): number {
     if (this.witness.isSeated()) return rejoinSeatedMs;
     if (this.witness.status?.state === "ended") return rejoinEndedMs;
@@ -143,6 +153,7 @@ export class Player {
         formerSeat: recall().seat,
       });
     this.askForTranscript();
+    this.worker.tell({ type: "soundOnly", soundOnly: this.soundOnly.isOn });
   }
 
   private askForTranscript(): void {
@@ -173,6 +184,7 @@ export class Player {
   private onPicture(picture: Picture, dueAt: number): void {
     // It may have been held, or in the decoder, when the lecture ended.
     if (this.final === "ended" || hasNoLecture(this.witness.status) || this.replay.isOn()) return;
+    if (this.soundOnly.isOn) return;
     const wasFresh = this.screen.isFresh();
     if (this.screen.paint(picture, dueAt, this.witness.status)) announce("picture", picture);
     if (!wasFresh) this.render();
@@ -188,12 +200,14 @@ export class Player {
     if (hasNoLecture(status)) this.screen.clear();
     const { state } = this.witness.situation();
     if (state === "outdated") this.update();
+    this.soundOnly.update(status, this.speaker.hasSound());
     this.statistics.update(status, {
       picture: this.screen.description,
       decoder,
       pictureLagMs: this.screen.lagMs + this.speaker.pictureHoldMs(),
       painted: this.screen.painted,
       sound: this.describeSound(),
+      anHour: this.soundOnly.cost(),
     });
     this.render();
     // The core goes by the pictures that it displays, and a hidden tab has none.
@@ -224,10 +238,16 @@ export class Player {
     return this.speaker.isMuted() || this.speaker.needsGesture() ? "Opus, off" : "Opus";
   }
 
+  private describeLive(): Situation {
+    return this.soundOnly.isOn
+      ? { state: "listening", aside: this.soundOnly.costs() }
+      : { state: "live", shiftMs: this.witness.status?.shiftMs ?? 0 };
+  }
+
   private render(): void {
     const live = this.final ? { state: this.final, hasNext: this.hasNextLecture } : this.witness.situation();
     const state = this.replay.update(live.state, this.invitation);
-    const situation = state === live.state ? live : { state };
+    const situation = state === "live" ? this.describeLive() : state === live.state ? live : { state };
     this.notice.show(situation, this.invitation?.stream ?? "", this.witness.status?.supportCode ?? "");
     if (["ended", "ticketRevoked"].includes(live.state)) this.screen.clear();
     this.screen.mark(state);

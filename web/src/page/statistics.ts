@@ -8,6 +8,7 @@ export interface Playback {
   pictureLagMs: number;
   painted: number;
   sound: string;
+  anHour: string;
 }
 
 interface Totals {
@@ -47,6 +48,7 @@ export class Statistics {
       Sound: playback.sound,
       "Frame rate": `${perSecond("painted").toFixed(0)} a second`,
       "Bit rate": `${((8 * perSecond("bytes")) / 1e6).toFixed(2)} Mbit/s`,
+      Download: `${playback.anHour} an hour`,
       Delay: ms(status.delayMs + playback.pictureLagMs),
       "Round trip": ms(status.roundTripMs),
       "Packet loss": `${(100 * status.loss).toFixed(1)}%`,

@@ -52,6 +52,7 @@ export class Witness {
   private lateSince = Infinity;
   private wasLive = false;
   private isCovered = false;
+  private isListening = false;
   /** When some relay should have been heard again. */
   private answerDueAt = -Infinity;
   private verifiedAt = -Infinity;
@@ -74,6 +75,11 @@ export class Witness {
     this.isCovered = isCovered;
   }
 
+  /** While the student has chosen sound only. */
+  listen(isListening: boolean): void {
+    this.isListening = isListening;
+  }
+
   isInSight(): boolean {
     return !document.hidden && !this.isCovered;
   }
@@ -93,7 +99,8 @@ export class Witness {
       this.answerDueAt = now + answerMs + (status.state === "refused" ? status.retryInMs + answerMs : 0);
     if (status.framesVerified > (this.status?.framesVerified ?? 0)) this.verifiedAt = now;
     this.starvedSince = status.starved ? Math.min(this.starvedSince, now) : Infinity;
-    const isLate = status.delayMs > lateMs && now - this.verifiedAt < trickleMs && this.isInSight();
+    const isLate =
+      status.delayMs > lateMs + status.shiftMs && now - this.verifiedAt < trickleMs && this.isInSight();
     this.lateSince = isLate ? Math.min(this.lateSince, now) : Infinity;
     this.status = status;
     if (!this.isLost()) this.answer = this.seatless = undefined;
@@ -161,7 +168,8 @@ export class Witness {
       return { state: "notStarted" };
     if (["sourceDisconnected", "tooSlow"].includes(status.state)) return { state: status.state };
     if (status.state === "stranded" && !this.screen.isDecoderSlow()) return { state: "stranded" };
-    if (status.delayMs > tooLateMs && now - this.lateSince > catchUpMs)
+    if (this.isListening) return { state: status.state };
+    if (status.delayMs > tooLateMs + status.shiftMs && now - this.lateSince > catchUpMs)
       return { state: this.screen.isDecoderSlow() ? "slowDevice" : "tooSlow" };
     if (status.state === "joining" && this.wasLive) return { state: "reconnecting" };
     // A hidden tab paints nothing, so it goes by the frames that arrive.

@@ -47,6 +47,7 @@ interface Exports {
   onDecoderLost(now: number): void;
   poll(now: number): number;
   setVisible(visible: boolean): void;
+  setSoundOnly(soundOnly: boolean): void;
   wantTranscript(isWanted: boolean): void;
   leave(now: number): void;
   tellStatus(now: number): void;
@@ -129,6 +130,10 @@ export class Core {
 
   setVisible(visible: boolean): void {
     this.wasm.setVisible(visible);
+  }
+
+  setSoundOnly(soundOnly: boolean): void {
+    this.wasm.setSoundOnly(soundOnly);
   }
 
   wantTranscript(isWanted: boolean): void {

@@ -63,6 +63,9 @@ export class Driver implements Host {
         case "visible":
           core.setVisible(order.visible);
           break;
+        case "soundOnly":
+          core.setSoundOnly(order.soundOnly);
+          break;
         case "wantTranscript":
           core.wantTranscript(order.isWanted);
           break;
