@@ -1,5 +1,7 @@
 # A picture that cannot keep up skips to the present
 
+[A time shift](time-shift.md) has since put such a picture in step with its sound.
+
 **The problem.** At a round trip of 600 ms the speech ran up to 14 s ahead of its slide. Each spine step of 400 ms waits a round trip at the gate, so the picture loses a third of a second each second.
 Such a viewer was allowed only the keys that others caused, and in mid-lecture there are none.
 
