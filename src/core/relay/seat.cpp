@@ -122,8 +122,9 @@ void Seat::replan(Instant now) {
   sender_.share_link(now, only_helps && sender_.bytes_per_second() < two_copies);
   feed_.plan(now, context_.stream, attendee_, sender_);
   if (feed_.sends_membership_key() && (has_moved_ || is_from_other_site())) {
-    sender_.limit_key_rate(now, KeyDelivery::kMembershipRate *
-                                    key_pace_.share(now, sender_.outward_queue(), context_.paced_keys));
+    sender_.limit_key_rate(
+        now, KeyDelivery::kMembershipRate *
+                 key_pace_.share(now, sender_.outward_queue(), is_from_other_site(), context_.paced_keys));
   }
 }
 

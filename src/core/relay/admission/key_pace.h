@@ -20,7 +20,7 @@ class KeyPace {
   };
 
   // Of the usual rate.
-  double share(Instant now, Duration queue, Crowd& crowd) {
+  double share(Instant now, Duration queue, bool is_abroad, Crowd& crowd) {
     if (now - at_ > kNewKeyAfter) {
       at_ = began_at_ = now;
       share_ = kFirstShare;
@@ -28,7 +28,8 @@ class KeyPace {
     }
     // A few keys fill no uplink, so what holds them back is more likely a radio's jitter.
     const Duration doubling_of_least = kDoublingOfLeast * std::min(crowd.keys, kFullCrowd) / kFullCrowd;
-    const double room = 1 - std::pow(to_seconds(queue) / to_seconds(kAimedQueue), 2);
+    const double room =
+        1 - std::pow(to_seconds(queue) / to_seconds(is_abroad ? kAimedQueueAbroad : kAimedQueue), 2);
     const double grown =
         share_ * std::exp2(room * to_seconds(now - std::exchange(at_, now)) / to_seconds(kDoubling));
     const double least = kLeastShare * std::exp2(to_seconds(now - began_at_) / to_seconds(doubling_of_least));
@@ -41,7 +42,9 @@ class KeyPace {
   static constexpr Duration kDoubling = 80ms;
   static constexpr Duration kDoublingOfLeast = 400ms;
   static constexpr int kFullCrowd = 5;
-  static constexpr Duration kAimedQueue = 20ms;
+  // Above a weak radio's jitter, unless it is a site's uplink, where the relays' reports wait too.
+  static constexpr Duration kAimedQueue = 40ms;
+  static constexpr Duration kAimedQueueAbroad = 20ms;
   static constexpr Duration kNewKeyAfter = 1s;
 
   Instant began_at_ = kLongAgo;

@@ -98,7 +98,10 @@ Duration Restraint::feeders_lag() const {
 }
 
 bool Restraint::is_feeder_behind_queue() const {
-  return feeders_lag() > std::min(set_.quickest() + kQueuedAnswer, Link::kSilence);
+  // On the way to another site, a queue is likely to be that way's alone.
+  const bool is_abroad = set_.feeder()->met_queue_at != kNever;
+  return feeders_lag() >
+         (is_abroad ? Link::kSilence : std::min(set_.quickest() + kQueuedAnswer, Link::kSilence));
 }
 
 }  // namespace holdfast::inline core
