@@ -107,15 +107,23 @@ On those two it came at 30 s, just when the swarm was at its latest. So the rig 
 
 | in `docs/performance.md` | commit |
 |---|---|
-| the lecture in `trial` | 19cadce |
-| `rough-day` and `quarrybend` in `trial` | ee62b14 |
-| `playout_ms` 64 in `trial` | efd09fd |
-| `rough-tree` in `trial` | [an earlier commit](gaps-on-real-processes.md#what-is-left), which was not recorded |
-| the holes in the sound of `rough-day` in `trial` | an earlier commit, with the faulty swarm |
+| all figures from `trial` | 8f9d3cd9, and e217a50f for 0.5.0 |
+| the lecture, the delays and the rough days in `sim` | a few commits from 8f9d3cd9 |
 | `faults`, `full-house` and `long-lecture` in `sim` | 3d732e3 |
 | the other tables from `sim` | 19cadce |
 
 `docs/webrtc.md` has the figures of 4dceb5b.
+
+### Trials that the manual no longer gives
+
+| scenario | commit | seed | worst raw gap, ms | viewers over 150 ms | freezes | checks that failed |
+|---|---|---|---|---|---|---|
+| `rough-day`, whose swarm stood still for 170 ms | ee62b14 | 234 | 231 | 24.43% | 293 | none |
+| `rough-day` | ee62b14 | 236 | 118 | 0.00% | 0 | none |
+| `quarrybend` | ee62b14 | 235 | 185 | 0.10% | 1 | none |
+| `rough-tree`, which overloads one machine | [not recorded](gaps-on-real-processes.md#what-is-left) | 206 | 315 | 3.93% | 30 | 7 |
+
+With `playout_ms = 64`, three trials of the lecture at efd09fd had a median delay of 78 to 81 ms, worst gaps of 420, 318 and 215 ms, and 2,008, 247 and 21 freezes. In the first two the swarm ran up to 215 and 73 ms late.
 
 ## What the fixes of 0.5.0 cost the lecture
 

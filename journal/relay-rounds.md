@@ -130,4 +130,28 @@ These are `holdfast trial` with seeds 4721 to 4723, in turn, on an otherwise idl
 The whole class is seated in `three-hosts.json`, and the first refusals come 3 s after the relay's death. We had reckoned with 700 µs, but the 12 cores of simulated viewers slow the relays as much as any neighbour.
 At 1,090 µs, 750 viewers keep a thread 0.82 busy at the stream's mean rate, so the gauge is right to refuse. It would take a third thread, or a seventh less CPU.
 
-The crowd's seats and its slowest joins were not traced. Our guess is that the gauge takes the work for refused viewers for slowness, as it did the sound, and then needs 15 s or more to forget it.
+A fresh profile changed little: 8f9d3cd9 took 0.59, 0.61 and 0.57 of 0.5.0 on the lecture, and 0.69 on one relay. `three-hosts.json` still refused 343, at 1,094 µs.
+
+## What holds the seats back
+
+We had guessed that the gauge takes the work for refused viewers for slowness. A trace does not bear that out: the seats rose while up to 261 were being refused. In it, 1,400 viewers of `one-relay.json` asked one thread from 3 to 13 s,
+and `/metrics` was read each second. Each build ran once, in turn, with a core of its own on a busy VM.
+
+| at | the screen | f6109570: seats; seated; busy | 0.5.0: seats; seated; busy |
+|---|---|---|---|
+| 2 s | nobody watches | 770; 0; 0.01 | 1,271; 0; 0.01 |
+| 10 s | moving | 995; 895; 0.64 | 879; 875; 0.89 |
+| 14 s | moving | 1,110; 1,099; 0.39 | 870; 879; 0.67 |
+| 19 s | moving | 1,193; 1,188; 0.40 | 794; 879; 0.65 |
+| 22 s | still | **977;** 1,227; 0.37 | 721; 879; 0.34 |
+| 31 s | moving | **977;** 1,227; 0.55 | 738; 879; 0.79 |
+
+That is 1.40 times the viewers, where the crowd of 2,600 above gave 0.89. That larger crowd was not traced, so its refusals may yet matter. Three things hold the seats down here:
+
+- The rehearsal began at 770, under two thirds of what the thread then carried.
+- A busy relay gives seats back at about 2% a second, so a crowd is refused first and seated later.
+- **A still screen reads as a slower host.** Batches made a moving screen far cheaper, and a still one only a little. It now costs about 300 µs against 400, where the gauge's costs expect half. The gauge keeps that gloomiest reading, and lost a fifth of its seats at once.
+
+So the next thing to try is a higher `kViewerCost` and a lower `kByteCost`, fitted on a full relay and not on 250 viewers. It was not built. It must be tried with the stream at its cap and with Firefox, since both get fewer batches.
+
+The profile of that full relay is still flat: the kernel has 52%, our code 37% and AES 7%, and no function has over 5.1%.
