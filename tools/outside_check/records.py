@@ -61,12 +61,12 @@ def shifted(note: Note, start: int) -> Note:
                      for key in ("key_free", "min_admitted") if key in note}
 
 
-def read(folder: Path, program: Path) -> Records:
+def read(folder: Path, program: Path, *choice: str) -> Records:
     notes: list[Note] = []
     events: list[Event] = []
     ids: dict[FrameId, FrameId] = {}
     start, text = 0, sys.intern
-    with subprocess.Popen([program, "dump", folder], stdout=subprocess.PIPE, text=True) as dump:
+    with subprocess.Popen([program, "dump", folder, *choice], stdout=subprocess.PIPE, text=True) as dump:
         for line in dump.stdout or ():
             row = json.loads(line)
             if "note" in row:

@@ -1,7 +1,7 @@
 """Counts the cases that each rule judged, and keeps those that broke it."""
 
 from collections import Counter, defaultdict
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 
 from records import SECOND
 
@@ -19,9 +19,9 @@ class Verdict:
         if not holds:
             self.broken[rule].append((at, describe()))
 
-    def text(self, examples: int) -> str:
+    def text(self, examples: int, promises: Iterable[str] = PROMISES) -> str:
         lines = []
-        for promise in PROMISES:
+        for promise in promises:
             rules = sorted(rule for rule in self.judged if rule.startswith(promise + "."))
             failed = [rule for rule in rules if rule in self.broken]
             cases = ", ".join(f"{rule.partition('.')[2]} {self.judged[rule]}" for rule in rules)

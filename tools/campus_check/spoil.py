@@ -1,0 +1,93 @@
+#!/usr/bin/env python3
+"""Shows that judge.py can fail: spoils a run's record once for each rule. Exits 1 if a rule does not notice."""
+
+import argparse
+import sys
+from collections.abc import Callable
+from pathlib import Path
+
+from judge import judge
+from record import Entry, Record
+
+Change = Callable[[Entry], Entry]
+
+
+def in_lectures(change: Callable[[list[Entry]], list[Entry]]) -> Change:
+    return lambda read: {"answer": {"lectures": change(read["answer"].get("lectures", []))}}
+
+
+def swap_status(old: int, new: int) -> Change:
+    return lambda entry: {"status": new} if entry["status"] == old else {}
+
+
+def cut_out(field: str, start: int, end: int) -> Change:
+    return lambda entry: {field: entry[field][:start] + entry[field][end:]}
+
+
+def thin_archive(archive: Entry) -> Entry:
+    return {"held": [each for place, each in enumerate(archive["held"]) if place % 20]}
+
+
+# By rule: the entries to spoil, and their new fields.
+DAMAGE: dict[str, tuple[str, Change]] = {
+    "timetable.kept": ("read", in_lectures(lambda rows: [row | {"title": "first"} for row in rows])),
+    "timetable.same_id": ("write", lambda write: {"answer": {"lecture": write["title"]}}),
+    "timetable.one_at_a_time": ("race", swap_status(409, 200)),
+    "timetable.answers": ("timetable", swap_status(200, 503)),
+    "timetable.open_lectures": ("timetable", in_lectures(lambda rows: rows[3:])),
+    "timetable.stays_ended": ("timetable", in_lectures(lambda rows: [row | {"state": "live"} for row in rows])),
+    "operator.status": ("status", lambda _: {"code": 1}),
+    "operator.upgrade": ("upgrade", lambda _: {"code": -6}),
+    "operator.no_crash": ("pulse", lambda _: {"code": -11}),
+    "access.good_link": ("door", swap_status(410, 403)),
+    "access.undone": ("door", swap_status(200, 403)),
+    "access.revoked_at_relay": ("door", swap_status(403, 200)),
+    "access.revoked_at_recorder": ("door", swap_status(403, 200)),
+    "access.unseated": ("seat", lambda seat: {"last_frame": seat["at"] + 2}),
+    "access.page_told": ("page", lambda _: {"states": ["ended"]}),
+    "lecture.own": ("door", lambda door: {"answer": door["answer"] | {"lecture": "0" * 16}}),
+    "lecture.no_early_end": ("end", lambda end: {"sent": end["sent"] + 3}),
+    "lecture.stays_ended": ("door", swap_status(410, 200)),
+    "viewers.masked": ("viewer", cut_out("displayed", 100, 118)),
+    "viewers.returns": ("viewer", cut_out("displayed", 1, -1)),
+    "viewers.join": ("viewer", cut_out("displayed", 0, 90)),
+    "viewers.refused": ("viewer", lambda viewer: {"refused": viewer["asked"]}),
+    "viewers.told_the_end": ("viewer", lambda _: {"told_ended": []}),
+    "page.masked": ("page", lambda look: {"ticks": [tick for tick in look["ticks"] if tick[0] % 10 > 0.6]}),
+    "page.returns": ("page", lambda look: {"ticks": look["ticks"] * (look["at"] < look["loaded"] / 1000 + 8)}),
+    "page.plays": ("page", lambda _: {"ticks": []}),
+    "page.forward": ("page", lambda look: {"ticks": [(at, age + 200 * (at % 10 < 1)) for at, age in look["ticks"]]}),
+    "page.no_reload": ("page", lambda look: {"loaded": look["at"]}),
+    "page.no_error": ("page", lambda _: {"checksum_failures": 1}),
+    "page.told_the_end": ("page", lambda look: {"states": [*look["states"], "live"]}),
+    "page.presenter_live": ("presenter", lambda _: {"state": "reconnecting"}),
+    "captions.once": ("page", lambda look: {"captions": 2 * look["captions"]}),
+    "captions.in_order": ("page", lambda look: {"captions": ["page 5", *look["captions"]]}),
+    "recording.pictures": ("archive", thin_archive),
+    "recording.sound": ("archive", thin_archive),
+    "recording.captions": ("archive", thin_archive),
+    "recording.served": ("subtitles", swap_status(200, 404)),
+    "recording.stays_deleted": ("archive", lambda archive: {"held": [*archive["held"], 1]}),
+}
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("folder", type=Path)
+    record = Record(parser.parse_args().folder)
+    before = judge(record)
+    unnoticed = set(before.judged) | set(DAMAGE)
+    for rule, (what, change) in DAMAGE.items():
+        whole = record.entries[what]
+        record.entries[what] = [each | change(each) for each in whole]
+        more = len(judge(record).broken[rule]) - len(before.broken[rule])
+        record.entries[what] = whole
+        print(f"{rule}: {more} more violations", flush=True)
+        if more > 0:
+            unnoticed.remove(rule)
+    print("Unnoticed:", ", ".join(sorted(unnoticed)) or "none")
+    return 1 if unnoticed else 0
+
+
+if __name__ == "__main__":
+    sys.exit(main())
