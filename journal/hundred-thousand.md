@@ -1,6 +1,6 @@
 # 100,000 viewers on real hosts
 
-The latest runs are under [One relay on each host](#one-relay-on-each-host).
+The latest runs are under [A broken relay's viewers on many hosts](#a-broken-relays-viewers-on-many-hosts).
 
 **Problem.** The largest real run had been 10,000 viewers in one region. The targets for 100,000 were: no violation of checks 1, 2, 3, 9 or 10, nor of check 4's
 rules on who may be counted; at most 1% of viewers with a raw gap over 400 ms; a first picture within 1.5 s at p99; and no more CPU or traffic at the root than at 10,000.
@@ -274,5 +274,39 @@ So `swarm --scatter` moves only viewers of the relays that may be broken, and de
 **The question for a small cluster, written before the run.** With 424 viewers for each relay, which share of them should be scattered, 0, 50 or 100%, so that the tunnel queues least both before a fault and after it? Namespaces have no tunnel.
 It takes 16 relay hosts of 6 cores in two regions, and also proves the scripts.
 
+**All of them.** Each column is one run with 6,786 viewers, on seed 201, with the cores of f6109570 and frames of a fifth of the lecture's size. The relays that a fault names are scattered, and so small a fleet has no hubs.
+
+| scattered | 100% | 50% |
+|---|---|---|
+| viewers with a raw gap over 250 ms; the worst, ms | 0.04%; 335 | 1.34%; 512 |
+| violations | `membership.left_out` 1 | that 3, `recovery.gap` 1, `recovery.key_sent` 8 |
+| those relays' hosts at worst: Mbit/s in, out, thousands of packets | 46, 391, 81 | 849, 412, 165 |
+
+The run with none never began: the one before still held the probe's port, which `host.py` now frees. Scattering takes away a shared queue that the fleet used to face, so these runs say nothing about a crowded building.
+
 **The question for the large cluster, written before the run.** With those viewers all scattered, and viewers that ask less behind a queue, do 100,000 hold twice in a row, and do the others notice when two relays starve? The targets are as before.
 Only so many hosts have hubs of 60 children and the takeover's surge. It takes 236 relay hosts of 6 cores, as last time, and 15 more, so that before each run the least fit can be left out.
+
+**No.** This was 3f4ce156, before the relay's profile was renewed, with frames of a fifth and no sound. There were 94, 76 and 66 hosts at 2, 40 and 90 ms from the encoders, and 130 ms between the last two regions.
+Each region left out the hosts with the highest `stolen_pct` + `late_ms` / 10 by `fitness.py`. In the first run 19 relays were scattered, among them six of the seven that were broken.
+
+The first run, on seed 211, admitted all 100,063 and held checks 1, 2, 3 and 9 to 12, with clocks within 38 ms. But 211 were refused, there were 130 of `join.evicted` and 2,031 of `return.stuck`, and 3.2% had a raw gap over 250 ms. The worst was 64 s.
+Relays sent 44 Gbit/s, at 1.33 ms of CPU for a viewer's second.
+
+**The second, on seed 212, was never checked, by our mistake.** We ended the hosts when the judge had gathered only 125 of 238, all of the nearest region and some of the next. Their gaps are enough to show that it missed too.
+
+| a viewer's own swarm was late by | first run: hosts, viewers | with a gap over 250 ms, over 2 s | second run: hosts, viewers | with a gap over 250 ms, over 2 s |
+|---|---|---|---|---|
+| under 100 ms | 212, 89,094 | 320, 0 | 110, 45,352 | 461, 0 |
+| 100 to 200 ms | 13, 5,919 | 44, 0 | 10, 4,624 | 973, 0 |
+| more | 11, 5,050 | 2,869, 1,720 | 3, 1,363 | 986, 424 |
+
+That sorts the hosts after the fact, as before. Every viewer whom the first report lists as a violation ran on one of three hosts, whose swarms were 0.9 to 1.5 s late.
+
+- **A relay's loss no longer shows on hosts that keep up.** In their row, no second but the 84th began more than four long gaps. The viewers' cores changed along with the layout, so we cannot say what each gave.
+- **The takeover does, and alone misses the target.** Its second began 318 and 473 long gaps in that row. They gather by relay: 199 and 54 were on two hosts of the first run, and 402 on one of the second. This is the thing to trace next.
+- **Eight seconds of `fitness.py` do not find the bad hosts.** In the small cluster its figure had foretold a run's fairly well. Here four of the five hosts with the latest swarms had lost under 3% in it, and then lost up to 65% to 83% in a second of the run.
+  The fifth needed about twice the median CPU for its swarm, and failed in both runs. The test does not measure speed, and should.
+- **There was no run with starved hosts.** We had allowed 3 minutes for a run, and each took over 4, mostly since a new plan is slow to reach 256 hosts. A third would have passed our limit. The cluster took 374 core-hours.
+
+A simulated viewer was not made cheaper.

@@ -37,6 +37,8 @@ For 96 s of one slide with a pointer, the chosen way took 24.3 s, at a load aver
 | 75 minutes at 320x180, Chromium, 137 | | 39, 235 | | | 2.8 |
 | the same, Firefox | | 103, 211 | | | |
 
+In the first two rows, the last two columns counted from the viewer's first picture, so they are too low by however much later that was than the recording's start. The script now dates that start from the archive.
+
 The copy has the lowest priority, so on a machine with no idle core it falls behind, and the 10 s were missed in both runs. Exporting those 75 minutes took 149 CPU seconds.
 
 ## The segments
