@@ -304,7 +304,8 @@ Relays sent 44 Gbit/s, at 1.33 ms of CPU for a viewer's second.
 That sorts the hosts after the fact, as before. Every viewer whom the first report lists as a violation ran on one of three hosts, whose swarms were 0.9 to 1.5 s late.
 
 - **A relay's loss no longer shows on hosts that keep up.** In their row, no second but the 84th began more than four long gaps. The viewers' cores changed along with the layout, so we cannot say what each gave.
-- **The takeover does, and alone misses the target.** Its second began 318 and 473 long gaps in that row. They gather by relay: 199 and 54 were on two hosts of the first run, and 402 on one of the second. This is the thing to trace next.
+- **The takeover does, and alone misses the target.** Its second began 318 and 473 long gaps in that row. They gather by relay: 199 and 54 were on two hosts of the first run, and 402 on one of the second. We traced none.
+  On the host with 199, half of the viewers left their healthy relay for spares in that second, so their streams came in through its tunnel, at up to 385 Mbit/s.
 - **Eight seconds of `fitness.py` do not find the bad hosts.** In the small cluster its figure had foretold a run's fairly well. Here four of the five hosts with the latest swarms had lost under 3% in it, and then lost up to 65% to 83% in a second of the run.
   The fifth needed about twice the median CPU for its swarm, and failed in both runs. The test does not measure speed, and should.
 - **There was no run with starved hosts.** We had allowed 3 minutes for a run, and each took over 4, mostly since a new plan is slow to reach 256 hosts. A third would have passed our limit. The cluster took 374 core-hours.
