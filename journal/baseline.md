@@ -108,9 +108,7 @@ On those two it came at 30 s, just when the swarm was at its latest. So the rig 
 | in `docs/performance.md` | commit |
 |---|---|
 | all figures from `trial` | 8f9d3cd9, and e217a50f for 0.5.0 |
-| the lecture, the delays and the rough days in `sim` | a few commits from 8f9d3cd9 |
-| `faults`, `full-house` and `long-lecture` in `sim` | 3d732e3 |
-| the other tables from `sim` | 19cadce |
+| the tables from `sim` | a few commits from 8f9d3cd9 |
 
 `docs/webrtc.md` has the figures of 4dceb5b.
 
@@ -124,6 +122,18 @@ On those two it came at 30 s, just when the swarm was at its latest. So the rig 
 | `rough-tree`, which overloads one machine | [not recorded](gaps-on-real-processes.md#what-is-left) | 206 | 315 | 3.93% | 30 | 7 |
 
 With `playout_ms = 64`, three trials of the lecture at efd09fd had a median delay of 78 to 81 ms, worst gaps of 420, 318 and 215 ms, and 2,008, 247 and 21 freezes. In the first two the swarm ran up to 215 and 73 ms late.
+
+These are `bench/overload/overload.py --seconds 60` with 0.5.0. Each ran three times, with all five side by side on one VM of 32 vCPUs. The frame rate is the median viewer's from 40 s on.
+
+| what happens | flags | admitted | frames a second | failures of check 8 |
+|---|---|---|---|---|
+| Three times too many viewers ask for seats. | `--viewers 2100 --steady 4 4` | 365, 422, 355 | 17.5, 15, 26.6 | 365, 422, 0 |
+| The content gets four times heavier. | `--viewers 1500 --steady 1 4 --relay-flag=--max-viewers=1500` | 382, 371, 449 | 15.4, 25.2, 16.7 | 11, 11, 12 |
+| A busy process shares the relay's core, and there is a second relay. | `--viewers 700 --steady 1 4 --neighbours 1 --relays 2` | 700, 700, 700 | 8.2, 27.1, 8.9 | 361, 336, 392 |
+| A busy process shares the core, and no other relay has room. | `--viewers 1500 --steady 1 3 --neighbours 1` | 377, 392, 432 | 8.5, 10.7, 8.1 | 377, 306, 432 |
+| The lecture fills a relay at a low cap. | `--viewers 1600 --max-mbps 3.2` | 735, 846, 836 | 25.8, 24.3, 30 | 0, 0, 0 |
+
+The last run of the third case also failed checks 4 and 6, eight times each.
 
 ## What the fixes of 0.5.0 cost the lecture
 
