@@ -33,6 +33,26 @@ Between them it upgrades every host to the release that `tests/browser/next_rele
 
 **The judge can fail.** `spoil.py` damages a record once for each of its own 38 rules, and each notices. `tools/outside_check/corrupt.py` does that for the borrowed ones.
 
+## The runs
+
+All shared 32 cores with builds and simulations. Where the swarm itself ran late, a run's timing is void, and with it any `status` that failed for freezes.
+**In no run was a picture wrong, a confirmed booking lost while the database kept its disk, a revoked student let in by a relay, or anything missing from an archive.**
+
+| programs | seed | faults | timing | other broken promises |
+|---|---|---|---|---|
+| f6109570 | 1, with no new release | 36 | holds | findings 1 to 4 |
+| | 2 | 23 | not judged | 1 |
+| | 3 | 35 | void: 11 gaps of up to 1.5 s | 1, 2, 3, 5 |
+| | 4 | 24 | void: 166 gaps | `captions-across-a-split` |
+| | 5 | 39 | void: 90 gaps | 5, 6 |
+| 4bd84ffa | 11 | 22 | void: 170 gaps | 1, `captions-across-a-split` |
+| 3f4ce156 | 12 | 36 | void: 81 gaps | 7 |
+| | 13 | 37 | void: 99 gaps | 7, `captions-across-a-split` |
+| | 15 | 12 | void: 241 gaps | none |
+| | 18 | 21 | **holds**, with no stall of the machine | 6, `captions-across-a-split` |
+
+Seeds 1 to 3 had [viewer ids that clashed](#wrong-guesses), so their checks 1, 3 and 4 do not count. The records of seed 14 were deleted before they were judged.
+
 ## What it found
 
 | # | finding | outcome |
@@ -40,7 +60,7 @@ Between them it upgrades every host to the release that `tests/browser/next_rele
 | 1 | If PostgreSQL comes back empty under running control hosts, every request fails until they are restarted, and no lecture opens or ends. The tables were made only at a start. | Reported. |
 | 2 | Control exits if its database is down when it starts, as after a power cut. systemd starts it again. | Reported. |
 | 3 | An end was confirmed as `ending`, the database lost its disk within 0.3 s, and the lecture went on. | Reported. |
-| 4 | A swarm names a booked lecture by a wrong id, so `holdfast check` cannot judge a load test of a real campus. | Reported. |
+| 4 | A swarm names a booked lecture by a wrong id, so `holdfast check` cannot judge a load test of a real campus. | The known issue `unjudged-campus-load`. |
 | 5 | A recorder that starts with an old or empty disk while control is down serves revoked students. | Mended: it asks the relays. |
 | 6 | A relay in that case invites students to an ended lecture, and says that a newer one's link does not work yet. | The known issue `old-disk-at-the-door`. |
 | 7 | A control host that is cut off or paused within a transaction stops the other's API, reads too, for up to 10 s. | Reported. |

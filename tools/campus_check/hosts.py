@@ -9,7 +9,7 @@ from pathlib import Path
 from typing import IO
 
 from borrowed import until
-from network import dns_name, shell
+from network import dns_name, pids_of
 
 COUNTS = {"database": 1, "control": 2, "agent": 3, "relay": 5, "ingest": 2, "recorder": 2}
 ROLES = {role: [f"{role}-{number + 1}" for number in range(count)] for role, count in COUNTS.items()}
@@ -44,11 +44,11 @@ class Host:
         # Control exits while its database is down, and systemd would start it again.
         until(self.name, lambda: self.launch(self.program, role, "--state-dir", self.disk, *flags).readline())
 
-    def signal_all(self, number: int) -> list[str]:
-        pids = shell(f"ip netns pids {self.name}").split()
+    def signal_all(self, number: int) -> list[int]:
+        pids = pids_of(self.name)
         for pid in pids:
             with suppress(ProcessLookupError):
-                os.kill(int(pid), number)
+                os.kill(pid, number)
         return pids
 
     def kill(self) -> None:

@@ -4,11 +4,14 @@ import itertools
 import os
 import subprocess
 import sys
+import threading
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
 from pathlib import Path
 
 CLIENTS = "clients"
+# While nft runs in a host's namespace, it would be taken for one of that host's programs.
+VISIT = threading.Lock()
 
 
 def isolate() -> None:
@@ -22,6 +25,11 @@ def isolate() -> None:
 
 def shell(script: str) -> str:
     return subprocess.check_output(["sh", "-ec", script], text=True)
+
+
+def pids_of(host: str) -> list[int]:
+    with VISIT:
+        return list(map(int, shell(f"ip netns pids {host}").split()))
 
 
 def dns_name(host: str) -> str:
@@ -58,4 +66,5 @@ class Network:
     @staticmethod
     def filter(host: str, rules: str) -> None:
         inside = [] if host == CLIENTS else ["nsenter", f"--net=/run/netns/{host}"]
-        subprocess.run([*inside, "nft", rules], check=True)
+        with VISIT:
+            subprocess.run([*inside, "nft", rules], check=True)
