@@ -36,7 +36,7 @@ Between them it upgrades every host to the release that `tests/browser/next_rele
 ## The runs
 
 All shared 32 cores with builds and simulations. Where the swarm itself ran late, a run's timing is void, and with it any `status` that failed for freezes.
-**In no run was a picture wrong, a confirmed booking lost while the database kept its disk, a revoked student let in by a relay, or anything missing from an archive.**
+**In no run was a picture wrong, a confirmed booking lost while the database kept its disk, or a revoked student let in by a relay.**
 
 | programs | seed | faults | timing | other broken promises |
 |---|---|---|---|---|
@@ -48,10 +48,11 @@ All shared 32 cores with builds and simulations. Where the swarm itself ran late
 | 4bd84ffa | 11 | 22 | void: 170 gaps | 1, `captions-across-a-split` |
 | 3f4ce156 | 12 | 36 | void: 81 gaps | 7 |
 | | 13 | 37 | void: 99 gaps | 7, `captions-across-a-split` |
+| | 14 | 13 | void: 226 gaps | 1, 8 |
 | | 15 | 12 | void: 241 gaps | none |
 | | 18 | 21 | **holds**, with no stall of the machine | 6, `captions-across-a-split` |
 
-Seeds 1 to 3 had [viewer ids that clashed](#wrong-guesses), so their checks 1, 3 and 4 do not count. The records of seed 14 were deleted before they were judged.
+Seeds 1 to 3 had [viewer ids that clashed](#wrong-guesses), so their checks 1, 3 and 4 do not count.
 
 ## What it found
 
@@ -64,6 +65,7 @@ Seeds 1 to 3 had [viewer ids that clashed](#wrong-guesses), so their checks 1, 3
 | 5 | A recorder that starts with an old or empty disk while control is down serves revoked students. | Mended: it asks the relays. |
 | 6 | A relay in that case invites students to an ended lecture, and says that a newer one's link does not work yet. | The known issue `old-disk-at-the-door`. |
 | 7 | A control host that is cut off or paused within a transaction stops the other's API, reads too, for up to 10 s. | Reported. |
+| 8 | As a pool host was cut off, one picture that a viewer showed reached neither archive. It happened once, on an overloaded machine. | Open, with no test. The servers' records were deleted before it was traced. |
 
 ## Wrong guesses
 
