@@ -92,6 +92,39 @@ TEST(KeyFence, LetsARestartedEncoderDoWithoutItsOwnVoteOnlyIfItHasTheOthersAndTh
   }
 }
 
+// It asks while its own vote sits out, and only the standby consents. So the key needs its own vote after
+// all.
+TEST(KeyFence, BindsAnOwnVoteThatCameFreeAfterTheOthersWereAsked) {
+  const ScreenModel screen = steady_screen(4000);
+  MiniFleet fleet(screen, 2);
+  for (int count = 0; count < 2; ++count) fleet.add_relay();
+  fleet.end_source(1);
+  fleet.run(30s);
+  Instant bound_until = kLongAgo;
+  fleet.tamper = [&](const Packet& packet) {
+    if (!is_between_servers(packet)) return true;
+    bool is_voters_consent = false;
+    wire::dispatch<wire::KeyConsent>(ByteView(packet.bytes).subspan(sizeof(SessionId)),
+                                     [&](const wire::KeyConsent& consent) {
+                                       if (packet.from == 0)
+                                         bound_until = std::max(bound_until, fleet.now() + consent.wait);
+                                       is_voters_consent = packet.from == 1 || packet.from == 2;
+                                     });
+    return !is_voters_consent;
+  };
+  fleet.restart_encoder(
+      screen, 0, {.peer = MiniFleet::address_of(MiniFleet::kSecondEncoder), .voters = first_relays(2)});
+  const Instant from = fleet.now();
+  fleet.add_viewer(1);
+  fleet.run(2500ms);
+  const Instant key_at = fleet.events(EventKind::kKeyAccepted, from).at(0).at;
+  fleet.end_source(1, false);
+  fleet.end_source(0);
+  fleet.run(1800ms);
+  ASSERT_TRUE(fleet.encoder(1).status(fleet.now()).leads);
+  EXPECT_GT(bound_until, key_at + 2s);
+}
+
 // The voters have only just started, and the encoders cannot hear each other.
 TEST(KeyFence, TellsTheRelaysWhenTheNextKeyCanCome) {
   MiniFleet fleet(steady_screen(4000), 2);
