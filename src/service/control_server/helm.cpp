@@ -44,7 +44,8 @@ void log_changes(const Bulletin& before, const Bulletin& after) {
 }  // namespace
 
 Helm::Helm(const std::string& database, std::shared_ptr<Board> board, std::chrono::days keeps_attendance)
-    : catalogue_(database),
+    : database_(database),
+      catalogue_(database),
       is_shared_(is_postgresql_url(database)),
       board_(std::move(board)),
       keeps_attendance_(keeps_attendance) {
@@ -104,6 +105,8 @@ bool Helm::take_helm(std::uint64_t stored) {
 
 void Helm::turn() {
   try {
+    // The server that comes back may be an empty one, which lacks the tables.
+    if (is_shared_ && !view_.database_fault.empty()) catalogue_ = Catalogue(database_);
     const Catalogue::Revisions stored = catalogue_.revisions();
     const sys_seconds now =
         campus_time(std::chrono::floor<Duration>(std::chrono::system_clock::now()), board_->view().hosts);

@@ -20,6 +20,7 @@ class Helm {
   void steer_students(sys_seconds now, const HeardHosts& hosts, Bulletin& next);
   bool take_helm(std::uint64_t stored);
 
+  std::string database_;
   Catalogue catalogue_;
   bool is_shared_;
   std::shared_ptr<Board> board_;
