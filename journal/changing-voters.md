@@ -30,7 +30,20 @@ or they are beyond a split, have changed the voters with 2's help, and 2 has bee
 | **also if the encoder heard it under 20 s ago** | Chosen. Control must not rely on a mere majority until that has kept the change for longer. Keys go on meanwhile, so the wait costs nothing. |
 
 The last costs one message from each voter to each encoder every 2 s. It rests on the clocks' rates, as the fence does anyway.
-The rules allow for one old disk among a lecture's voters at a time. If all the hosts that knew of a change are restored together, and reach no host that still does, that looks like a power cut. A second reader showed that one old disk is enough for that, if all the old voters were replaced without knowing it: `old-disk-beside-old-voters`.
+The rules allow for one old disk among a lecture's voters at a time. If all the hosts that knew of a change are restored together, and reach no host that still does, that looks like a power cut.
+
+### One old disk was enough
+
+A second reader found two ways. All the voters may have been replaced without knowing it, and then they all bear out an encoder that is restored beside them. And a lecture's only voter bore itself out.
+Both gave keys on both sides of a split. The rule that they broke is that a started host must hear two hosts which would know of a change, itself included.
+
+| option | cost |
+|---|---|
+| A started encoder always waits for control. | No lecture survives a power cut without control. |
+| Control always waits for one former voter. | Any lecture that loses all its voters must be booked again. |
+| **A started encoder needs the other's word too. Control waits for a former voter only if an encoder has been alone.** | Chosen. With control down, an encoder whose agent restarts while the other is dead makes no key. A lecture that has had a lone encoder and loses all its voters waits for one. |
+
+A lone voter now waits for control, unless it was away for under 20 s. The options were weighed on paper, and nobody else has tried to refute this one.
 
 ## Most voters dead
 

@@ -53,3 +53,35 @@ Other changes of the cores came between the two columns, and two small cures aft
 
 So the ordinary search has not measurably moved, and the wide one's gain is about one standard error. None of the 3,765 seeds broke checks 1, 2, 3, 9 or 10, or `no_key`.
 `--lectures` failed on 15 of 160 halfway through. On seed 9801 the three power cuts, `faults` and `full-house` held all twelve checks at full size.
+
+## A larger sample
+
+The figures above were lucky. These are from before and after the time shift and the restraint behind shared queues. One small change of failover came later still.
+
+| search | 11c3841c, from 101,000,000 | 307ad105, from 102,000,000 | target |
+|---|---|---|---|
+| ordinary | 78 of 1,200: 6.5% | 80 of 1,200: 6.7% | 5% |
+| `--wide`, 100,000 seeds on | 103 of 1,200: 8.6% | 130 of 1,200: 10.8% | 7.5% |
+| `--one-fault`, 200,000 seeds on | 5 of 2,160: 0.23% | 4 of 2,160: 0.19% | 0.3% |
+| its worst kind, a lone encoder's crash | 3 of 240 | 2 of 240 | 1% |
+
+The wide search's rise is under two standard errors, and was not traced. None of the 9,120 seeds broke checks 1, 2, 3, 9 or 10, or `no_key`.
+
+| at full size | 11c3841c, seed 9901 | 307ad105, seed 9902 | 307ad105, seed 9903 |
+|---|---|---|---|
+| `rough-day` | 1 needless key | 1 left out | holds |
+| `quarrybend` | 1 needless key | 1 left out | holds |
+| `small-fleet` | 1 left out | 12 left out | 8 left out, 1 needless key |
+| `faults` | holds | 1 needless key | not finished |
+| `rough-tree`, `full-house`, `staggered-boot`, `three-come-back` | hold | hold | hold |
+| `power-cut-600s` | not finished | holds | not finished |
+
+## Three seeds that lose seats
+
+In seeds 97000122 and 97000222, restarts wipe the picture, and for good no encoder can reach the other or more than half of the voters. In 97000205 that lasts for some seconds.
+Their watchers are refused for want of a key, or by a full relay. A key from such a side would break check 9 if the other side lived, which is [the known conflict](bugs/refused-with-seats-free.md). We changed nothing.
+
+## What was not deleted
+
+`RecentAudience`, the larger count that `Uplink` keeps while a fleet gathers, and the three offers in a refusal all remain. The cores had 276 named durations at 075a47db, against an aim of 225.
+Of those that share a name, nearly all have different values and meanings, so merging would gain about three. The rest would take removing rules.

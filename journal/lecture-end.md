@@ -55,6 +55,18 @@ ended it, and told her so. A timetable did the same when it opened a booked lect
 Letting a page go on whenever it had shown nothing was not enough, since a laptop can sleep through physics and wake in maths. So a plan says when its stream last had a lecture on. A page or a pass from after that time
 has waited for the current one. A page that has had a frame makes no such claim, so no clock can carry a watcher over.
 
+## With no word from control
+
+A relay that could not hear control ended a lecture once its booked time was over and its presenter was gone. With a clock that was ahead, or a lecture that had been made longer, a dropout of 3 s thus ended it for good.
+
+| option | verdict |
+|---|---|
+| Count the time from control's last word by the monotonic clock. | It cures the clock, and not the longer lecture. |
+| Wait for an absence of 5 minutes. | It makes the wrong answer rare, with one more timer. |
+| **End it only if the source itself has ended.** | Chosen. The price is that a class whose presenter hangs up while control is down is told only that the source is disconnected, and its open pages keep their seats. |
+
+The lab's sources end with their lectures, so its scenarios do not show that price.
+
 ## Timed links
 
 The manual called a link with `--from` and `--valid` one for a single lecture. Two rules to make that true were weighed: it dies with a lecture that began after its start, or with one that ends after its middle. The first kills it at a sound check and
