@@ -65,3 +65,10 @@ On TCP, 1,000 players at a relay with 75 seats all had an answer within 1.5 s, a
 A first dial now keeps its place for a minute, where it was given up after 10 s. The dials that stand in for it are withdrawn when it opens, and so cost no handshake.
 
 WebSockets are dealt among as many threads as the relay has workers. What that gains was not measured.
+
+## On a faster processor
+
+The same door on an AMD EPYC, with a load average of about 40 from other work: `handshake_bench` opened 3,373 and 3,083 sessions for a second of CPU.
+With the Python client, 10,000 loaded the page with no failure, in 4.1 s at most, at 1,060 pages for a second of CPU. The relay's four doors shared 24 cores with the clients. So those three aims hold there, by the hardware alone.
+
+The crowd of 3,000 players could not be judged. At a load average of 290 the swarm ran 4.8 s late, and then ran out of its 20,000 file descriptors.

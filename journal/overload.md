@@ -122,6 +122,38 @@ The budget above stood beside an older one, for the handshakes that Chromium pun
 A leader there resumes from a frame that no viewer holds, and faults allow no key for 8.3 s. So the bound of 10 s leaves 1.7 s for a key and its replay, which a weak link needs.
 The key leaves as early as in 0.5.0, at 16.78 s on average, and is whole as early, at 17.13 s against 17.15. The first fresh picture follows 0.09 s later than it did.
 
+## Second seats, and a hall that loses its relay
+
+The [runs of 100,000](hundred-thousand.md) showed needless second seats, and gaps behind one host's link. `hall-loses-its-relay` has 100 viewers of one relay behind 100 Mbit/s with a queue of 1 s, and frames of a fifth of the size.
+Their stream takes about 60. When their leases ran out, their keys offered 640 for 100 ms, since keys were paced only between sites.
+
+These figures are of that scenario played for 36 s, with the leader killed at 28 s. Each row is the sum of seeds 7001 and 7002, but the first is 7001 alone. A hundred seats a run are needed.
+
+| | further seats | freezes | gaps over 500 ms |
+|---|---|---|---|
+| before (one seed) | 572 | 562 | 133 |
+| A: a change is large from 20 ms of the stream's cap | 751 | 439 | 165 |
+| A, and B: the key of any viewer who has moved is paced | 464 | 0 | 0 |
+| A, and C: once its feeder answers 80 ms late, a viewer first times its spare | 516 | 433 | 161 |
+| A, B and C | 361 | 0 | 0 |
+
+A was a surprise. A slide of a fifth of the size is just under the 20 kB that began a spine step, so it was paid for about four times, in the earlier large runs too. C was kept with 90 ms.
+B at first took a weak radio's jitter for a queue, and left a viewer of `shaky-podium` out, so at home it aims at 40 ms. At 60 the hall had 4 freezes. C gave `thin-uplinks` three long gaps, so it passes over a feeder in another site that has met a queue.
+Both of those cures were chosen on the seed that had failed. Before them, on eight fresh seeds of `thin-uplinks`, long gaps fell from 34 to 17, but those left out rose from 7 to 32.
+
+| final build, seeds 7101 to 7103; before, after | further seats | freezes | gaps over 500 ms | left out |
+|---|---|---|---|---|
+| 100 Mbit/s, the relay cut off | 1,600, 583 | 1,341, 2 | 322, 0 | 0, 0 |
+| 80 Mbit/s, the relay killed | 1,572, 647 | 1,348, 179 | 727, 0 | 0, 296 |
+
+So on the thinner link nearly all become members late, which breaks check 4 in place of checks 5 and 8. We chose the picture.
+
+**The takeover's surge did not repeat** on one machine: not with 240 relays, modelled CPU, shared links or a film in `sim`, nor with 1,000 viewers in `trial`. It showed only when four relays of 15 got the new run 100 ms late.
+A spare that shared the pause now gives a feeder that is still heard 150 ms more. That run's further seats fell from 83 to 56, on one seed. We do not know that this was the cause on real hosts.
+
+**Seats in calm** are mostly of weak radios after a burst of loss, and of TCP behind a lost segment. A lossy viewer that has lately used a spare now waits 150 ms before it asks that one again.
+In a rough day of 516 mostly weak viewers, on two seeds, further seats were 2,920 before, 3,155 with the rules above, and 2,575 with this one too. None had a freeze. Most such seats remain, since a viewer cannot tell its own silence from its relay's death.
+
 ## The search with slow servers
 
 `search --slow` from 97,000,000 failed 24 of 300 seeds, and none in checks 1, 2, 3 or 9. One had evictions and two lost seats. All three fail in the same way with no slow server, for want of a key after a change of leader.
@@ -133,6 +165,8 @@ These are `trial --certificate`, on one machine of 32 vCPUs that had other work.
 **The first run of `slow-fleet` collapsed:** all 400 viewers stuck, 43 evicted, and no recovery in the 17 s that were left. The relays were not the cause. In 5 s of silence each viewer dials about ten WebSockets, and the kernel takes them all.
 When the relays woke, the swarm finished every one of those handshakes before it ran a viewer again, which took one thread 12.7 s. A browser would have heard its old connection at once, and dropped the dials.
 The swarm now gives them 10 ms at a time. The same fault then left nobody stuck or evicted.
+
+`slow-relays` in `trial`, once, on seed 7101: all checks held, and none of its 800 viewers had a freeze.
 
 ## What no relay can do
 
