@@ -51,20 +51,22 @@ All shared 32 cores with builds and simulations. Where the swarm itself ran late
 | | 14 | 13 | void: 226 gaps | 1, 8 |
 | | 15 | 12 | void: 241 gaps | none |
 | | 18 | 21 | **holds**, with no stall of the machine | 6, `captions-across-a-split` |
+| 1aec55d0, the last cores | 21 | 16 | **holds**, with no stall of the machine | none, in 7.8 million cases |
+| | 22 | 28 | void: 271 gaps | 1 |
 
-Seeds 1 to 3 had [viewer ids that clashed](#wrong-guesses), so their checks 1, 3 and 4 do not count.
+Seeds 1 to 3 had [viewer ids that clashed](#wrong-guesses), so their checks 1, 3 and 4 do not count. Seed 21 was played twice, since the check killed its own `nft` the first time and stopped.
 
 ## What it found
 
 | # | finding | outcome |
 |---|---|---|
-| 1 | If PostgreSQL comes back empty under running control hosts, every request fails until they are restarted, and no lecture opens or ends. The tables were made only at a start. | Reported. |
-| 2 | Control exits if its database is down when it starts, as after a power cut. systemd starts it again. | Reported. |
-| 3 | An end was confirmed as `ending`, the database lost its disk within 0.3 s, and the lecture went on. | Reported. |
+| 1 | If PostgreSQL comes back empty under running control hosts, every request fails until they are restarted, and no lecture opens or ends. The tables were made only at a start. | Mended in 2ab42b92, with a test. No run here has that change. |
+| 2 | Control exits if its database is down when it starts, as after a power cut. systemd starts it again. | The manual now says so. |
+| 3 | An end was confirmed as `ending`, the database lost its disk within 0.3 s, and the lecture went on. | The manual now says that a host must hear of it. |
 | 4 | A swarm names a booked lecture by a wrong id, so `holdfast check` cannot judge a load test of a real campus. | The known issue `unjudged-campus-load`. |
 | 5 | A recorder that starts with an old or empty disk while control is down serves revoked students. | Mended: it asks the relays. |
 | 6 | A relay in that case invites students to an ended lecture, and says that a newer one's link does not work yet. | The known issue `old-disk-at-the-door`. |
-| 7 | A control host that is cut off or paused within a transaction stops the other's API, reads too, for up to 10 s. | Reported. |
+| 7 | A control host that is cut off or paused within a transaction stops the other's API, reads too, for up to 10 s. | The manual now says so. `timetable.answers` still fails on it. |
 | 8 | As a pool host was cut off, one picture that a viewer showed reached neither archive. It happened once, on an overloaded machine. | Open, with no test. The servers' records were deleted before it was traced. |
 
 ## Wrong guesses
