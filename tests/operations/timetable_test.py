@@ -131,6 +131,23 @@ class SqliteTest(RunningTest):
         self.serve_control()
         self.assertRegex(self.holdfast("lecture", "list"), r"\A\w{16} .* planned  hall  Zoë's\n\Z")
 
+    def test_a_booking_that_is_changed_keeps_the_fields_that_are_left_out(self):
+        def fields():
+            lecture, = self.api("/lectures")["lectures"]
+            lecture |= self.api(f"/lectures/{lecture['lecture']}/keys", "{}")
+            return [lecture.get(name) for name in ("title", "class_size", "max_mbps", "input", "record")]
+
+        start = in_seconds(3600)
+        add = ("lecture", "add", "--stream", "hall", "--from", start, "--until")
+        self.holdfast(*add, in_seconds(7200), "--title", "Forces", "--class-size", 9, "--max-mbps", 4,
+                      "--input", "test", "--record")
+        self.holdfast(*add, in_seconds(7800))
+        self.assertEqual(fields(), ["Forces", 9, 4, "test", True])
+        self.api("/timetable", f"stream,from,until,class_size\nhall,{start},{in_seconds(8400)},\n")
+        self.assertEqual(fields(), ["Forces", 30, 4, "test", True])
+        self.holdfast(*add, in_seconds(7800), "--title", "", "--no-record")
+        self.assertEqual(fields(), ["", 30, 4, "test", None])
+
     def test_a_change_takes_both_tokens_and_a_sound_body(self):
         body = json.dumps({"stream": "hall", "from": in_seconds(3600), "until": in_seconds(7200)})
         self.assertEqual(self.call("/lectures", body, {"X-Holdfast-Command": CONTROL_TOKEN})[0], 401)

@@ -15,12 +15,15 @@ struct BookingOrder {
 };
 
 CLI::App* declare_add(CLI::App& app, BookingOrder& order) {
-  CLI::App* add = app.add_subcommand("add", "Book a lecture, or all those of a CSV file");
+  CLI::App* add = app.add_subcommand("add", "Book or change a lecture, or all those of a CSV file");
   CLI::Option* file = add->add_option("--csv", order.file, "A file with the columns stream, from and until");
-  const auto add_field = [&](std::string name, const char* help) {
-    std::string& field = order.fields[name];
-    std::ranges::replace(name, '_', '-');
-    add->add_option("--" + name, field, help)->excludes(file);
+  const auto setter = [&order](const std::string& name) {
+    return [&order, name](const std::string& value) { order.fields[name] = value; };
+  };
+  const auto add_field = [&](const std::string& name, const char* help) {
+    std::string flag = "--" + name;
+    std::ranges::replace(flag, '_', '-');
+    add->add_option_function<std::string>(flag, setter(name), help)->excludes(file);
   };
   add_field("from", "Its start, such as 2027-02-01T09:00+01:00");
   add_field("until", "When it is ended, even if its presenter goes on");
@@ -29,8 +32,9 @@ CLI::App* declare_add(CLI::App& app, BookingOrder& order) {
   add_field("max_mbps", "Its stream's highest rate; else the highest that fits");
   add_field("site", "Where most of its class is");
   add_field("input", "What FFmpeg opens, such as a camera, or test; else a presenter calls by SRT");
-  add->add_flag("--record{yes}", order.fields["record"],
-                "Record it, so that students can rewind and replay it")
+  add->add_flag("--record{yes},--no-record{no}")
+      ->description("Record it, so that students can rewind and replay it")
+      ->each(setter("record"))
       ->excludes(file);
   return add;
 }

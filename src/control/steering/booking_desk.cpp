@@ -42,7 +42,7 @@ std::string BookingDesk::fit_into(const Course& course, BookedLecture& booking) 
   return "";
 }
 
-BookingOutcome BookingDesk::book(BookedLecture booking) {
+BookingOutcome BookingDesk::book(BookedLecture booking, const OmittedFields& omitted) {
   Course& course = courses_[first_lecture_of(booking.stream)];
   if (!course.name.empty() && course.name != booking.stream)
     return {booking, "that stream's name has the same hash as " + course.name + "; choose another"};
@@ -52,6 +52,7 @@ BookingOutcome BookingDesk::book(BookedLecture booking) {
   booking.id = is_new ? LectureId{} : same->second.id;
   if (!is_new) {
     booking.state = same->second.state;
+    keep_omitted(omitted, same->second, booking);
     if (booking == same->second) return {booking};
     if (same->second.is_over(now_)) return {booking, "the lecture of that start has ended"};
     room_.remove(same->second);

@@ -20,9 +20,9 @@ class BookingDesk {
   BookingDesk(sys_seconds now, const HeardHosts& hosts, std::span<const BookedLecture> known,
               std::span<const std::string> streams);
 
-  // If its stream has a booking with that very start, that one is changed and keeps its id. So a timetable
-  // can be read again, and a lecture that overruns can be made longer.
-  BookingOutcome book(BookedLecture booking);
+  // If its stream has a booking with that very start, that one is changed and keeps its id and the omitted
+  // fields. So a timetable can be read again, and a lecture that overruns can be made longer.
+  BookingOutcome book(BookedLecture booking, const OmittedFields& omitted = {});
 
  private:
   struct Course {

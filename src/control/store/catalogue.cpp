@@ -113,7 +113,8 @@ void Catalogue::store(std::span<const BookedLecture> bookings) {
 }
 
 std::vector<BookingOutcome> Catalogue::book(sys_seconds now, const HeardHosts& hosts,
-                                            std::span<const BookedLecture> bookings) {
+                                            std::span<const BookedLecture> bookings,
+                                            const OmittedFields& omitted) {
   std::vector<BookingOutcome> outcomes(bookings.size());
   if (bookings.empty()) return outcomes;
   std::vector<std::size_t> order(bookings.size());
@@ -130,7 +131,7 @@ std::vector<BookingOutcome> Catalogue::book(sys_seconds now, const HeardHosts& h
     BookingDesk desk(now, hosts, known, streams);
     std::map<LectureId, std::size_t> last_change;
     for (const std::size_t at : order) {
-      outcomes[at] = desk.book(bookings[at]);
+      outcomes[at] = desk.book(bookings[at], omitted);
       if (outcomes[at].is_change) last_change[outcomes[at].booking.id] = at;
     }
     std::vector<BookedLecture> changed;

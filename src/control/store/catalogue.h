@@ -33,7 +33,8 @@ class Catalogue {
 
   // They must be sound. All that are not refused are stored together.
   std::vector<BookingOutcome> book(sys_seconds now, const HeardHosts& hosts,
-                                   std::span<const BookedLecture> bookings);
+                                   std::span<const BookedLecture> bookings,
+                                   const OmittedFields& omitted = {});
   // Nothing if there is no such booking. No state is ever taken back.
   std::optional<BookedLecture> advance(LectureId id, BookedLecture::State state);
   [[nodiscard]] std::optional<BookedLecture> find(LectureId id);

@@ -85,6 +85,23 @@ BookedLecture read_booking(const Cell& cell) {
   return booking;
 }
 
+OmittedFields fields_other_than(std::span<const std::string> stated) {
+  OmittedFields omitted(kBookingFields.begin(), kBookingFields.end());
+  for (const std::string& name : stated) std::erase(omitted, name);
+  return omitted;
+}
+
+void keep_omitted(const OmittedFields& omitted, const BookedLecture& old, BookedLecture& changed) {
+  for (const std::string_view name : omitted) {
+    if (name == "title") changed.title = old.title;
+    if (name == "class_size") changed.class_size = old.class_size;
+    if (name == "max_mbps") changed.max_kbps = old.max_kbps;
+    if (name == "site") changed.site = old.site;
+    if (name == "input") changed.input = old.input;
+    if (name == "record") changed.record = old.record;
+  }
+}
+
 LectureId lecture_id_at(std::string_view stream, sys_seconds start) {
   return LectureId{raw(first_lecture_of(stream)) + static_cast<std::uint64_t>((start - kFirstStart).count())};
 }

@@ -3,7 +3,9 @@
 #include <array>
 #include <chrono>
 #include <functional>
+#include <span>
 #include <string>
+#include <vector>
 
 #include "core/base/ids.h"
 
@@ -49,6 +51,11 @@ using Cell = std::function<std::string(std::string_view name)>;
 // These throw std::invalid_argument that names the field and the cause.
 BookedLecture read_booking(const Cell& cell);
 void require_stream_name(std::string_view name);
+
+// The names of the fields that a request leaves out.
+using OmittedFields = std::vector<std::string_view>;
+OmittedFields fields_other_than(std::span<const std::string> stated);
+void keep_omitted(const OmittedFields& omitted, const BookedLecture& old, BookedLecture& changed);
 
 // The id that a lecture of the stream would get if it started then. So a later lecture has a higher id.
 LectureId lecture_id_at(std::string_view stream, sys_seconds start);

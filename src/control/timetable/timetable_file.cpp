@@ -103,14 +103,23 @@ BookedLecture read_row(const Cells& names, const Cells& cells) {
   return read_booking(cell);
 }
 
-}  // namespace
-
-std::vector<TimetableRow> parse_timetable(std::string_view text) {
+CsvReader open_timetable(std::string_view text) {
   if (text.size() > kMaxTimetableBytes) throw std::invalid_argument("is larger than 8 MiB");
   if (text.find('\0') != std::string_view::npos)
     throw std::invalid_argument("is not UTF-8 text; save it as CSV in UTF-8");
   if (text.starts_with("\ufeff")) text.remove_prefix(3);
-  CsvReader reader(text);
+  return CsvReader(text);
+}
+
+}  // namespace
+
+std::vector<std::string> timetable_columns(std::string_view text) {
+  CsvReader reader = open_timetable(text);
+  return read_names(reader);
+}
+
+std::vector<TimetableRow> parse_timetable(std::string_view text) {
+  CsvReader reader = open_timetable(text);
   std::size_t line = reader.line();
   try {
     const Cells names = read_names(reader);

@@ -75,8 +75,9 @@ bool has_control(const Sources& sources) {
 void add_booking(const Sources& sources, std::map<std::string, std::string> fields, std::ostream& out) {
   const Settings settings = load_settings(sources);
   fields["stream"] = settings.control.server.stream;
-  read_booking([&](std::string_view name) { return fields[std::string(name)]; });
-  print_lecture(ControlClient(settings).post("/lectures", json(fields).dump()), out);
+  const json stated = fields;
+  read_booking([&](std::string_view name) { return stated.value(name, ""); });
+  print_lecture(ControlClient(settings).post("/lectures", stated.dump()), out);
 }
 
 bool add_timetable(const Sources& sources, const std::string& file, std::ostream& out, std::ostream& errors) {

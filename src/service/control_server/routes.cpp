@@ -80,7 +80,11 @@ class Exchange {
 
   ordered_json book() {
     const BookedLecture booking = read_booking(read_object(request_.body, kBookingFields));
-    const BookingOutcome outcome = catalogue_.book(now_, view_.hosts, {&booking, 1}).front();
+    const ordered_json body = parse_object(request_.body, kBookingFields);
+    std::vector<std::string> stated;
+    for (const auto& field : body.items()) stated.push_back(field.key());
+    const BookingOutcome outcome =
+        catalogue_.book(now_, view_.hosts, {&booking, 1}, fields_other_than(stated)).front();
     if (!outcome.refusal.empty()) throw ApiRefusal(409, outcome.refusal);
     return describe_.lecture(outcome.booking);
   }
@@ -89,7 +93,8 @@ class Exchange {
     const std::vector<TimetableRow> rows = parse_timetable(request_.body);
     std::vector<BookedLecture> bookings(rows.size());
     std::ranges::transform(rows, bookings.begin(), &TimetableRow::booking);
-    const std::vector<BookingOutcome> outcomes = catalogue_.book(now_, view_.hosts, bookings);
+    const std::vector<BookingOutcome> outcomes =
+        catalogue_.book(now_, view_.hosts, bookings, fields_other_than(timetable_columns(request_.body)));
     ordered_json refused = ordered_json::array();
     for (std::size_t at = 0; at < rows.size(); ++at) {
       if (!outcomes[at].refusal.empty())
