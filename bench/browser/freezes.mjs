@@ -100,7 +100,7 @@ function measure(name, { seconds = "60", "playout-ms": playoutMs = "240", input 
     const seed = Math.floor(Math.random() * 1e9);
     const link = ["--rtt-ms", rttMs, "--loss-pct", lossPct, "--mbps", 1000];
     const source = input ? ["--input", input] : ["--scenario", writeScenario(scope)];
-    const encoderArgs = [...source, "--playout-ms", playoutMs];
+    const encoderArgs = [...source, "--playout-ms", playoutMs, "--max-mbps", 8];
     const browser = await launch(scope);
     const fleet = await startFleet(scope, { relays: 2, link, seed, encoderArgs });
     const tab = await Tab.open(browser, fleet.url, { inPage: [watchRefreshes] });
