@@ -80,3 +80,5 @@ Then 14 allowances were no longer needed, and 16 were added, in 13 scenarios. Th
 | `promoted_where_it_was_handed_over`, `relay_is_briefly_unavailable` | 10 | any | 0, 0 |
 
 Only the first three were played after the last cure. `big-hall` and `small-fleet-full` were not compared. `open-day` has 11 new gaps at one site that touch no fault, and is not traced; on one fresh seed it had none, and two before.
+
+The [time shift](time-shift.md) moved `search-92000501`, which now has one needless key. On 30 fresh seeds, 3 had one before and 2 after.

@@ -124,6 +124,10 @@ The key leaves as early as in 0.5.0, at 16.78 s on average, and is whole as earl
 
 ## Second seats, and a hall that loses its relay
 
+**All of this section was taken out again**, and is kept with its scenario and tests as [a patch](overload-shared-queue.patch). It broke five saved scenarios, `small-fleet` among them, and `small-fleet-full` left 34 viewers out.
+On ten fresh seeds of the latter, those that left someone out rose from 4 to 7. The wide search rose from 8.6% to 10.8%, on other seeds. We did not find which part did that; A alone may be harmless.
+The latest figures of the lecture, the campus, the searches, the simulated tables, the large runs and the outside check were measured with all or most of the patch in, and not again.
+
 The [runs of 100,000](hundred-thousand.md) showed needless second seats, and gaps behind one host's link. `hall-loses-its-relay` has 100 viewers of one relay behind 100 Mbit/s with a queue of 1 s, and frames of a fifth of the size.
 Their stream takes about 60. When their leases ran out, their keys offered 640 for 100 ms, since keys were paced only between sites.
 

@@ -82,7 +82,6 @@ Seat::Seat(Instant now, ConnectionId connection, Carrier carrier, const wire::He
       admitted_at_(now),
       freezes_before_(hello.report.freezes),
       home_site_(hello.home_site),
-      has_moved_(hello.has_seat),
       is_borrowed_(hello.borrows),
       attendee_(attendee),
       sender_(
@@ -121,10 +120,9 @@ void Seat::replan(Instant now) {
   const double two_copies = 2 * context_.admission->stream_cap_mbps() * 1000 * kBytesPerKbit;
   sender_.share_link(now, only_helps && sender_.bytes_per_second() < two_copies);
   feed_.plan(now, context_.stream, attendee_, sender_);
-  if (feed_.sends_membership_key() && (has_moved_ || is_from_other_site())) {
-    sender_.limit_key_rate(
-        now, KeyDelivery::kMembershipRate *
-                 key_pace_.share(now, sender_.outward_queue(), is_from_other_site(), context_.paced_keys));
+  if (feed_.sends_membership_key() && is_from_other_site()) {
+    sender_.limit_key_rate(now, KeyDelivery::kMembershipRate *
+                                    key_pace_.share(now, sender_.outward_queue(), context_.paced_keys));
   }
 }
 

@@ -107,7 +107,6 @@ class Seat final : private PieceSink {
   Instant watched_at_ = kLongAgo;
   Instant froze_at_ = kLongAgo;
   std::uint16_t home_site_;
-  bool has_moved_;  // from another relay, as all its neighbours may have
   bool is_borrowed_;
   Attendee attendee_;
   Sender sender_;

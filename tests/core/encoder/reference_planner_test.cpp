@@ -80,16 +80,6 @@ TEST(ReferencePlanner, StartsASpineStepAtALargeChange) {
   EXPECT_EQ(planning.frame(100'000).kind, FrameKind::kSpine);
 }
 
-TEST(ReferencePlanner, TakesASmallerChangeForLargeUnderALowerCap) {
-  for (const auto& [cap, kind] : {std::pair(1e6, FrameKind::kInner), std::pair(2e5, FrameKind::kSpine)}) {
-    Planning planning;
-    planning.planner = ReferencePlanner(tree_shape(30), cap);
-    planning.key();
-    planning.steps(4, false, 1000);
-    EXPECT_EQ(planning.frame(18'000).kind, kind);
-  }
-}
-
 TEST(ReferencePlanner, NeverEvictsTheOldestCandidate) {
   Planning planning;
   planning.planner.pin(FrameId{1});

@@ -21,12 +21,6 @@ TEST(Overload, ViewersWhoseOwnLinkIsLateTryAboutOneOtherSeat) {
   EXPECT_LE(count(run, EventKind::kAdmitted, 20s, 32s), 150);
 }
 
-TEST(Overload, TheKeysOfAHallThatLostItsRelayYieldToItsPictures) {
-  const SimulatedRun run(load_case("hall-loses-its-relay"));
-  run.expect_all_checks();
-  EXPECT_EQ(run.report.all.freezes, 0U);
-}
-
 TEST(Overload, TwoSlowRelaysOfTwentyFreezeNobody) {
   const SimulatedRun run(load_case("slow-relays"));
   run.expect_all_checks();

@@ -10,8 +10,6 @@ constexpr Duration kWaitingSilence = 15s;
 constexpr std::size_t kMaxUnseated = 8192;
 // Beyond a round trip: the time to code a large frame.
 constexpr Duration kOverdue = 60ms;
-// After a pause, the stream may reach a feeder that is well this much later than its spare.
-constexpr Duration kSpreadOfResuming = 150ms;
 constexpr Duration kStaleHello = 1200ms;
 // A page that runs is heard more often than this, and one that reloads is away for longer.
 constexpr Duration kPageGone = 200ms;
@@ -201,8 +199,8 @@ bool Door::is_of_use(Instant now, const wire::Hello& hello) const {
   const SourceTime source_now = stream.clock.at(now);
   const bool is_stale = hello.source_now != SourceTime{} && source_now - hello.source_now > kStaleHello;
   // Frames that follow a pause are old when they come, and the viewer's own relay has only just got them too.
-  const Instant resumed_at = stream.resumed_at + (hello.borrows ? kSpreadOfResuming : Duration{});
-  const Duration overdue = std::min(stream.cache.trail(confirmed.newest, source_now), now - resumed_at);
+  const Duration overdue =
+      std::min(stream.cache.trail(confirmed.newest, source_now), now - stream.resumed_at);
   return !is_stale && !stream.may_lack_lecture(now) && overdue > hello.round_trip + kOverdue;
 }
 

@@ -8,8 +8,8 @@
 
 namespace holdfast::inline core {
 
-// When a relay fails, all its viewers need a key for their membership at the same moment, and often through
-// the same few links. No picture waits for such a key. So it starts slowly, and takes only the room that
+// When a site's relays fail, all its viewers need a key for their membership at the same moment, and through
+// the same few uplinks. No picture waits for such a key. So it starts slowly, and takes only the room that
 // shows, until the membership is nearly due. journal/overload.md has the runs.
 class KeyPace {
  public:
@@ -20,7 +20,7 @@ class KeyPace {
   };
 
   // Of the usual rate.
-  double share(Instant now, Duration queue, bool is_abroad, Crowd& crowd) {
+  double share(Instant now, Duration queue, Crowd& crowd) {
     if (now - at_ > kNewKeyAfter) {
       at_ = began_at_ = now;
       share_ = kFirstShare;
@@ -28,8 +28,7 @@ class KeyPace {
     }
     // A few keys fill no uplink, so what holds them back is more likely a radio's jitter.
     const Duration doubling_of_least = kDoublingOfLeast * std::min(crowd.keys, kFullCrowd) / kFullCrowd;
-    const double room =
-        1 - std::pow(to_seconds(queue) / to_seconds(is_abroad ? kAimedQueueAbroad : kAimedQueue), 2);
+    const double room = 1 - std::pow(to_seconds(queue) / to_seconds(kAimedQueue), 2);
     const double grown =
         share_ * std::exp2(room * to_seconds(now - std::exchange(at_, now)) / to_seconds(kDoubling));
     const double least = kLeastShare * std::exp2(to_seconds(now - began_at_) / to_seconds(doubling_of_least));
@@ -42,9 +41,7 @@ class KeyPace {
   static constexpr Duration kDoubling = 80ms;
   static constexpr Duration kDoublingOfLeast = 400ms;
   static constexpr int kFullCrowd = 5;
-  // Above a weak radio's jitter, unless it is a site's uplink, where the relays' reports wait too.
-  static constexpr Duration kAimedQueue = 40ms;
-  static constexpr Duration kAimedQueueAbroad = 20ms;
+  static constexpr Duration kAimedQueue = 20ms;
   static constexpr Duration kNewKeyAfter = 1s;
 
   Instant began_at_ = kLongAgo;

@@ -460,9 +460,6 @@ void Links::say_hello(Instant now, Link& link) {
     return each.state == State::kSeated &&
            now - std::max(each.heard_at, each.seat.woken_at) < Link::kPatience;
   });
-  // This relay has had nothing to give either, so it is the stream that has paused.
-  const bool shares_pause = hears_feeder && !waits && link.replied_at > link.since &&
-                            now - feeder->seat.fed_at < Link::kRefusalMemory;
   const wire::Hello hello{
       .stream = config_.stream,
       .viewer = config_.id,
@@ -479,7 +476,7 @@ void Links::say_hello(Instant now, Link& link) {
       .has_seat = has_seat,
       .stalled = need_ == Need::kFrames || !(waits || by_choice || need_ == Need::kMove),
       .by_choice = by_choice,
-      .borrows = need_ != Need::kMove && hears_feeder && (!feeder->seat.notice.starved || shares_pause) &&
+      .borrows = need_ != Need::kMove && hears_feeder && !feeder->seat.notice.starved &&
                  now - feeder->heard_at < Link::kStall,
       .is_queued_elsewhere =
           link.id != queue_ && set_.any([&](const Link& each) { return is_queued_at(now, each); }),

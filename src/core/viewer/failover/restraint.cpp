@@ -6,15 +6,10 @@ namespace {
 using State = Link::State;
 
 constexpr Duration kCatchingUp = 1s;
-// Beyond the round trip, and longer than an answer waits for the next batch.
-constexpr Duration kQueuedAnswer = 90ms;
-constexpr double kWeakLinksLoss = 0.03;
-constexpr Duration kBurstOfLoss = 150ms;
-constexpr Duration kFalseAlarmMemory = 30s;
 
 }  // namespace
 
-// The budget never delays the request that follows a feeder's sudden silence.
+// Nothing delays the request that follows a feeder's sudden silence.
 bool Restraint::may_ask(Instant now, const Link& link) {
   if (!has_feeder_with_stream() || set_.is_at_feeder(link)) return true;
   if (is_own_link_late(now)) return false;
@@ -24,11 +19,7 @@ bool Restraint::may_ask(Instant now, const Link& link) {
     return other.state == State::kWaiting && other.is_sluggish(now) &&
            (&other == &link || (other.was_slow() && link.replied_at < other.replied_at));
   };
-  // A hello that left after the feeder's last answered report would have met a queue that they share.
-  const bool is_untested = is_feeder_behind_queue() &&
-                           link.replied_at - link.answer_took < set_.feeder()->seat.arrivals.answered_at();
-  if (is_for_speed && (is_untested || set_.any(casts_doubt)) && may_be_served_late(now)) return false;
-  if (is_for_speed && may_be_burst_of_loss(now, link)) return false;
+  if (is_for_speed && set_.any(casts_doubt) && may_be_served_late(now)) return false;
   if (!is_served(now)) return true;
   // One other relay is tried on trust. Any more must first have answered a later hello.
   const auto is_tried_since = [&](const Link& other) {
@@ -46,13 +37,6 @@ bool Restraint::may_search(Instant now) {
   const Instant given_up_at = std::clamp(playout_.last_displayed_at() + Link::kPatience,
                                          served_at + Link::kSilence, served_at + Link::kPatience);
   return alarm_.reached(now, std::min(next_try_at(now), given_up_at));
-}
-
-// A weak radio often falls silent for a moment, and has lately sent the viewer to this spare for nothing.
-bool Restraint::may_be_burst_of_loss(Instant now, const Link& spare) {
-  const Seating& seat = set_.feeder()->seat;
-  return seat.arrivals.loss() > kWeakLinksLoss && spare.seat.noticed_at > now - kFalseAlarmMemory &&
-         !alarm_.reached(now, seat.fed_at + kBurstOfLoss);
 }
 
 // Every spare is as late as the feeder, or was so a moment ago, and the feeder has yet to catch up.
@@ -87,21 +71,11 @@ bool Restraint::is_served(Instant now) {
 
 // Behind a long queue, the feeder may be silent for as long while it is well.
 bool Restraint::may_be_served_late(Instant now) {
-  return is_served(now) ||
-         (is_feeder_behind_queue() && !alarm_.reached(now, refusals_.served_at() + feeders_lag()));
-}
-
-// How long its newest answer took.
-Duration Restraint::feeders_lag() const {
   const Instant served_at = refusals_.served_at();
-  return served_at - std::max(set_.feeder()->seat.arrivals.answered_at(), served_at - Link::kPatience);
-}
-
-bool Restraint::is_feeder_behind_queue() const {
-  // On the way to another site, a queue is likely to be that way's alone.
-  const bool is_abroad = set_.feeder()->met_queue_at != kNever;
-  return feeders_lag() >
-         (is_abroad ? Link::kSilence : std::min(set_.quickest() + kQueuedAnswer, Link::kSilence));
+  const Instant answered_at =
+      std::max(set_.feeder()->seat.arrivals.answered_at(), served_at - Link::kPatience);
+  const Duration lag = served_at - answered_at;
+  return is_served(now) || (lag > Link::kSilence && !alarm_.reached(now, served_at + lag));
 }
 
 }  // namespace holdfast::inline core

@@ -17,10 +17,7 @@ class Restraint {
  private:
   [[nodiscard]] bool has_feeder_with_stream() const;
   [[nodiscard]] Instant next_try_at(Instant now) const;
-  [[nodiscard]] Duration feeders_lag() const;
-  [[nodiscard]] bool is_feeder_behind_queue() const;
   bool is_own_link_late(Instant now);
-  bool may_be_burst_of_loss(Instant now, const Link& spare);
   bool is_served(Instant now);
   bool may_be_served_late(Instant now);
 
