@@ -27,6 +27,7 @@ struct OpenLecture {
   std::uint32_t unpaired_round = 0;
   std::vector<std::uint32_t> recorders;
   std::uint32_t playout_ms = 0;  // zero for the usual delay
+  bool is_unrecorded = false;    // it asks to be recorded, and none of its recorders keeps it
 
   friend bool operator==(const OpenLecture&, const OpenLecture&) = default;
 

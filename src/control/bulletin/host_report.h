@@ -13,6 +13,7 @@ namespace holdfast::inline control {
 
 inline constexpr std::size_t kMaxHosts = 1000;
 inline constexpr Duration kHostReportPeriod = 500ms;
+inline constexpr Duration kUnwrittenAfter = 5s;
 
 enum class HostKind : std::uint8_t { kRelay, kAgent, kIngest, kRecorder };
 
@@ -90,8 +91,12 @@ struct HostReport {
   std::uint32_t viewers = 0;
   double used = 0;                      // Mbit/s of a relay, or cores of an agent
   std::string fault;                    // one sentence, if something is wrong
-  std::vector<LectureId> carried;       // by a relay or a recorder
+  std::vector<LectureId> carried;       // by a relay, an ingest host or a recorder
   std::vector<EncoderReport> encoders;  // of an agent
+  std::vector<LectureId> unwritten;     // by a recorder: no picture has reached its disk for kUnwrittenAfter
+  // Of the certificate that an ingest host or a recorder serves, if it has one.
+  std::chrono::sys_seconds certificate_starts;
+  std::chrono::sys_seconds certificate_expires;
   // ControlLink sets these.
   std::string version;
   std::uint64_t life = 0;      // drawn at each start

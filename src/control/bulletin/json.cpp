@@ -62,6 +62,9 @@ void fields(auto io, Is<HostReport> auto& self) {
   io("fault", self.fault);
   io("carried", self.carried);
   io("encoders", self.encoders);
+  io("unwritten", self.unwritten);
+  io("certificate_starts", self.certificate_starts);
+  io("certificate_expires", self.certificate_expires);
   io("version", self.version);
   io("life", self.life);
   io("revision", self.revision);
@@ -107,6 +110,7 @@ void fields(auto io, Is<OpenLecture> auto& self) {
   io("unpaired_round", self.unpaired_round);
   io("recalled", self.plan.is_recalled);
   io("recorders", self.recorders);
+  io("unrecorded", self.is_unrecorded);
 }
 
 void fields(auto io, Is<ListedHost> auto& self) {
