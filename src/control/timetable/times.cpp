@@ -2,6 +2,7 @@
 
 #include <fmt/chrono.h>
 
+#include <algorithm>
 #include <ctime>
 #include <stdexcept>
 
@@ -9,8 +10,12 @@ namespace holdfast::inline control {
 
 using namespace std::chrono;
 
-sys_seconds parse_time(std::string_view name, std::string_view text) {
-  const std::string whole(text);
+std::optional<sys_seconds> read_time(std::string_view text) {
+  std::string whole(text);
+  // Databases and JavaScript write a fraction of the second.
+  const std::size_t point = whole.find('.');
+  if (point != std::string::npos && std::ranges::count(text.substr(0, point), ':') == 2)
+    whole.erase(point, whole.find_first_not_of("0123456789", point + 1) - point);
   for (const char* form :
        {"%Y-%m-%dT%H:%M%z", "%Y-%m-%dT%H:%M:%S%z", "%Y-%m-%d %H:%M%z", "%Y-%m-%d %H:%M:%S%z"}) {
     std::tm fields{};
@@ -21,6 +26,11 @@ sys_seconds parse_time(std::string_view name, std::string_view text) {
              seconds(fields.tm_sec - fields.tm_gmtoff);
     }
   }
+  return std::nullopt;
+}
+
+sys_seconds parse_time(std::string_view name, std::string_view text) {
+  if (const std::optional<sys_seconds> time = read_time(text)) return *time;
   throw std::invalid_argument(
       fmt::format("{}: must be a date and time with its zone, such as 2027-02-01T09:00+01:00", name));
 }

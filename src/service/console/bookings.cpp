@@ -88,6 +88,11 @@ bool add_timetable(const Sources& sources, const std::string& file, std::ostream
   for (const json& row : refused)
     lines += fmt::format("holdfast: {}: line {}: {}\n", file, row.value("line", 0), row.value("reason", ""));
   errors << lines;
+  for (const std::string& name : timetable_columns(text)) {
+    if (name.empty() || std::ranges::count(kBookingFields, name) > 0) continue;
+    out << "The column " << json(name).dump(-1, ' ', false, json::error_handler_t::replace)
+        << " is no field of a booking, and was passed over.\n";
+  }
   out << fmt::format("{} booked, {} unchanged, {} refused\n", answer.value("booked", 0),
                      answer.value("unchanged", 0), refused.size());
   return refused.empty();

@@ -47,5 +47,39 @@ TEST(TimetableFile, NamesTheLineAndTheCauseOfAFault) {
   }
 }
 
+TEST(TimetableFile, FindsItsColumnsHoweverTheyAreWritten) {
+  const BookedLecture wanted{
+      .stream = "hall", .from = kNine, .until = kNine + 1h, .class_size = 120, .record = true};
+  const std::string row = "\nA;hall;B;2027-02-01T09:00:00.000Z;2027-02-01T10:00Z\u00a0;120;yes\n";
+  for (const std::string names :
+       {"room;stream;note;from;until;class size\u00a0;record\u00a0",
+        "room;stream;note;from;until;\"class\r\nsize\";\u200brecord",
+        "room;stream;note;from;until;ClassSize;record\xa0",
+        "All streams, from now until \"June\nroom;stream;note;from;until;class_size;record",
+        "\"Spring\nroom;stream;note;from;until;class_size;record",
+        "room;stream;\"a\nnote\";from;until;class_size;record",
+        "\"house, room\";stream;note;from;until;class_size;record",
+        "house, room;stream;note;from;until;class_size;record"}) {
+    std::vector<TimetableRow> rows;
+    EXPECT_NO_THROW(rows = parse_timetable(names + row)) << names;
+    EXPECT_THAT(rows, testing::ElementsAre(testing::Field(&TimetableRow::booking, wanted))) << names;
+  }
+}
+
+TEST(TimetableFile, IsRefusedIfARowOrACellWouldBeLost) {
+  const std::string names = "stream\tfrom\tuntil\tnote\n";
+  const std::string row = "hall\t2027-02-01T09:00Z\t2027-02-01T10:00Z\t";
+  const std::vector<std::pair<std::string, const char*>> cases{
+      {names + row + "\"\n" + row + "\"\n", "line 2: a quote opens a cell that holds the next rows"},
+      {names + row + "\"\n" + row + "\"Hamlet\"\n", "line 2: a cell goes on after its closing quote"},
+      {names + row + "\"Hamlet\" and its sources\n", "line 2: a cell goes on after its closing quote"},
+      {row + '\n' + names + row, "line 1: is a lecture, above the columns' names in line 2"},
+      {"stream\tfrom\tuntil\trecord\tRecord\n" + row + "\tyes", "line 1: names the column record more"}};
+  for (const auto& each : cases) {
+    EXPECT_THAT([&] { parse_timetable(each.first); },
+                testing::ThrowsMessage<std::invalid_argument>(testing::HasSubstr(each.second)));
+  }
+}
+
 }  // namespace
 }  // namespace holdfast
