@@ -10,6 +10,7 @@
 #include "service/admin/metric_sheet.h"
 #include "service/recorder/twins.h"
 #include "service/server/log.h"
+#include "service/server/own_address.h"
 #include "transport/net/file_limit.h"
 #include "transport/net/places.h"
 
@@ -55,7 +56,7 @@ RecorderServer::RecorderServer(const RecorderSettings& settings, ServerClock& cl
     : settings_(settings),
       offer_{{HostKind::kRecorder, settings.id.value()},
              settings.site,
-             resolve_setting("recorder.address", settings.address),
+             own_address("recorder.address", settings.address, settings.server),
              settings.url},
       basics_(settings.server, clock, {},
               [this](int signal) {
@@ -94,6 +95,7 @@ RecorderServer::RecorderServer(const RecorderSettings& settings, ServerClock& cl
   own.admin_listen = settings.address;
   HttpServerConfig config = admin_listener_config(
       own, guarded(own.admin_token, [this](const HttpRequest& request) { return answer_operator(request); }));
+  config.listen = offer_.address;
   config.may_send_much = [proof = archive_proof(own.fleet_secret)](const HttpRequest& request) {
     return same_secret(request.header("x-holdfast-command"), proof);
   };

@@ -4,6 +4,7 @@
 #include "service/access/secrets.h"
 #include "service/relay_server/launch_door.h"
 #include "service/server/log.h"
+#include "service/server/own_address.h"
 #include "transport/net/places.h"
 
 namespace holdfast::inline service {
@@ -43,13 +44,24 @@ void ServedStreams::start(const std::string& contact, const Address& fleet_addre
   contact_ = contact;
   fleet_address_ = fleet_address;
   if (!control_) return streams_.begin()->second.start(contact, fleet_address);
-  if (is_wildcard(fleet_address)) {
-    const std::string& name = settings_.advertise.empty() ? settings_.listen : settings_.advertise;
-    fleet_address_ =
-        resolve_address({parse_advertised(name, 1).value().host, fleet_address.port}).value_or(Address{});
-  }
+  own_address_ = fleet_address;
+  if (is_wildcard(fleet_address)) follow_own_name();
   front_->set_contacts({contact});
   follow_bulletin();
+}
+
+// DNS may come up after this host, and the name of one that it replaces may move later.
+void ServedStreams::follow_own_name() {
+  const std::string& name = settings_.advertise.empty() ? settings_.listen : settings_.advertise;
+  const HostPort place{parse_advertised(name, 1).value().host, fleet_address_.port};
+  own_address_ = find_own_address(place, settings_.server);
+  name_watch_.emplace(server_.basics.loop(), AddressBook::kLookUpPeriod,
+                      [this, place, server = settings_.server, known = own_address_.value_or(Address{})](
+                          bool /*is_asked*/) mutable -> SideThread::Sequel {
+                        const Address found = find_own_address(place, server, known).value_or(known);
+                        if (std::exchange(known, found) == found) return {};
+                        return [this, found] { own_address_ = found; };
+                      });
 }
 
 ServedStream& ServedStreams::serve(const LecturePlan& plan) {
@@ -153,7 +165,8 @@ void ServedStreams::keep_house(Instant now, HostReport report, bool has_lapsed_c
   front_->set_contacts({contact_});
   report.offer.id = host_of(server_.id);
   report.offer.site = settings_.site;
-  report.offer.address = fleet_address_;
+  report.offer.address = own_address_.value_or(Address{});
+  if (!own_address_) report.fault = "Other servers cannot call it: " + own_address_.error() + '.';
   report.carried = server_.host->carried();
   if (has_lapsed_certificate) report.fault = "Its certificate has expired.";
   control_->report(std::move(report));

@@ -34,6 +34,7 @@ class ServedStreams {
   [[nodiscard]] std::vector<Figure> figures();
 
  private:
+  void follow_own_name();
   void follow_bulletin();
   void shut_out_revoked();
   void keep_seats_for_later(const HostOffer& offer);
@@ -51,10 +52,12 @@ class ServedStreams {
   std::uint64_t ended_caption_lines_ = 0;
   std::uint64_t ended_caption_refusals_ = 0;
   std::string contact_;
-  Address fleet_address_;  // as other servers reach it
+  Address fleet_address_;
+  tl::expected<Address, std::string> own_address_;  // as other servers of a campus reach that
   std::optional<ControlLink> control_;
   std::optional<AttendanceTaker> attendance_;
   Instant roll_call_at_ = kLongAgo;
+  std::optional<SideThread> name_watch_;
 };
 
 }  // namespace holdfast::inline service

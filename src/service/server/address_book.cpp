@@ -7,11 +7,6 @@
 #include "service/server/log.h"
 
 namespace holdfast::inline service {
-namespace {
-
-constexpr Duration kLookUpPeriod = 2s;
-
-}  // namespace
 
 AddressBook::AddressBook(EventLoop& loop, const std::vector<std::string>& places, Start start,
                          std::function<void()> on_change, LookUp look_up)

@@ -15,6 +15,8 @@ namespace holdfast::inline service {
 // an encoder can move, and a slow name server holds up no frame. The rest belongs to the loop's thread.
 class AddressBook {
  public:
+  static constexpr Duration kLookUpPeriod = 2s;
+
   enum class Start : std::uint8_t {
     kAtOnce,        // names are unknown at first
     kWithOneFound,  // waits for the name server, and throws if no name is found

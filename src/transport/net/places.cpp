@@ -45,11 +45,19 @@ Address bindable(const Address& local) {
   return lacks_ipv6 ? parse_address(format_host_port({"0.0.0.0", local.port})).value() : local;
 }
 
-bool has_route_to(const Address& peer) {
+std::optional<Address> source_toward(const Address& peer) {
   const int family = is_ipv4(peer) ? AF_INET : AF_INET6;
   const Descriptor trial(socket(family, SOCK_DGRAM | SOCK_CLOEXEC, 0));
-  const SocketAddress name = to_socket_address(peer, family);
-  return trial.get() >= 0 && connect(trial.get(), &name.any, socket_address_size(family)) == 0;
+  SocketAddress name = to_socket_address(peer, family);
+  socklen_t size = socket_address_size(family);
+  if (trial.get() < 0 || connect(trial.get(), &name.any, size) != 0 ||
+      getsockname(trial.get(), &name.any, &size) != 0)
+    return std::nullopt;
+  return from_socket_address(name.any);
+}
+
+bool has_route_to(const Address& peer) {
+  return source_toward(peer).has_value();
 }
 
 }  // namespace holdfast::inline transport

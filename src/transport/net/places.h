@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <string>
 #include <string_view>
 #include <tl/expected.hpp>
@@ -22,7 +23,8 @@ bool is_wildcard(const HostPort& place);
 Address local_address_toward(const Address& peer);
 // `local`, but for [::] on a kernel that has no IPv6, where every address is 0.0.0.0.
 Address bindable(const Address& local);
-// Whether this host has a route to `peer`. Nothing is sent.
+// The address that this host would send from, if it has a route to `peer`. Nothing is sent.
+std::optional<Address> source_toward(const Address& peer);
 bool has_route_to(const Address& peer);
 
 }  // namespace holdfast::inline transport
