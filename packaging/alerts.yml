@@ -165,3 +165,19 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "Many students of {{ $labels.stream }} keep freezing, or were cut off."
+      - alert: HoldfastHostCertificateExpiring
+        expr: >
+          min by (host) (holdfast_host_certificate_expiry_timestamp_seconds - time() < clamp_max(
+            (holdfast_host_certificate_expiry_timestamp_seconds - holdfast_host_certificate_start_timestamp_seconds) / 4, 30 * 86400))
+        labels: { severity: warning }
+        annotations:
+          summary: "The certificate of {{ $labels.host }} has under a quarter of its life left."
+  # A lecture cannot be given again, so this waits for nothing.
+  - name: holdfast-campus-recording
+    interval: 2s
+    rules:
+      - alert: HoldfastLecturesUnrecorded
+        expr: max(holdfast_lecture_trouble{area="recording"}) == 2
+        labels: { severity: page }
+        annotations:
+          summary: A lecture asks to be recorded, and no recorder keeps it. `holdfast status` names it.

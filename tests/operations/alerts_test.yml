@@ -314,3 +314,21 @@ tests:
         exp_alerts:
           - exp_labels: { instance: tape1, severity: warning }
             exp_annotations: { summary: "tape1 has under 10 GB left for recordings." }
+  - interval: 1m
+    input_series:
+      - { series: 'holdfast_lecture_trouble{stream="law",area="recording"}', values: "_x5 2x10" }
+      - { series: 'holdfast_host_certificate_start_timestamp_seconds{host="ingest-1"}', values: "0x15" }
+      - { series: 'holdfast_host_certificate_expiry_timestamp_seconds{host="ingest-1"}', values: "720x15" }
+    alert_rule_test:
+      - { alertname: HoldfastLecturesUnrecorded, eval_time: 4m }
+      - alertname: HoldfastLecturesUnrecorded
+        eval_time: 5m
+        exp_alerts:
+          - exp_labels: { severity: page }
+            exp_annotations: { summary: "A lecture asks to be recorded, and no recorder keeps it. `holdfast status` names it." }
+      - { alertname: HoldfastHostCertificateExpiring, eval_time: 8m }
+      - alertname: HoldfastHostCertificateExpiring
+        eval_time: 10m
+        exp_alerts:
+          - exp_labels: { host: ingest-1, severity: warning }
+            exp_annotations: { summary: "The certificate of ingest-1 has under a quarter of its life left." }

@@ -84,9 +84,12 @@ class ControlTest(ProcessTest):
         ended = threading.Event()
 
         def report(index):
+            revision = 0
             while not ended.wait(0.3):
                 with contextlib.suppress(OSError, http.client.HTTPException):
-                    self.call("/reports", {"offer": offer}, headers, index, timeout=2)
+                    status, text = self.call("/reports", {"offer": offer, "revision": revision}, headers, index, 2)
+                    if status != 204:
+                        revision = json.loads(text.partition("\n")[2])["revision"] if status == 200 else 0
         for index in range(self.CONTROL_HOSTS):
             threading.Thread(target=report, args=[index], daemon=True).start()
         self.addCleanup(ended.set)

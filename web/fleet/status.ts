@@ -25,7 +25,7 @@ export interface Lecture {
   until: string;
   state: "live" | "open" | "planned" | "ended";
   level: Finding["level"];
-  troubles: Finding[];
+  troubles: Omit<Finding, "area">[];
   viewers: number | null;
   class_size: number;
   relays: number[];

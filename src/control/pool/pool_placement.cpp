@@ -79,10 +79,12 @@ class Slots {
     return {};
   }
 
-  // Or it will, at its hour.
+  // Or it will, at its hour. On a host with a fault, only one that has started counts.
   [[nodiscard]] bool runs(std::size_t slot) const {
     const PoolHost* host = ledger_->find(agent(slot));
-    return host != nullptr && !host->is_lost && !word(slot).has_failed;
+    if (host == nullptr || host->is_lost) return false;
+    const EncoderReport said = word(slot);
+    return !said.has_failed && (host->report.fault.empty() || said.revision != 0);
   }
 
   [[nodiscard]] bool drains(std::size_t slot) const {

@@ -1,5 +1,7 @@
 #include "control/steering/host_roll.h"
 
+#include <utility>
+
 #include "core/fleet/key_vote.h"
 
 namespace holdfast::inline control {
@@ -13,6 +15,12 @@ constexpr Duration kPastTrust = kVoterTrustedFor + kPastAKey + kDeafAfter;
 
 }  // namespace
 
+std::string HeardHost::fault() const {
+  if (takes_no_plan) return "It takes no plan. Compare its control.public_keys.";
+  if (!report.fault.empty() || unrecorded.empty()) return report.fault;
+  return "It writes nothing of a live lecture. Check that UDP passes between it and the relays.";
+}
+
 const HeardHost& heard_of(const HeardHosts& hosts, HostId id) {
   static const HeardHost forgotten{.silence = Duration::max()};
   const auto found = hosts.find(id);
@@ -22,6 +30,18 @@ const HeardHost& heard_of(const HeardHosts& hosts, HostId id) {
 std::uint64_t HostRoll::Entry::kept_for(Instant now, Duration time) const {
   const auto later = kept_since.upper_bound(now - time);
   return later == kept_since.begin() || now - heard_at >= kDeafAfter ? 0 : std::prev(later)->second;
+}
+
+void HostRoll::Entry::note_progress(Instant now, const HostReport& next, std::uint64_t posted) {
+  const bool goes_on = next.life == report.life && now - heard_at < kHostLostAfter;
+  const bool stays_behind = goes_on && next.revision < posted && next.revision == report.revision;
+  behind_since = stays_behind ? std::min(behind_since, now) : kNever;
+  const std::map<LectureId, Instant> before = std::exchange(live_since, {});
+  for (const EncoderReport& encoder : next.encoders) {
+    if (!encoder.has_source) continue;
+    live_since[encoder.lecture] =
+        goes_on && before.contains(encoder.lecture) ? before.at(encoder.lecture) : now;
+  }
 }
 
 bool HostRoll::hear(Instant now, HostReport report) {
@@ -45,12 +65,25 @@ bool HostRoll::hear(Instant now, HostReport report) {
   if (entry.kept_since.empty() || report.kept != entry.report.kept) entry.kept_since[now] = report.kept;
   if (const auto later = entry.kept_since.upper_bound(now - kPastTrust); later != entry.kept_since.begin())
     entry.kept_since.erase(entry.kept_since.begin(), std::prev(later));
+  entry.note_progress(now, report, posted_);
   entry.report = std::move(report);
   entry.heard_at = now;
   return true;
 }
 
+std::set<LectureId> HostRoll::long_live(Instant now) const {
+  std::set<LectureId> lectures;
+  for (const auto& [id, entry] : entries_) {
+    for (const auto& [lecture, since] : entry.live_since) {
+      if (now - entry.heard_at < kHostLostAfter && entry.heard_at - since >= kUnwrittenAfter)
+        lectures.insert(lecture);
+    }
+  }
+  return lectures;
+}
+
 HeardHosts HostRoll::hosts(Instant now, const Bulletin& bulletin) const {
+  const std::set<LectureId> live = long_live(now);
   HeardHosts hosts;
   for (const auto& [id, listed] : bulletin.hosts)
     hosts[id] = {{listed.offer}, now - started_at_, false, listed.is_retired};
@@ -63,7 +96,11 @@ HeardHosts HostRoll::hosts(Instant now, const Bulletin& bulletin) const {
             host.is_retired,
             entry.twin_heard_at > now - kDeafAfter,
             entry.kept_for(now, kPastAKey),
-            entry.kept_for(now, kPastTrust)};
+            entry.kept_for(now, kPastTrust),
+            entry.behind_since <= entry.heard_at - kHostLostAfter};
+    for (const LectureId lecture : entry.report.unwritten) {
+      if (live.contains(lecture) && bulletin.lectures.contains(lecture)) host.unrecorded.insert(lecture);
+    }
   }
   return hosts;
 }

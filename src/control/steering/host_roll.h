@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "control/bulletin/bulletin.h"
 
 namespace holdfast::inline control {
@@ -17,8 +19,13 @@ struct HeardHost {
   // and for so long that no encoder trusts it for an earlier one. Both are 0 unless it has just been heard.
   std::uint64_t kept_past_a_key = 0;
   std::uint64_t kept_past_trust = 0;
+  bool takes_no_plan = false;  // it reports, and has kept to an old bulletin for kHostLostAfter
+  // The lectures of which a recorder writes nothing, though their encoders have had a source for as long.
+  std::set<LectureId> unrecorded;
 
   [[nodiscard]] bool is_lost() const { return silence >= kHostLostAfter; }
+  // Why it gets no new work while another host can take that, in a sentence. Empty if it is well.
+  [[nodiscard]] std::string fault() const;
 };
 using HeardHosts = std::map<HostId, HeardHost>;
 
@@ -32,6 +39,8 @@ class HostRoll {
 
   // False if it would be one host too many.
   bool hear(Instant now, HostReport report);
+  // The revision that each report is answered with from now on.
+  void note_posted(std::uint64_t revision) { posted_ = revision; }
   // Those of the bulletin, and newcomers.
   [[nodiscard]] HeardHosts hosts(Instant now, const Bulletin& bulletin) const;
   // Whether a silence is the host's own, and no host has a newer bulletin to hand in. Neither is known just
@@ -45,11 +54,17 @@ class HostRoll {
     std::uint64_t former_life = 0;
     Instant twin_heard_at = kLongAgo;
     std::map<Instant, std::uint64_t> kept_since;
+    Instant behind_since = kNever;
+    std::map<LectureId, Instant> live_since;  // of an agent's encoders
 
+    void note_progress(Instant now, const HostReport& next, std::uint64_t posted);
     [[nodiscard]] std::uint64_t kept_for(Instant now, Duration time) const;
   };
 
+  [[nodiscard]] std::set<LectureId> long_live(Instant now) const;
+
   Instant started_at_;
+  std::uint64_t posted_ = 0;
   Instant last_heard_at_ = kLongAgo;
   Instant listening_since_ = kNever;
   std::map<HostId, Entry> entries_;

@@ -13,9 +13,10 @@ class RelaySteering {
   RelaySteering(std::uint64_t revision, const HeardHosts& hosts) : revision_(revision), hosts_(hosts) {
     for (const auto& [id, host] : hosts) {
       const HostOffer& offer = host.report.offer;
-      if (id.kind != HostKind::kRelay || host.is_lost() || host.is_retired) continue;
+      if (id.kind != HostKind::kRelay || host.is_lost() || host.is_retired || host.takes_no_plan) continue;
+      const bool is_taken_last = host.report.is_draining || !host.fault().empty();
       working_.push_back(
-          {RelayId{id.number}, offer.site, offer.max_viewers, offer.egress_mbps, host.report.is_draining});
+          {RelayId{id.number}, offer.site, offer.max_viewers, offer.egress_mbps, is_taken_last});
     }
   }
 

@@ -28,7 +28,9 @@ std::uint32_t to_kbps(double mbps) {
 std::vector<PoolHost> pool_of(const HeardHosts& hosts) {
   std::vector<PoolHost> pool;
   for (const auto& [id, host] : hosts) {
-    if (id.kind == HostKind::kAgent) pool.push_back({host.report, host.is_lost(), host.is_retired});
+    if (id.kind != HostKind::kAgent) continue;
+    pool.push_back({host.report, host.is_lost(), host.is_retired});
+    pool.back().report.fault = host.fault();
   }
   return pool;
 }

@@ -6,20 +6,18 @@
 #include <set>
 
 #include "core/base/usable_cores.h"
-#include "transport/net/addresses.h"
+#include "service/server/own_address.h"
 
 namespace holdfast::inline service {
 namespace {
 
 // Slides at 1440p take under one, and scrolling takes several for as long as it lasts.
 constexpr std::uint32_t kCoresOfALeader = 2;
-// Then it is given work again, which shows whether the fault has gone.
-constexpr Duration kFaultLasts = 30s;
 
 HostOffer offer_of(const AgentSettings& settings) {
   return {.id = {HostKind::kAgent, settings.id.value()},
           .site = settings.site,
-          .address = resolve_setting("agent.address", settings.address),
+          .address = own_address("agent.address", settings.address, settings.server),
           .encoders = settings.max_leaders.value_or(std::max(1U, usable_cores() / kCoresOfALeader)),
           .ports = settings.ports};
 }
@@ -65,14 +63,27 @@ void AgentServer::keep_posts(Instant now) {
   }
 }
 
-HostReport AgentServer::report(Instant now) const {
+HostReport AgentServer::report() const {
   HostReport report{.offer = offer_};
   getloadavg(&report.used, 1);
-  if (now - host_.fault_at < kFaultLasts) report.fault = "It can start no encoder: " + host_.fault;
+  if (!self_test_.fault().empty()) report.fault = "It can start no encoder: " + self_test_.fault();
   for (const auto& [name, post] : posts_) {
     if (const std::optional<EncoderReport> encoder = post.report()) report.encoders.push_back(*encoder);
   }
   return report;
+}
+
+void AgentServer::hold_idle_port(const HostReport& report) try {
+  if (host_.idle_port) return host_.idle_port->flush();
+  const auto needs_it = [&](const EncoderReport& each) {
+    return each.is_wanted && each.port == offer_.address.port;
+  };
+  if (std::ranges::any_of(report.encoders, needs_it)) return;
+  host_.idle_port.emplace(basics_.loop(), offer_.address, settings_.server.fleet_secret,
+                          [](const Address& /*from*/, ByteView /*datagram*/) {});
+} catch (const std::system_error&) {
+  // An encoder that is yet to be heard may have it.
+  return;
 }
 
 void AgentServer::run() {
@@ -85,9 +96,13 @@ void AgentServer::run() {
     if (now < next_round) return next_round;
     keep_posts(now);
     reap_children();
-    control_.report(report(now));
+    self_test_.keep(now);
+    HostReport said = report();
+    hold_idle_port(said);
+    control_.report(std::move(said));
     return next_round = now + Post::kRound;
   });
+  self_test_.stop();
   if (!leaves_encoders_) {
     for (auto& [name, post] : posts_) post.stop();
   }

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "service/agent/post.h"
+#include "service/agent/self_test.h"
 #include "service/control_link/control_link.h"
 #include "service/server/server_basics.h"
 
@@ -19,12 +19,14 @@ class AgentServer {
  private:
   Post& post(const std::string& name) { return posts_.try_emplace(name, host_, name).first->second; }
   void keep_posts(Instant now);
-  [[nodiscard]] HostReport report(Instant now) const;
+  [[nodiscard]] HostReport report() const;
+  void hold_idle_port(const HostReport& report);
 
   AgentSettings settings_;
   HostOffer offer_;
   ServerBasics basics_;
   Post::Host host_;
+  SelfTest self_test_{host_, offer_.address};
   std::map<std::string, Post> posts_;
   ControlLink control_;
   bool leaves_encoders_ = false;

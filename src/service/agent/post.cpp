@@ -11,8 +11,6 @@ namespace {
 // So the first key is made as soon as the presenter comes, and a fault is seen while there is time.
 constexpr std::chrono::minutes kHeadStart{5};
 constexpr Duration kPulseLasts = 1500ms;
-// An input may take some seconds to open.
-constexpr Duration kHungAfter = 20s;
 constexpr Duration kSteadyAfter = 30s;
 constexpr Duration kLongestPause = 5s;
 // The relays may learn of a lecture's end a little later, and its picture should not stand before they do.
@@ -48,6 +46,7 @@ void Post::keep(Instant now, sys_seconds wall, const Bulletin& bulletin, Lecture
   if (process_ && process_->has_ended()) {
     log(LogLevel::kError, "encoder died");
     fault_ = process_->last_words();
+    if (!process_->pulse()) host_.failed_at = now;
     process_.reset();
     note_failure(now);
   }
@@ -87,13 +86,14 @@ void Post::close_doorbell() {
 
 void Post::start(Instant now) try {
   close_doorbell();
+  if (host_.idle_port && planned_ && host_.idle_port->port() == planned_->port) host_.idle_port.reset();
   process_ = EncoderProcess::start(host_.loop, host_.program, host_.sockets.path_of(name_));
   started_at_ = now;
   log(LogLevel::kInfo, "encoder launched");
 } catch (const std::system_error& error) {
   log_event(LogLevel::kError, "encoder not launched", {{"encoder", name_}, {"cause", error.what()}});
-  fault_ = host_.fault = error.what();
-  host_.fault_at = now;
+  fault_ = error.what();
+  host_.failed_at = now;
   note_failure(now);
 }
 

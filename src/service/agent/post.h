@@ -1,6 +1,7 @@
 #pragma once
 
 #include "service/agent/encoder_process.h"
+#include "service/server/fleet_socket.h"
 #include "service/server/log.h"
 #include "service/settings/pool_settings.h"
 #include "transport/net/udp_socket.h"
@@ -11,6 +12,8 @@ namespace holdfast::inline service {
 class Post {
  public:
   static constexpr Duration kRound = 100ms;
+  // An input may take some seconds to open.
+  static constexpr Duration kHungAfter = 20s;
 
   // What the posts of an agent share.
   struct Host {
@@ -18,8 +21,9 @@ class Post {
     EventLoop& loop;
     std::filesystem::path program;
     SocketFolder sockets;
-    std::string fault;  // why it last could start no process
-    Instant fault_at = kLongAgo;
+    Instant failed_at = kLongAgo;  // when an encoder last failed to start
+    // It answers `holdfast doctor` at the first port, while no encoder needs that.
+    std::optional<FleetSocket> idle_port;
   };
 
   static std::string name_of(const OpenLecture& lecture, std::uint32_t slot);

@@ -49,6 +49,7 @@ json describe(const HostVerdict& verdict) {
       {"role", kRoleNames.at(raw(host.role))},
       {"site", host.site},
       {"address", host.address},
+      {"page", host.page},
       {"present", verdict.is_present},
       {"state", verdict.state},
       {"level", kLevelNames.at(raw(verdict.level))},
@@ -82,6 +83,14 @@ void add_host(MetricSheet& sheet, const HostVerdict& verdict) {
   sheet.add("host_missing", "1 if the campus should have the host, and it is not heard", verdict.is_missing(),
             labels);
   sheet.add("host_trouble", "The verdict on the host", verdict.level, labels);
+  if (host.certificate_expires > host.certificate_starts && !host.is_retired) {
+    sheet.add("host_certificate_start_timestamp_seconds",
+              "When an ingest host's or a recorder's certificate began",
+              host.certificate_starts.time_since_epoch().count(), labels);
+    sheet.add("host_certificate_expiry_timestamp_seconds",
+              "When an ingest host's or a recorder's certificate expires",
+              host.certificate_expires.time_since_epoch().count(), labels);
+  }
   if (host.capacity > 0) {
     sheet.add("host_booked_ratio",
               "The share of a relay's seats, or of an agent's encoders, that open lectures have booked",

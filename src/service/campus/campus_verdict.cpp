@@ -95,21 +95,14 @@ Finding judge_role(std::string_view area, Hosts hosts, Role role, std::string_vi
 }
 
 void judge_recorders(Finding& finding, const CampusVerdict& campus) {
-  std::vector<std::uint32_t> serving;
-  bool has_any = false;
-  for (const HostVerdict& each : campus.hosts) {
-    if (each.host->role != Role::kRecorder || each.host->is_retired) continue;
-    has_any = true;
-    if (each.is_present) serving.push_back(each.host->id);
-  }
-  if (has_any) {
+  const auto is_recorder = [](const HostVerdict& each) {
+    return each.host->role == Role::kRecorder && !each.host->is_retired;
+  };
+  if (std::ranges::any_of(campus.hosts, is_recorder)) {
     const Finding hosts = judge_role("", campus.hosts, Role::kRecorder, "recorder");
     add(finding, hosts.level, hosts.text);
   }
-  name_lectures(finding, campus.lectures, kBad, "No recorder is up for", [&](const LectureVerdict& each) {
-    const auto& named = each.lecture->recorders;
-    return named && std::ranges::find_first_of(*named, serving) == named->end();
-  });
+  name_lectures(finding, campus.lectures, kBad, "No recorder keeps", is_at("recording", kBad));
 }
 
 Finding judge_encoders(const CampusVerdict& campus) {

@@ -24,12 +24,8 @@ void CampusWatch::observe(Instant now, std::chrono::sys_seconds wall, Roster ros
   for (const RosterHost& listed : roster_.hosts) {
     const Host& former = former_hosts[{listed.role, listed.id}];
     const bool has_crashed = former.life != 0 && former.life != listed.life && !former.was_draining;
-    const bool stays_behind = listed.role != RosterHost::Role::kControl &&
-                              listed.revision < roster_.revision && listed.revision == former.revision &&
-                              listed.silence && *listed.silence < kNewsLasts;
     hosts_[{listed.role, listed.id}] = {listed.life, listed.is_draining,
-                                        has_crashed ? now : former.crashed_at, listed.revision,
-                                        stays_behind ? std::min(former.behind_since, now) : kNever};
+                                        has_crashed ? now : former.crashed_at};
   }
 }
 
@@ -72,10 +68,6 @@ const std::pair<const std::string, CampusWatch::Encoder>* CampusWatch::speaker(L
 
 Instant CampusWatch::crashed_at(const RosterHost& host) const {
   return hosts_.at({host.role, host.id}).crashed_at;
-}
-
-bool CampusWatch::refuses_plans(const RosterHost& host) const {
-  return hosts_.at({host.role, host.id}).behind_since <= now_ - kSettling;
 }
 
 }  // namespace holdfast::inline service

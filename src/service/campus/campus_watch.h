@@ -42,8 +42,6 @@ class CampusWatch {
   [[nodiscard]] const std::pair<const std::string, Encoder>* speaker(LectureId id) const;
   // The last time that it came back from a stop with no drain.
   [[nodiscard]] Instant crashed_at(const RosterHost& host) const;
-  // It has kept to old plans for seconds, though it reports.
-  [[nodiscard]] bool refuses_plans(const RosterHost& host) const;
 
   // Over all lectures, since this process started.
   [[nodiscard]] std::uint64_t freezes() const { return freezes_; }
@@ -54,8 +52,6 @@ class CampusWatch {
     std::uint64_t life = 0;
     bool was_draining = false;
     Instant crashed_at = kLongAgo;
-    std::uint64_t revision = 0;
-    Instant behind_since = kNever;
   };
 
   Instant now_;

@@ -61,6 +61,7 @@ HostVerdict judge_absent(const CampusWatch& watch, const RosterHost& host) {
 }
 
 HostVerdict judge_present(const CampusWatch& watch, const RosterHost& host, const Hearsay& said) {
+  if (host.is_retired && host.presenters > 0) return {.state = "retired"};
   if (host.is_retired) {
     return {.state = "retired",
             .text = said.lectures == 0 && host.viewers == 0 ? "It can be stopped."
@@ -68,8 +69,6 @@ HostVerdict judge_present(const CampusWatch& watch, const RosterHost& host, cons
   }
   if (host.is_draining) return ailing("draining", kGood, "");
   if (!host.fault.empty()) return ailing("failing", kBad, host.fault);
-  if (watch.refuses_plans(host))
-    return ailing("failing", kBad, "It takes no plan. Compare its control.public_keys.");
   if (host.revision == 0 && host.role != Role::kControl)
     return ailing("awaited", kUnknown, "It has no plan yet.");
   if (said.worst != nullptr) {
@@ -93,8 +92,7 @@ HostVerdict judge_present(const CampusWatch& watch, const RosterHost& host, cons
   }
   if (host.booked > host.capacity)
     return {.state = "overbooked", .level = kWarning, .text = "Its lectures have booked more than it has."};
-  return {.state = "good",
-          .text = host.presenters == 0 ? "" : count_of(host.presenters, "presenter") + " on the line."};
+  return {.state = "good"};
 }
 
 }  // namespace
@@ -111,6 +109,10 @@ std::vector<HostVerdict> judge_hosts(const CampusWatch& watch, const std::vector
     const bool is_present = host.silence && *host.silence < kNewsLasts;
     HostVerdict& verdict =
         verdicts.emplace_back(is_present ? judge_present(watch, host, said) : judge_absent(watch, host));
+    if (is_present && host.presenters > 0) {
+      verdict.text +=
+          (verdict.text.empty() ? "" : " ") + count_of(host.presenters, "presenter") + " on the line.";
+    }
     verdict.host = &host;
     verdict.is_present = is_present;
     verdict.lectures = said.lectures;

@@ -43,18 +43,18 @@ Finding judge_silence(const CampusWatch& watch, const RosterLecture& lecture) {
 
 void judge_live(const CampusWatch& watch, LectureVerdict& verdict) {
   const LectureSummary& summary = *verdict.summary;
-  const bool is_source_lost = std::ranges::any_of(
-      summary.findings, [](const Finding& each) { return each.area == "source" && each.level == kBad; });
   // It is about to end by itself, and pages that were left open are no class.
-  if (summary.is_played_out ||
-      (is_source_lost && watch.wall() >= verdict.lecture->until - kChangeOfLectures)) {
-    if (!summary.is_played_out)
-      verdict.troubles = {{"source", kWarning, "The presenter has stopped, shortly before the booked end."}};
-    return;
-  }
+  if (summary.is_played_out) return;
   verdict.are_servers_well = summary.are_servers_well;
   std::ranges::copy_if(summary.findings, std::back_inserter(verdict.troubles),
                        [](const Finding& each) { return each.level != kGood; });
+  const auto source = std::ranges::find(verdict.troubles, "source", &Finding::area);
+  if (source == verdict.troubles.end() || source->level != kBad) return;
+  if (const std::optional<std::uint32_t> ingest = verdict.lecture->lost_ingest) {
+    source->text = fmt::format("The presenter's call was lost with ingest-{}.", *ingest);
+  } else if (watch.wall() >= verdict.lecture->until - kChangeOfLectures) {
+    *source = {"source", kWarning, "The source has stopped, shortly before the booked end."};
+  }
 }
 
 void judge_waiting(const CampusWatch& watch, LectureVerdict& verdict) {
@@ -95,6 +95,7 @@ LectureVerdict judge_lecture(const CampusWatch& watch, const RosterLecture& lect
   if (lecture.state == RosterLecture::State::kEnded) return {&lecture, State::kEnded};
   LectureVerdict verdict{&lecture, State::kPlanned};
   if (lecture.state == RosterLecture::State::kOpen) judge_open(watch, verdict);
+  if (lecture.is_unrecorded) verdict.troubles.push_back({"recording", kBad, "No recorder keeps it."});
   if (!lecture.fault.empty()) {
     const bool cannot_begin = verdict.state == State::kWaiting;
     verdict.troubles.push_back({"capacity", cannot_begin ? kBad : kWarning, lecture.fault});

@@ -18,6 +18,7 @@ struct RosterHost {
   std::uint32_t id = 0;
   std::string site;
   std::string address;
+  std::string page;  // where an ingest host takes the presenter's page, if it does
   bool is_retired = false;
   std::optional<Duration> silence;  // since its last report, if there has been one
   // The rest is by that report.
@@ -34,6 +35,8 @@ struct RosterHost {
   std::uint32_t viewers = 0;
   std::size_t presenters = 0;  // on an ingest host's line
   Duration clock_error{};      // against this control host's, either way
+  std::chrono::sys_seconds certificate_starts;
+  std::chrono::sys_seconds certificate_expires;
 };
 
 struct RosterEncoder {
@@ -56,6 +59,8 @@ struct RosterLecture {
   std::vector<RosterEncoder> encoders;  // those that should run now, by their agents' last reports
   std::string fault;                    // a sentence, if it cannot be given the hosts that it needs
   std::optional<std::vector<std::uint32_t>> recorders;  // while it is open, if it is to be recorded
+  bool is_unrecorded = false;                           // none of those keeps it
+  std::optional<std::uint32_t> lost_ingest;             // that had its presenter's call when it fell silent
 };
 
 struct Roster {

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <future>
 #include <nlohmann/json.hpp>
 
 #include "control/bulletin/control_key.h"
@@ -106,6 +107,40 @@ void check_pool_ports(Checkup& checkup, const json& hosts) {
   while (awaited > 0) calls.run(100ms);
 }
 
+// Gives what is wrong with the ports at which presenters or relays call a host.
+std::vector<std::string> try_doors(const json& host, const std::string& fleet_secret,
+                                   const std::string& ca_file) {
+  std::vector<std::string> faults;
+  const ProbeResult answer = parse_host_port(text(host.at("address"))).and_then([&](const HostPort& place) {
+    return host.at("role") == "agent" ? probe_fleet_port(place, fleet_secret) : probe_srt(place);
+  });
+  if (!answer) faults.push_back(fill("{name} at UDP {address}: ", host) + answer.error());
+  if (const std::string page = host.value("page", ""); !page.empty()) {
+    if (const auto reply = fetch({.url = page, .ca_file = ca_file}); !reply)
+      faults.push_back(fill("{name} at {page}: ", host) + reply.error());
+  }
+  return faults;
+}
+
+void check_doors(Checkup& checkup, const json& hosts, const std::string& fleet_secret,
+                 const std::string& ca_file) {
+  std::vector<std::future<std::vector<std::string>>> tries;
+  for (const json& host : hosts) {
+    if (host.at("present") != true || (host.at("role") != "agent" && host.at("role") != "ingest")) continue;
+    if (host.at("version") == HOLDFAST_VERSION) {
+      tries.push_back(std::async(std::launch::async, try_doors, host, fleet_secret, ca_file));
+    } else {
+      checkup.skip("ports", fill("{name} runs another version; use its own `holdfast doctor`", host));
+    }
+  }
+  const int failures = checkup.failures();
+  for (auto& each : tries) {
+    for (const std::string& fault : each.get()) checkup.fail("ports", fault);
+  }
+  if (!tries.empty() && checkup.failures() == failures)
+    checkup.ok("ports", fmt::format("those of {} agents and ingest hosts answer this machine", tries.size()));
+}
+
 void check_lectures(Checkup& checkup, const json& status) {
   for (const json& finding : status.at("findings")) {
     const std::string area = finding.at("area");
@@ -117,11 +152,10 @@ void check_lectures(Checkup& checkup, const json& status) {
   for (const json& lecture : status.at("lectures")) {
     for (const json& trouble : lecture.at("troubles")) {
       // The others are no fault of the setup.
-      if (trouble.at("area") != "encoder" && trouble["area"] != "relays" && trouble["area"] != "capacity")
-        continue;
+      constexpr std::array kAreas{"encoder", "relays", "capacity", "recording"};
+      if (std::ranges::count(kAreas, text(trouble.at("area"))) == 0) continue;
       const std::string line = text(lecture.at("stream")) + ": " + text(trouble.at("text"));
       trouble.at("level") == "bad" ? checkup.fail("lectures", line) : checkup.warn("lectures", line);
-      break;
     }
   }
 }
@@ -161,7 +195,7 @@ Checkup check_control_host(const Settings& settings, std::size_t place) {
   return checkup;
 }
 
-Checkup check_campus(const Sources& sources, const Settings& settings) {
+Checkup check_campus(const Sources& sources, const Settings& settings, const std::string& ca_file) {
   Checkup checkup("campus");
   try {
     json status = ControlClient(settings).get("/status");
@@ -175,6 +209,7 @@ Checkup check_campus(const Sources& sources, const Settings& settings) {
     check_hosts(checkup, status.at("hosts"), listed_hosts(sources));
     check_spares(checkup, status["hosts"]);
     check_pool_ports(checkup, status["hosts"]);
+    check_doors(checkup, status["hosts"], settings.control.server.fleet_secret, ca_file);
     check_lectures(checkup, status);
   } catch (const ServerError&) {
     checkup.skip("hosts", "no control host answers");

@@ -1,5 +1,6 @@
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <functional>
 #include <nlohmann/json.hpp>
 
@@ -17,7 +18,9 @@ std::string lecture_line(json lecture) {
   const std::string trouble = troubles.empty() ? "" : fill("    {area} {level}: {text}\n", troubles.front());
   // Of 2027-02-01T08:00:00Z.
   for (const char* time : {"from", "until"}) lecture[time] = text(lecture.at(time)).substr(11, 5);
-  if (!lecture["recorders"].empty()) lecture["title"] = "(recorded) " + text(lecture.at("title"));
+  const auto is_of_recording = [](const json& each) { return each.at("area") == "recording"; };
+  if (!lecture["recorders"].empty() && std::ranges::none_of(troubles, is_of_recording))
+    lecture["title"] = "(recorded) " + text(lecture.at("title"));
   return fill("{stream:<24} {state:<8} {from}-{until}  {viewers:>7}  {class_size:>6}  {title}\n", lecture) +
          trouble;
 }
@@ -41,7 +44,8 @@ void print_list(std::string_view heads, const std::vector<json>& rows,
   if (!rows.empty()) out << '\n' << heads << '\n';
   std::size_t shown = 0;
   for (const json& row : rows) {
-    if (!is_whole && shown >= kFirstRows && row.at("level") == "good") continue;
+    if (!is_whole && shown >= kFirstRows && row.at("level") == "good" && row.value("text", "").empty())
+      continue;
     out << line(row);
     ++shown;
   }

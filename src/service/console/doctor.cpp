@@ -211,7 +211,7 @@ bool run_doctor(const Sources& sources, const std::string& ca_file, std::ostream
   if (settings.control.server.is_of_campus()) {
     for (std::size_t place = 0; place < settings.control.server.control.size(); ++place)
       running.push_back(std::async(std::launch::async, check_control_host, settings, place));
-    running.push_back(std::async(std::launch::async, check_campus, sources, settings));
+    running.push_back(std::async(std::launch::async, check_campus, sources, settings, ca_file));
   } else {
     for (const EncoderSettings& encoder : load_listed_encoders(sources))
       running.push_back(std::async(std::launch::async, check_encoder, sources, settings, encoder, relays));

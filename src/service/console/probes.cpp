@@ -1,5 +1,6 @@
 #include "service/console/probes.h"
 
+#include <array>
 #include <optional>
 
 #include "service/access/seal.h"
@@ -100,6 +101,23 @@ ProbeResult probe_fleet_port(const HostPort& place, const std::string& fleet_sec
           exchange.send(seal.seal(std::nullopt, kFleetProbe, {}));
           return now + kRetryPeriod;
         });
+  });
+}
+
+ProbeResult probe_srt(const HostPort& place) {
+  // An induction request (draft-sharabayko-srt, section 4.3.1.1), for which a listener keeps no state.
+  constexpr std::array<std::uint32_t, 16> kWords{0x8000'0000, 0, 0, 0, 4, 2, 1, 1500, 8192, 1, 1};
+  Bytes request;
+  for (const std::uint32_t word : kWords) {
+    for (const int shift : {24, 16, 8, 0}) request.push_back(static_cast<std::uint8_t>(word >> shift));
+  }
+  return resolve_address(place).and_then([&](const Address& peer) {
+    Exchange exchange(peer);
+    return exchange.run([&](ByteView /*packet*/) { exchange.finish(); },
+                        [&](Instant now) {
+                          exchange.send(request);
+                          return now + kRetryPeriod;
+                        });
   });
 }
 

@@ -22,4 +22,7 @@ ProbeResult probe_webtransport(const WebTransportTarget& target, const Address& 
 // Asks a server's fleet port for an answer sealed with the same secret.
 ProbeResult probe_fleet_port(const HostPort& place, const std::string& fleet_secret);
 
+// Begins a call to an SRT listener, and goes no further than its first answer.
+ProbeResult probe_srt(const HostPort& place);
+
 }  // namespace holdfast::inline service

@@ -15,6 +15,8 @@ namespace holdfast::inline service {
 namespace {
 
 constexpr std::size_t kLongestCause = 400;
+// A host whose loop stands still falls silent, as one does that stands still altogether.
+constexpr Duration kReportLasts = 2s;
 constexpr unsigned kUpToDate = 204;
 constexpr unsigned kUnreadable = 400;
 constexpr unsigned kControlIsBehind = 409;
@@ -22,6 +24,12 @@ constexpr unsigned kControlIsBehind = 409;
 std::filesystem::path file_of(const ServerSettings& settings, HostId id) {
   if (settings.state_dir.empty()) return {};
   return std::filesystem::path(settings.state_dir) / (format_host_id(id) + ".bulletin");
+}
+
+const char* certificate_fault(const HostReport& report) {
+  const bool has_expired = report.certificate_expires != sys_seconds() &&
+                           std::chrono::system_clock::now() > report.certificate_expires;
+  return has_expired ? "Its certificate has expired." : "";
 }
 
 }  // namespace
@@ -89,7 +97,7 @@ struct ControlLink::Shared {
   std::optional<HostReport> next_report() {
     const std::scoped_lock lock(mutex);
     std::optional<HostReport> next = report;
-    if (!next) return next;
+    if (!next || monotonic_now() - reported_at > kReportLasts) return std::nullopt;
     next->version = HOLDFAST_VERSION;
     next->life = life;
     next->clock_ms = static_cast<std::uint64_t>(std::chrono::system_clock::now().time_since_epoch() / 1ms);
@@ -97,6 +105,7 @@ struct ControlLink::Shared {
     next->revoked = newest->revocations.newest_stamp();
     next->kept = std::min(stored, followed);
     if (next->fault.empty()) next->fault = disk_fault;
+    if (next->fault.empty()) next->fault = certificate_fault(*next);
     return next;
   }
 
@@ -138,6 +147,7 @@ struct ControlLink::Shared {
   std::mutex disk;
   std::mutex mutex;  // guards what follows, and is never held while the disk or the network is waited for
   std::optional<HostReport> report;
+  Instant reported_at;
   std::shared_ptr<const Bulletin> newest = std::make_shared<Bulletin>();
   std::string newest_text;
   std::uint64_t stored = 0;
@@ -182,6 +192,7 @@ void ControlLink::report(HostReport report) {
                        shared_->report->encoders != report.encoders ||
                        shared_->report->carried != report.carried;
   shared_->report = std::move(report);
+  shared_->reported_at = monotonic_now();
   lock.unlock();
   if (is_news) hurry();
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <deque>
 #include <functional>
 #include <memory>
@@ -9,6 +10,12 @@
 #include "service/settings/server_settings.h"
 
 namespace holdfast::inline service {
+
+// A report holds no time before 1970 or after 2106, and a certificate may.
+inline sys_seconds reported_time(std::chrono::system_clock::time_point time) {
+  return std::clamp(std::chrono::floor<std::chrono::seconds>(time), sys_seconds(),
+                    sys_seconds(UINT32_MAX * 1s));
+}
 
 // A relay's or an agent's side of the control service. On threads of its own it reports to every control
 // host, checks the signature of each new bulletin, and keeps the newest on disk. It belongs to the loop's

@@ -19,6 +19,7 @@ void Board::post(CampusView view) {
   }
   const std::scoped_lock lock(mutex_);
   posted_ = std::move(posted);
+  roll_.note_posted(posted_.revision);
   std::swap(view_, view);
 }
 

@@ -60,6 +60,7 @@ RosterHost describe(sys_seconds now, const HeardHost& host, const Taken& taken) 
           .site = offer.site,
           .address = offer.contact.empty() ? format_address(offer.address)
                                            : offer.contact.substr(0, offer.contact.find('#')),
+          .page = offer.entrances.page,
           .is_retired = host.is_retired,
           .silence = host.has_reported ? std::optional(host.silence) : std::nullopt,
           .life = report.life,
@@ -67,13 +68,15 @@ RosterHost describe(sys_seconds now, const HeardHost& host, const Taken& taken) 
           .revision = report.revision,
           .is_draining = report.is_draining,
           .is_overloaded = report.is_overloaded,
-          .fault = host.has_twin ? "Two processes run with its id." : report.fault,
+          .fault = host.has_twin ? "Two processes run with its id." : host.fault(),
           .capacity = offer.id.kind == HostKind::kRelay ? seats : offer.encoders,
           .booked = taken.amount,
           .used = report.used,
           .viewers = report.viewers,
           .presenters = offer.id.kind == HostKind::kIngest ? report.carried.size() : 0,
-          .clock_error = clock_error(now, host)};
+          .clock_error = clock_error(now, host),
+          .certificate_starts = report.certificate_starts,
+          .certificate_expires = report.certificate_expires};
 }
 
 void add_plan(RosterLecture& lecture, const OpenLecture& open, const CampusView& view) {
@@ -81,6 +84,16 @@ void add_plan(RosterLecture& lecture, const OpenLecture& open, const CampusView&
   if (view.faults.contains(lecture.id)) lecture.fault = view.faults.at(lecture.id);
   for (const PlannedRelay& relay : open.plan.relays) lecture.relays.push_back(raw(relay.id));
   if (open.booking.record) lecture.recorders = open.recorders;
+  lecture.is_unrecorded = open.is_unrecorded;
+}
+
+void add_lost_calls(std::map<LectureId, RosterLecture>& lectures, const CampusView& view) {
+  for (const auto& [id, host] : view.hosts) {
+    if (id.kind != HostKind::kIngest || !host.is_lost()) continue;
+    for (const LectureId lecture : host.report.carried) {
+      if (lectures.contains(lecture)) lectures.at(lecture).lost_ingest = id.number;
+    }
+  }
 }
 
 // With those that have been replaced and have yet to hand over, since such a one may still lead.
@@ -129,6 +142,7 @@ Roster roster_of(sys_seconds now, const ControlSettings& settings, const CampusV
   }
   for (const auto& [id, open] : view.bulletin->lectures) add_plan(add(open.booking), open, view);
   add_encoders(lectures, view);
+  add_lost_calls(lectures, view);
   for (auto& [id, lecture] : lectures) roster.lectures.push_back(std::move(lecture));
   return roster;
 }

@@ -91,6 +91,7 @@ ordered_json Descriptions::lecture(const BookedLecture& booking) const {
   json["encoders"] = ordered_json::array();
   for (auto [each, end] = encoders_.equal_range(booking.id); each != end; ++each)
     json["encoders"].push_back(describe_encoder(each->second.first, *each->second.second));
+  if (open->second.is_unrecorded) json["fault"] = "no recorder keeps it";
   if (view_.faults.contains(booking.id)) json["fault"] = view_.faults.at(booking.id);
   return json;
 }
@@ -114,18 +115,20 @@ ordered_json Descriptions::host(const HeardHost& host) const {
   const char* state = host.report.is_draining ? "draining" : "up";
   if (!host.has_reported) state = "awaited";
   if (host.is_lost()) state = "lost";
-  // One that the plan has moved away serves until its successor is ready.
-  const std::size_t encoders = host.is_lost() ? 0 : host.report.encoders.size();
-  ordered_json json{{"host", format_host_id(offer.id)},
-                    {"state", state},
-                    {"retired", host.is_retired},
-                    {"site", offer.site},
-                    {"address", format_address(offer.address)},
-                    {"version", host.report.version},
-                    {"lectures", std::max(view_.bulletin->lectures_on(offer.id), encoders)},
-                    {"viewers", host.report.viewers}};
+  // One that the plan has moved away serves until its successor is ready. No plan names an ingest host.
+  const std::size_t at_work =
+      offer.id.kind == HostKind::kIngest ? host.report.carried.size() : host.report.encoders.size();
+  ordered_json json{
+      {"host", format_host_id(offer.id)},
+      {"state", state},
+      {"retired", host.is_retired},
+      {"site", offer.site},
+      {"address", format_address(offer.address)},
+      {"version", host.report.version},
+      {"lectures", std::max(view_.bulletin->lectures_on(offer.id), host.is_lost() ? 0 : at_work)},
+      {"viewers", host.report.viewers}};
   if (host.has_twin) json["fault"] = "Two hosts report under this id. Give each its own --id.";
-  if (!host.report.fault.empty()) json["fault"] = host.report.fault;
+  if (!host.fault().empty()) json["fault"] = host.fault();
   return json;
 }
 

@@ -71,11 +71,16 @@ void IngestServer::open_page_entrance(const IngestSettings& settings) {
     files.emplace(settings.certificate, settings.private_key, std::vector{advertised_place(settings).host});
   page_.emplace(*listen, files ? files->current().https : nullptr, settings.server, reception_);
   if (!files) return;
+  certificate_ = files->current().certificate;
   certificate_watch_.emplace(basics_.loop(), kCertificatePeriod,
                              [this, own = *files](bool /*is_asked*/) mutable -> SideThread::Sequel {
                                try {
-                                 if (own.refresh(/*reread=*/false))
-                                   return [this, next = own.current().https] { page_->set_identity(next); };
+                                 if (own.refresh(/*reread=*/false)) {
+                                   return [this, next = own.current()] {
+                                     page_->set_identity(next.https);
+                                     certificate_ = next.certificate;
+                                   };
+                                 }
                                } catch (const std::runtime_error& error) {
                                  log_event(LogLevel::kError, "certificate not reloaded",
                                            {{"cause", error.what()}});
@@ -92,7 +97,10 @@ Reception& IngestServer::informed_reception() {
 void IngestServer::run() {
   log_event(LogLevel::kInfo, "ingest started", {{"address", offer_.contact}});
   basics_.loop().run([&](Instant now) {
-    control_.report({.offer = offer_, .carried = reception_.lectures_with_a_call()});
+    control_.report({.offer = offer_,
+                     .carried = reception_.lectures_with_a_call(),
+                     .certificate_starts = reported_time(certificate_.starts),
+                     .certificate_expires = reported_time(certificate_.expires)});
     calls_.keep(srt_.served());
     return now + kHousekeepingPeriod;
   });

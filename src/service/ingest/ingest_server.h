@@ -25,6 +25,7 @@ class IngestServer {
   void open_page_entrance(const IngestSettings& settings);
 
   HostOffer offer_;
+  Certificate certificate_;  // that it serves
   ServerBasics basics_;
   Reception reception_;
   ControlLink control_;

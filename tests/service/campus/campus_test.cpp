@@ -131,6 +131,19 @@ TEST_F(CampusTest, ALectureThatFinishesEarlyOrHasEndedPagesNobody) {
   EXPECT_THAT(campus_metrics(campus), Not(HasSubstr("physics")));
 }
 
+TEST_F(CampusTest, AClassWithNoPictureIsNotGoodNearItsEnd) {
+  wall += 50min;
+  status.source = SourceState::kDisconnected;
+  run(5s);
+  EXPECT_THAT(campus_card("students"),
+              AllOf(StartsWith("warning"), HasSubstr("no live picture in: physics")));
+  roster.lectures[0].lost_ingest = 2;
+  run(1s);
+  const json trouble = row("lectures", "stream", "physics")["troubles"][0];
+  EXPECT_EQ(trouble["level"], "bad");
+  EXPECT_THAT(trouble["text"].get<std::string>(), HasSubstr("ingest-2"));
+}
+
 TEST_F(CampusTest, ALectureThatIsNotHeardIsUnknownUntilItsAgentsFallSilentToo) {
   answers = false;
   run(4s);
@@ -243,6 +256,7 @@ TEST_F(CampusTest, AHealthyLectureCostsOneSeriesAndAPlannedOneNone) {
 }
 
 TEST_F(CampusTest, EveryMetricThatItsAlertRulesReadIsExported) {
+  roster.hosts.push_back({.role = Role::kIngest, .certificate_expires = wall + 24h});
   status.source = SourceState::kDisconnected;
   run(5s);
   std::ostringstream file;

@@ -1,0 +1,85 @@
+"""Hosts of a campus whose own names do not lead to them, and whose ports a firewall closes."""
+
+import os
+import subprocess
+import sys
+import tempfile
+import unittest
+from pathlib import Path
+
+from control_rig import ControlTest
+from rig import until
+
+ADDRESS, NAME = "192.0.2.1", "host.example.edu"
+
+
+def name_leads_to(address):
+    HOSTS.write_text("127.0.0.1 localhost\n" + (f"{address} {NAME}\n" if address else ""))
+
+
+class OwnNameTest(ControlTest):
+    def setUp(self):
+        super().setUp()
+        self.serve_control()
+
+    def serve_host(self, role, *arguments):
+        return self.serve(role, "--config", self.hosts_config, "--id", 1, *arguments)
+
+    def serve_named_relay(self):
+        self.serve_relay(1, "--advertise", NAME, "--fleet-listen", "0.0.0.0:7403")
+
+    def told(self, field):
+        return {host["host"]: host.get(field, "") for host in self.api("/hosts")["hosts"]}
+
+    def test_a_name_that_is_loopback_only_on_its_own_host_is_not_told_as_that(self):
+        name_leads_to("127.0.1.1")
+        self.serve_named_relay()
+        self.serve_host("agent", "--address", f"{NAME}:7500")
+        self.serve_host("recorder", "--address", f"{NAME}:7405", "--dir", self.folder / "disk",
+                        "--advertise", "127.0.0.1")
+        self.until_hosts(3)
+        self.assertEqual(self.told("address"),
+                         {"relay-1": f"{ADDRESS}:7403", "agent-1": f"{ADDRESS}:7500", "recorder-1": f"{ADDRESS}:7405"})
+
+    def test_a_relay_follows_its_name(self):
+        name_leads_to(None)
+        self.serve_named_relay()
+        self.until_hosts(1)
+        self.assertIn(f'"{NAME}" cannot be resolved', self.told("fault")["relay-1"])
+        for address in ("192.0.2.9", ADDRESS):
+            name_leads_to(address)
+            until("its address", lambda: self.told("address") == {"relay-1": f"{address}:7403"})
+        self.assertEqual(self.told("fault"), {"relay-1": ""})
+
+    def test_doctor_names_each_closed_port(self):
+        self.serve_relay(1)
+        self.serve_host("agent", "--address", "127.0.0.1:7500")
+        self.serve_host("ingest", "--listen", "127.0.0.1:9000")
+        self.until_hosts(3)
+        self.holdfast("status", "--wait", 60)
+        self.assertIn("those of 2 agents and ingest hosts answer", self.holdfast("doctor"))
+        self.run_to_end("nft", "add table ip wall; add chain ip wall in { type filter hook input priority 0; }; "
+                        "add rule ip wall in udp dport {7500-7755, 9000} drop; add rule ip wall in tcp dport 9000 drop")
+        self.addCleanup(self.run_to_end, "nft", "delete table ip wall")
+        told = self.holdfast("doctor", code=1)
+        for door in ("agent-1 at UDP 127.0.0.1:7500", "ingest-1 at UDP 127.0.0.1:9000", "ingest-1 at http://"):
+            self.assertRegex(told, f"FAIL .*{door}")
+
+
+if __name__ == "__main__":
+    # In namespaces, so that nothing here touches this machine's own addresses, names or firewall.
+    if sys.argv[1:2] != ["inside"]:
+        if os.geteuid() != 0:
+            print("This test needs root, to make namespaces.")
+            sys.exit(77)
+        os.execvp("unshare", ["unshare", "--net", "--mount", sys.executable, "-B", __file__, "inside", *sys.argv[1:]])
+    with tempfile.NamedTemporaryFile() as hosts:
+        subprocess.run(["sh", "-ec", f"""
+            mount --bind {hosts.name} /etc/hosts
+            mount --bind /dev/null /etc/resolv.conf
+            ip link set lo up
+            ip link add near up type veth peer far
+            ip address add {ADDRESS}/24 dev near
+            ip route add default dev near"""], check=True)
+        HOSTS = Path(hosts.name)
+        unittest.main(argv=sys.argv[:1] + sys.argv[2:])
