@@ -8,10 +8,8 @@ namespace holdfast::inline transport {
 
 namespace asio = boost::asio;
 
-// About one burst of pieces.
-constexpr std::size_t kBatchBytes = 10 << 10;
-// TLS keeps a copy of this much for a client that does not read.
-constexpr std::size_t kFileStepBytes = 16 << 10;
+constexpr std::size_t kBatchBytes = TlsSocket::kRecordBytes;
+constexpr std::size_t kFileStepBytes = 2 * kBatchBytes;
 
 // A WebSocket's work is counted in bytes read. These are added for a try at reading, and a ping or a pong.
 constexpr std::size_t kReadWork = 32;
@@ -190,6 +188,8 @@ void HttpLink::write_outbox() {
     return;
   }
   if (backlog() == 0) {
+    // It held the file's start, and a client that does not read would keep that room.
+    writing_.shrink_to_fit();
     const std::string_view part = file_.substr(0, kFileStepBytes);
     file_.remove_prefix(part.size());
     return downloads_->in_turn(part.size(), [self = shared_from_this(), part] { self->send(part); });
@@ -200,9 +200,9 @@ void HttpLink::write_outbox() {
     outbox_bytes_ -= outbox_.front().size();
     outbox_.pop_front();
   }
-  if (backlog() > 0 || file_.empty() || writing_.size() >= kFileStepBytes) return send(writing_);
+  if (backlog() > 0 || file_.empty() || writing_.size() >= kBatchBytes) return send(writing_);
   // A write costs more than its bytes, so a file's start goes with its head.
-  const std::string_view part = file_.substr(0, std::min(kFileStepBytes - writing_.size(), kBatchBytes));
+  const std::string_view part = file_.substr(0, kBatchBytes - writing_.size());
   file_.remove_prefix(part.size());
   writing_.append(part);
   downloads_->in_turn(part.size(), [self = shared_from_this()] { self->send(self->writing_); });

@@ -112,6 +112,7 @@ TlsSocket::Outcome TlsSocket::handshake() {
     // Without auto-retry, a record that has no data for us ends the call.
     SSL_clear_mode(tls_.get(), SSL_MODE_AUTO_RETRY);
     SSL_set_mode(tls_.get(), SSL_MODE_RELEASE_BUFFERS);
+    SSL_set_max_send_fragment(tls_.get(), kRecordBytes);
   }
   const Outcome outcome = call_tls([this](std::size_t& /*bytes*/) { return SSL_accept(tls_.get()); });
   handshake_bytes_ = used_bytes_ = received_bytes();

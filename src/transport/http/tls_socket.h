@@ -21,6 +21,9 @@ class TlsSocket {
   using Plain =
       boost::asio::basic_stream_socket<boost::asio::ip::tcp, boost::asio::io_context::executor_type>;
 
+  // About one burst of pieces. TLS keeps a copy of this much for a client that does not read.
+  static constexpr std::size_t kRecordBytes = 10 << 10;
+
   struct Outcome {
     std::size_t bytes = 0;
     boost::system::error_code error;
