@@ -109,6 +109,10 @@ scopedTest("students do not see the loss of a host, and the page finds another",
 
   await Promise.all(campus.ingests.map(({ run }) => run.stop()));
   await inspect(presenter, "reconnecting");
+  await presenter.press("pause");
+  await presenter.until("a pause", async () => (await presenter.text("pause")) === "Resume");
+  assert.equal((await presenter.look()).state, "reconnecting");
+  await presenter.press("pause");
   await campus.ingests[0].start();
   await presenter.untilState("live");
   await gapAfter(student, () => {});
@@ -202,8 +206,13 @@ scopedTest("an instructor gives a lecture by keyboard, and another takes over an
   await inspect(first, "reloaded");
   await first.press("share");
   await first.untilState("live");
+  assert.equal(await first.text("mute"), "Unmute");
+  await student.page.evaluate(() => window.speaker.buffers.splice(0).length);
+  await untilSound(student, false);
+  await first.press("mute");
 
   const second = await Presenter.open(browser, presenterLink, green);
+  await second.until("word of the first", async () => /Someone else/.test(await second.text("warning")));
   await second.press("share");
   await inspect(second, "taken");
   assert.ok(await first.page.evaluate(() => document.hidden));
@@ -221,3 +230,42 @@ scopedTest("an instructor gives a lecture by keyboard, and another takes over an
   await inFirefox.untilState("unable");
   assert.match(await inFirefox.text("advice"), /cannot encode.*Chrome or Edge/);
 });
+
+scopedTest(
+  "a page that is not live tells of its microphone, and of the other presenter's leaving",
+  async (scope) => {
+    const campus = await startCampus(scope);
+    const browser = await launch(scope, "chromium", { args: presenterArgs });
+    const early = await Presenter.open(
+      browser,
+      (await campus.book("law", { from: 120, input: "" })).presenterLink,
+      red,
+    );
+    await early.untilState("ready");
+    assert.match(await early.text("advice"), /opens/);
+    await early.page.evaluate(() => {
+      const { mediaDevices } = navigator;
+      const { getDisplayMedia } = mediaDevices;
+      mediaDevices.getDisplayMedia = (options) => ((window.askedSound = options.audio), getDisplayMedia());
+      mediaDevices.getUserMedia = () => Promise.reject(new DOMException("", "NotAllowedError"));
+    });
+    await early.press("share");
+    await early.until("a warning", async () => /cannot hear you/.test(await early.text("warning")));
+    await early.untilState("early");
+    assert.deepEqual(await early.page.evaluate(() => window.askedSound), {
+      echoCancellation: false,
+      noiseSuppression: false,
+      autoGainControl: false,
+    });
+    await early.page.close();
+
+    const { id, presenterLink } = await campus.book("physics", { input: "" });
+    const hall = presentFromHall(scope, [/srt:\S+/.exec(await campus.run("lecture", "keys", id))[0]]);
+    const guest = await Presenter.open(browser, presenterLink, green);
+    await guest.until("word of the hall", async () => /Someone else/.test(await guest.text("warning")));
+    await guest.press("share");
+    await guest.untilState("taken");
+    await hall.stop();
+    await guest.untilState("ready");
+  },
+);

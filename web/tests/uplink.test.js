@@ -31,7 +31,7 @@ function connect() {
       for (let acked = -1; acked < this.sent.length;) this.tell("A", (acked = this.sent.length));
     }
   }
-  const globals = { WebSocket, performance: clock, EncodedAudioChunk: class {} };
+  const globals = { WebSocket, performance: clock, Date: clock, EncodedAudioChunk: class {} };
   const uplink = new (runInNewContext(`${script}; exported.Uplink`, globals))(() => {});
   uplink.setHosts(["ws://one", "ws://two"]);
   const paths = [0, 2].map((first) => {
@@ -94,4 +94,18 @@ test("a key is made only once a picture that the hosts had has not reached an en
     return uplink.wantsKey;
   });
   assert.deepEqual(wantsKey, [false, false, true]);
+});
+
+test("a computer that has slept sends nothing more", () => {
+  const { uplink, clock, paths } = connect();
+  clock.ms += 31_000;
+  for (const { sound } of paths) sound.tell("E", 7, 0);
+  uplink.tend();
+  uplink.sendSound({ ...chunk("key", 1), timestamp: 0 });
+  uplink.sendPicture(chunk("key", 1), 0);
+  assert.deepEqual(
+    paths.flatMap(({ sound, pictures }) => [...sound.sent, ...pictures.sent]),
+    [],
+  );
+  assert.ok(uplink.hasSlept);
 });

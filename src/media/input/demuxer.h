@@ -71,6 +71,12 @@ class Demuxer {
 
   // Null at the end. A closed playlist's part is tried again while the reader has something `in_hand`.
   tl::expected<Owned<AVPacket>, std::string> read(Duration patience, Duration in_hand = {});
+  // Whether packets of MPEG-TS have gone missing since the last call.
+  bool take_loss() { return gate_.take_loss(); }
+  // Only a page can be asked. Other senders make keys by themselves.
+  void ask_for_key() {
+    if (page_) page_->ask_for_key();
+  }
   // Why a part of a playlist could not be fetched, if that has happened since the last call.
   std::string take_lost_part();
   // How long the input has kept the present read waiting. Time that this process was paused does not count.

@@ -10,7 +10,9 @@ OutputSwitch::Turn OutputSwitch::offer(Instant now, std::size_t output, const Sh
   const std::scoped_lock lock(mutex_);
   SharedPicture& own = pictures_.at(output);
   if (picture) own = picture;
-  if (output != on_air_ && (!own || (pictures_.at(on_air_) && now < given_at_ + kLongestSilence))) return {};
+  const bool is_sounder = damaged_until_.at(output) <= now && now < damaged_until_.at(on_air_);
+  const bool is_needed = is_sounder || !pictures_.at(on_air_) || now >= given_at_ + kLongestSilence;
+  if (output != on_air_ && !(own && is_needed)) return {};
   given_at_ = now;
   return {true, std::exchange(on_air_, output) == output ? picture : own};
 }
@@ -19,6 +21,11 @@ bool OutputSwitch::lose(std::size_t output) {
   const std::scoped_lock lock(mutex_);
   pictures_.at(output) = nullptr;
   return pictures_.at(1 - output) == nullptr;
+}
+
+void OutputSwitch::note_damage(Instant now, std::size_t output) {
+  const std::scoped_lock lock(mutex_);
+  damaged_until_.at(output) = now + kDamageLasts;
 }
 
 bool OutputSwitch::is_on_air(std::size_t output) {
@@ -45,6 +52,10 @@ void Outlet::play(AudioPacket packet) {
 
 void Outlet::disconnect() {
   if (switch_->lose(output_)) source_.disconnect();
+}
+
+void Outlet::note_damage() {
+  switch_->note_damage(monotonic_now(), output_);
 }
 
 void Outlet::hear(Instant sent_at) {

@@ -7,12 +7,14 @@
 
 namespace holdfast::inline media {
 
-// Which of a hall's two outputs the students get. One stays on the air for as long as it gives anything, so
-// the other's return changes nothing. Thread-safe.
+// Which of a hall's two outputs the students get. One stays on the air for as long as it gives anything and
+// is no more damaged than the other, so the other's return changes nothing. Thread-safe.
 class OutputSwitch {
  public:
   // Three pictures, or five packets of sound.
   static constexpr Duration kLongestSilence = 100ms;
+  // Until a key has surely come.
+  static constexpr Duration kDamageLasts = 5s;
 
   struct Turn {
     bool is_on_air = false;
@@ -23,6 +25,7 @@ class OutputSwitch {
   Turn offer(Instant now, std::size_t output, const SharedPicture& picture);
   // False if the other output has a picture.
   bool lose(std::size_t output);
+  void note_damage(Instant now, std::size_t output);
   bool is_on_air(std::size_t output);
 
  private:
@@ -30,6 +33,7 @@ class OutputSwitch {
   std::size_t on_air_ = 0;
   Instant given_at_ = kLongAgo;
   std::array<SharedPicture, 2> pictures_;
+  std::array<Instant, 2> damaged_until_{kLongAgo, kLongAgo};
 };
 
 // What one reader may do to the source. Its methods are those of Av1Source.
@@ -43,6 +47,7 @@ class Outlet {
   void play(AudioPacket packet);
   void disconnect();
   void hear(Instant sent_at);
+  void note_damage();
   void end() { source_.end(); }
   void hold_still() { source_.hold_still(); }
   RecordingStep& step() { return source_.step(); }

@@ -29,6 +29,13 @@ Owned<AVFormatContext> PageInput::make_context() {
   return context;
 }
 
+// Receipts overtake each other, so a page believes only each encoder's highest. This one becomes a newcomer.
+void PageInput::ask_for_key() {
+  if (joiner_.picture() == 0) return;
+  joiner_.await_key();
+  id_ = std::random_device()();
+}
+
 int PageInput::read(ByteFeed& call, AVPacket& packet) {
   if (const Instant now = monotonic_now(); now >= next_receipt_at_) {
     next_receipt_at_ = now + kReceiptPeriod;

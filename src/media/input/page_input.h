@@ -15,6 +15,8 @@ class PageInput {
 
   // As av_read_frame(). It gives AVERROR(EAGAIN) once the call has nothing more for now.
   int read(ByteFeed& call, AVPacket& packet);
+  // The decoder cannot go on from the pictures that it was given.
+  void ask_for_key();
 
  private:
   std::uint32_t id_;

@@ -28,8 +28,9 @@ void PageJoiner::put_picture(const PagePiece& piece) {
   if (picture.is_whole() && picture.packet.is_key) {
     while (waiting_.begin()->first != piece.number) drop_oldest();
     give_oldest();
+    needs_key_ = false;
   }
-  while (given_picture_ != 0 && !waiting_.empty() && waiting_.begin()->first == given_picture_ + 1 &&
+  while (!needs_key_ && !waiting_.empty() && waiting_.begin()->first == given_picture_ + 1 &&
          waiting_.begin()->second.is_whole())
     give_oldest();
 }

@@ -25,8 +25,10 @@ class PageJoiner {
   // It passes over a message that is no piece.
   void put(ByteView message);
   std::optional<Packet> take();
-  // The number of the newest that it has given, or 0.
-  [[nodiscard]] std::uint32_t picture() const { return given_picture_; }
+  // The number of the newest that it has given, or 0 while it needs a key.
+  [[nodiscard]] std::uint32_t picture() const { return needs_key_ ? 0 : given_picture_; }
+  // It joins no more pictures until a later key. The sound goes on.
+  void await_key() { needs_key_ = true; }
 
  private:
   struct Picture {
@@ -48,6 +50,7 @@ class PageJoiner {
   std::optional<Packet> early_sound_;  // the newest, until there is a picture
   std::uint32_t given_sound_ = 0;
   std::uint32_t given_picture_ = 0;
+  bool needs_key_ = true;
 };
 
 }  // namespace holdfast::inline media

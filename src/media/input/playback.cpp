@@ -127,6 +127,7 @@ tl::expected<void, std::string> Playback::read_to_end(const std::stop_token& sto
       if (auto delivered = deliver(stop, std::move(next)); !delivered) return delivered;
     }
     if (is_back && joints() == joints_before) pictures_.track->show_again();
+    notice_damage();
   }
 }
 
@@ -176,6 +177,13 @@ bool Playback::was_an_image() const {
          pictures_.track->packets() <= (demuxer_->is_run_of_images() ? kMaxPartsOfImage : 1);
 }
 
+void Playback::notice_damage() {
+  const bool has_failed = pictures_.track && pictures_.track->take_failure();
+  if (has_failed) demuxer_->ask_for_key();
+  // What comes before the first key is no damage.
+  if ((demuxer_->take_loss() || has_failed) && has_shown_a_picture()) output_.note_damage();
+}
+
 void Playback::tell_of_lost_part() {
   if (const std::string cause = demuxer_->take_lost_part(); !cause.empty())
     tell_("cannot fetch one of its parts: " + cause);
@@ -201,7 +209,8 @@ void Playback::notice_silence(Duration waited) {
   if (place_.kind == InputKind::kRecording && timeline_.dry_for(monotonic_now()) < kDisconnectedSilence)
     return;
   is_silent_ = true;
-  joints_at_silence_ = joints();
+  // A page's call has one sender, whatever its stamps do.
+  if (!demuxer_->is_page()) joints_at_silence_ = joints();
   output_.disconnect();
 }
 

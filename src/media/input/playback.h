@@ -67,6 +67,7 @@ class Playback {
   [[nodiscard]] bool has_shown_a_picture() const;
   // After a silence, one more of these tells of the next sender.
   [[nodiscard]] int joints() const { return splicer_.joints() + new_senders_; }
+  void notice_damage();
   void tell_of_lost_part();
   Duration patience();
   void notice_silence(Duration waited);

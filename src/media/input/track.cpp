@@ -159,10 +159,13 @@ void Track::drop_held_pictures() {
 }
 
 void Track::decode(const std::stop_token& stop, const AVPacket* packet, Instant read) {
-  avcodec_send_packet(decoder_->codec.get(), packet);  // a damaged packet costs only its own frame
+  if (avcodec_send_packet(decoder_->codec.get(), packet) < 0) has_failed_ = true;
   while (true) {
     Owned<AVFrame> frame(av_frame_alloc());
-    if (avcodec_receive_frame(decoder_->codec.get(), frame.get()) != 0) return;
+    const int result = avcodec_receive_frame(decoder_->codec.get(), frame.get());
+    if (result == 0 ? frame->decode_error_flags != 0 : result != AVERROR(EAGAIN) && result != AVERROR_EOF)
+      has_failed_ = true;
+    if (result != 0) return;
     if (decoder_->corrector.is_bottom_field(*frame)) continue;
     if (frame->best_effort_timestamp != AV_NOPTS_VALUE) frame_stamp_ = Duration{frame->best_effort_timestamp};
     if (kind_ == InputKind::kRecording && !timeline_.has_started()) cue(stop, *frame);

@@ -33,6 +33,8 @@ class Track {
 
   [[nodiscard]] std::uint64_t packets() const { return packets_; }
   [[nodiscard]] bool has_shown_a_picture() const { return has_shown_; }
+  // Whether a packet has failed to decode since the last call.
+  bool take_failure() { return has_failed_.exchange(false); }
   // Its decoder has all that it needs for now.
   bool has_queued();
 
@@ -95,6 +97,7 @@ class Track {
   std::optional<Duration> shown_stamp_;  // unless those after it were dropped
   Instant shown_really_ = kLongAgo;
   std::atomic<bool> has_shown_ = false;
+  std::atomic<bool> has_failed_ = false;
   PictureConverter converter_;
   OpusPacker packer_;
   std::jthread thread_;

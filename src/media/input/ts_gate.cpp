@@ -94,7 +94,10 @@ bool TsGate::is_still() {
 
 TsGate::Stop TsGate::inspect(const TsPacket& packet) {
   if (packet.payload.empty() || packet.pid == kNullPid) return Stop::kNone;
-  if (is_from_new_sender(packet)) return Stop::kNewSender;
+  if (is_out_of_turn(packet)) {
+    if (has_paused_) return Stop::kNewSender;
+    has_lost_ = true;
+  }
   if (const auto table = TsTable::of(packet); table && !remember_table(packet.pid, *table)) {
     return Stop::kNewTables;
   }
@@ -104,9 +107,9 @@ TsGate::Stop TsGate::inspect(const TsPacket& packet) {
 }
 
 // Each PID's packets are counted, and a new sender cannot know where the last one's counts stood.
-bool TsGate::is_from_new_sender(const TsPacket& packet) const {
+bool TsGate::is_out_of_turn(const TsPacket& packet) const {
   const auto last = counters_.find(packet.pid);
-  return has_paused_ && last != counters_.end() && packet.counter != (last->second + 1) % kCounterValues;
+  return last != counters_.end() && packet.counter != (last->second + 1) % kCounterValues;
 }
 
 // Only what a table says counts. Joined files may differ under one version, and a new version may say the

@@ -38,6 +38,8 @@ class TsGate {
   std::size_t take(std::span<std::uint8_t> into);
 
   [[nodiscard]] Stop stop() const { return stop_; }
+  // Whether a PID's count has skipped since the last call.
+  bool take_loss() { return std::exchange(has_lost_, false); }
   void go_on();
   // Goes on from kStill with null packets, for a demuxer that needs more bytes before it will open.
   void pad();
@@ -57,7 +59,7 @@ class TsGate {
   bool is_still();
   // Whether to stop before this packet.
   Stop inspect(const TsPacket& packet);
-  [[nodiscard]] bool is_from_new_sender(const TsPacket& packet) const;
+  [[nodiscard]] bool is_out_of_turn(const TsPacket& packet) const;
   // False if the table is new, and must wait for a new demuxer.
   bool remember_table(int pid, const TsTable& table);
   void follow_pes(const TsPacket& packet);
@@ -75,6 +77,7 @@ class TsGate {
   std::map<int, Pes> open_;
   std::map<int, int> stream_types_;
   std::map<int, int> counters_;
+  bool has_lost_ = false;
   Duration silence_{};
   bool has_paused_ = false;  // since the last picture
   bool holds_picture_ = false;

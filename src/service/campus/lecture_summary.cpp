@@ -35,6 +35,7 @@ tl::expected<LectureSummary, std::string> read_summary(std::string_view text) tr
                          .term = read_count(told.at("term")),
                          .has_begun = told.at("has_begun"),
                          .is_played_out = told.at("source") == "ended",
+                         .has_source = told.at("source") == "live",
                          .are_servers_well = told.at("servers_well"),
                          .oldest_news = read_count(told.at("oldest_news_ms")) * 1ms,
                          .freezes = read_count(told.at("freezes")),

@@ -22,6 +22,7 @@ struct LectureSummary {
   std::uint64_t term = 0;
   bool has_begun = false;
   bool is_played_out = false;
+  bool has_source = false;
   bool are_servers_well = false;
   Duration oldest_news{};  // of any server
   std::optional<std::uint32_t> viewers;

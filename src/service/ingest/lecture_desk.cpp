@@ -33,8 +33,9 @@ std::string LectureDesk::describe(LectureId lecture) {
   watched.wanted_at = monotonic_now();
   const std::vector<Finding>& findings = watched.summary.findings;
   const auto students = std::ranges::find(findings, "students", &Finding::area);
-  if (watched.heard_at > watched.wanted_at - kMemory && watched.summary.viewers &&
-      students != findings.end()) {
+  const bool is_heard = watched.heard_at > watched.wanted_at - kMemory;
+  if (is_heard) json["presented"] = watched.summary.has_source;
+  if (is_heard && watched.summary.viewers && students != findings.end()) {
     json["viewers"] = *watched.summary.viewers;
     json["reception"] = kLevelNames.at(raw(students->level));
   }
@@ -76,7 +77,7 @@ void LectureDesk::ask_control_to_end(HttpCalls& calls, LectureId lecture) {
   for (const std::string& control : settings_.control) {
     calls.start(port_at(control).call("/lectures/" + id + "/end", proof),
                 [lecture, control](const auto& reply) {
-                  if (reply && reply->status == 200) return log_call(lecture, "has ended the lecture");
+                  if (reply && reply->status / 100 == 2) return log_call(lecture, "has ended the lecture");
                   log_call(lecture, "cannot end the lecture at " + control + ": " +
                                         (reply ? first_line_of(*reply) : reply.error()));
                 });

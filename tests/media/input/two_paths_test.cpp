@@ -1,7 +1,10 @@
 #include <gtest/gtest.h>
 
+#include <set>
+
 #include "media/input/outlet.h"
 #include "media/input/page_joiner.h"
+#include "media/input/playback.h"
 #include "media/input/timeline.h"
 
 namespace holdfast {
@@ -54,11 +57,66 @@ TEST_F(PagesPieces, GiveSoundButNoPictureFromAHoleUntilAKey) {
   EXPECT_EQ(taken(), "2 a 3 b ");
 }
 
+TEST_F(PagesPieces, GiveOnlySoundFromAFailureUntilALaterKey) {
+  put({.is_key = true, .number = 1}, 'a');
+  joiner.await_key();
+  put({.is_key = true, .number = 1}, 'x');
+  put({.number = 2}, 'x');
+  put({.is_sound = true, .number = 1}, '1');
+  EXPECT_EQ(joiner.picture(), 0U);
+  put({.is_key = true, .number = 3}, 'b');
+  put({.number = 4}, 'c');
+  EXPECT_EQ(taken(), "a 1 b c ");
+}
+
 TEST_F(PagesPieces, AreForgottenOldestFirstWhenTooManyWait) {
   put({.is_key = true, .number = 1}, 'a');
   for (std::uint32_t more = 0; more < PageJoiner::kMostWaitingPieces; ++more) put({.number = 3 + more}, 'x');
   put({.number = 2}, 'b');
   EXPECT_EQ(taken(), "a b ");
+}
+
+// Plays a page whose key is whole, and no AV1. It hangs up once a key is asked for in place of that one.
+class PageWithABadKey final : public ByteFeed {
+ public:
+  explicit PageWithABadKey(bool& is_asked) : is_asked_(is_asked) {}
+
+  int read(std::span<std::uint8_t> into) override {
+    if (is_asked_ || ++sent_ > 1000) return AVERROR_EOF;
+    std::this_thread::sleep_for(20ms);
+    const Bytes junk(100, 0xff);
+    const auto piece = wire::write(PagePiece{.is_sound = sent_ > 1,
+                                             .is_key = true,
+                                             .number = sent_,
+                                             .count = 1,
+                                             .stamp_ms = 20 * sent_,
+                                             .bytes = junk});
+    std::ranges::copy(piece.view(), into.begin());
+    return static_cast<int>(piece.view().size());
+  }
+  [[nodiscard]] bool is_from_page() const override { return true; }
+  void reply(ByteView message) override {
+    wire::dispatch<PageReceipt>(message, [&](const PageReceipt& receipt) {
+      is_asked_ =
+          is_asked_ || (encoders_.insert(receipt.encoder).second && sent_ > 0 && receipt.picture == 0);
+    });
+  }
+
+ private:
+  bool& is_asked_;
+  std::uint32_t sent_ = 0;
+  std::set<std::uint32_t> encoders_;
+};
+
+TEST(APage, IsAskedForAKeyWhenItsPictureCannotBeDecoded) {
+  const InputPlace place = parse_input("srt://127.0.0.1:9000?mode=listener", "").value();
+  Av1Source source(8, [] {}, 240ms);
+  Outlet outlet(source);
+  bool is_asked = false;
+  Playback playback(Demuxer::open(place, {}, {}, std::make_unique<PageWithABadKey>(is_asked)).value(),
+                    nullptr, place, {}, outlet, [](const std::string& /*line*/) {});
+  EXPECT_FALSE(playback.run({}));
+  EXPECT_TRUE(is_asked);
 }
 
 TEST(APagesLatePicture, AddsNothingToTheDelayOfItsSound) {
@@ -84,6 +142,22 @@ TEST(TwoOutputs, ChangePlacesOnlyWhenTheOneOnTheAirFallsSilent) {
   EXPECT_FALSE(outputs.lose(1));
   EXPECT_TRUE(outputs.offer(kStart + 1102ms, 0, nullptr).is_on_air);
   EXPECT_TRUE(outputs.lose(0));
+}
+
+TEST(TwoOutputs, ChangePlacesWhenOnlyTheOneOnTheAirIsDamaged) {
+  const auto picture = std::make_shared<Picture>(PictureSize{16, 16});
+  OutputSwitch outputs;
+  const auto on_air_at = [&](Duration time) {
+    for (const std::size_t output : {outputs.is_on_air(1), outputs.is_on_air(0)})
+      outputs.offer(kStart + time, output, picture);
+    return outputs.is_on_air(1) ? 1 : 0;
+  };
+  EXPECT_EQ(on_air_at(0s), 0);
+  outputs.note_damage(kStart + 1s, 0);
+  EXPECT_EQ(on_air_at(1s), 1);
+  outputs.note_damage(kStart + 2s, 1);
+  EXPECT_EQ(on_air_at(2s), 1) << "the other is no better";
+  EXPECT_EQ(on_air_at(60s), 1) << "both have healed";
 }
 
 }  // namespace

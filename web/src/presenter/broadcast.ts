@@ -44,7 +44,8 @@ export function chooseScreen(): Promise<MediaStream> {
   const options = {
     controller,
     video: { width: { max: largest.width }, height: { max: largest.height }, frameRate: framesPerSecond },
-    audio: true,
+    // What is meant for a voice takes a film's music for noise.
+    audio: { echoCancellation: false, noiseSuppression: false, autoGainControl: false },
     selfBrowserSurface: "exclude",
   };
   return navigator.mediaDevices.getDisplayMedia(options);
@@ -61,6 +62,7 @@ export class Broadcast {
   isMuted = false;
   screen: MediaStream | undefined;
   private microphone: MediaStream | undefined;
+  private isMicrophoneAnswered = false;
   private readonly worker: Worker;
   // It gives silence when there is nothing to hear, since encoders keep time by the sound.
   private readonly mixer = new AudioContext({ sampleRate });
@@ -103,6 +105,11 @@ export class Broadcast {
       : undefined;
   }
 
+  /** While nobody listens, the browser's question may still be open. */
+  get lacksMicrophone(): boolean {
+    return this.microphoneId === undefined && (this.wasLive || this.isMicrophoneAnswered);
+  }
+
   setHosts(hosts: string[], query: string): void {
     this.order({
       kind: "hosts",
@@ -127,7 +134,9 @@ export class Broadcast {
 
   async setMicrophone(id?: string): Promise<void> {
     const audio = { echoCancellation: false, ...(id && { deviceId: { exact: id } }) };
-    const microphone = await navigator.mediaDevices.getUserMedia({ audio });
+    const microphone = await navigator.mediaDevices
+      .getUserMedia({ audio })
+      .finally(() => (this.isMicrophoneAnswered = true));
     release(this.microphone);
     this.microphone = microphone;
     if (this.mixer.state === "closed") release(microphone);

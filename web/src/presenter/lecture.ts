@@ -8,6 +8,8 @@ export interface News {
   hosts: string[];
   title?: string;
   until?: number;
+  opens?: number;
+  presented?: boolean;
   viewers?: number;
   reception?: "good" | "unknown" | "warning" | "bad";
   recording?: "on" | "failing";

@@ -8,11 +8,15 @@ import { type State, warnings } from "./words";
 
 const newsMs = 1000;
 const endingMs = 8000;
+// The hosts' news of the encoders may be so many seconds old.
+const looksToBeVacant = 7;
 
 /** What outlasts a reload. */
 interface Memory {
   fragment: string;
   isPresenting?: boolean;
+  isMuted?: boolean;
+  microphoneId?: string;
 }
 
 const senderUrl = new URL("sender.js", (document.currentScript as HTMLScriptElement).src);
@@ -24,36 +28,40 @@ const question = element("question", HTMLDialogElement);
 let broadcast: Broadcast | undefined;
 let offAir: State = memory.isPresenting ? "reloaded" : "ready";
 let mishap = "";
+let vacantLooks = 0;
 
 /** It takes the key out of the address bar, which a shared screen would show to the class. */
-function remember(isPresenting: boolean): void {
-  history.replaceState({ ...memory, isPresenting }, "", location.pathname);
+function remember(change: Partial<Memory>): void {
+  history.replaceState(Object.assign(memory, change), "", location.pathname);
 }
 
 function state(): State {
   const { news, trouble } = lecture;
   if (news?.state === "ended" || news?.state === "own-input") return news.state;
   if (!broadcast) return trouble ?? (news ? offAir : "loading");
+  // A pause reaches the students only as a picture.
+  if (!broadcast.report.isLive && (broadcast.wasLive || trouble)) return "reconnecting";
   if (broadcast.isPaused) return broadcast.hasScreen ? "paused" : "unshared";
   if (broadcast.report.isLive) return "live";
-  if (broadcast.wasLive || trouble) return "reconnecting";
   return news?.state === "planned" ? "early" : "starting";
 }
 
 function warning(): string {
-  if (mishap || !broadcast) return mishap;
-  if (broadcast.microphoneId === undefined && broadcast.wasLive) return warnings.noMicrophone;
+  if (mishap) return mishap;
+  if (!broadcast) return state() === "ready" && lecture.news?.presented ? warnings.presented : "";
+  if (broadcast.lacksMicrophone) return warnings.noMicrophone;
   return broadcast.report.isSlow && broadcast.report.isLive ? warnings.slow : "";
 }
 
 function update(): void {
-  const { refusal, fault } = broadcast?.report ?? {};
-  if (broadcast && (refusal ?? fault ?? lecture.news?.state === "ended")) {
+  const { refusal, fault, hasSlept } = broadcast?.report ?? {};
+  if (broadcast && (refusal ?? fault ?? (hasSlept === true || lecture.news?.state === "ended"))) {
     broadcast.stop();
     broadcast = undefined;
-    offAir = refusal === undefined || refusal === "busy" ? "ready" : refusal;
+    offAir = refusal && refusal !== "busy" ? refusal : hasSlept ? "slept" : "ready";
+    vacantLooks = 0;
     mishap = fault ? `The browser stopped sending: ${fault}` : "";
-    remember(false);
+    remember({ isPresenting: false });
   }
   wakeLock.want(broadcast !== undefined);
   draw(state(), broadcast, lecture.news, warning());
@@ -72,8 +80,9 @@ async function share(script: string): Promise<void> {
   if (screen && !broadcast) {
     broadcast = new Broadcast(script, lecture.nowMs, takesOver, update);
     broadcast.setHosts(lecture.hosts, lecture.query);
-    remember(true);
-    void useMicrophone();
+    broadcast.setMuted(memory.isMuted ?? false);
+    remember({ isPresenting: true });
+    void useMicrophone(memory.microphoneId);
   }
   if (screen) broadcast?.setScreen(screen);
   update();
@@ -94,14 +103,20 @@ function listen(script: string): void {
     broadcast?.setPaused(!broadcast.isPaused);
     mishap = "";
   };
-  button("mute").onclick = () => broadcast?.setMuted(!broadcast.isMuted);
+  button("mute").onclick = () => {
+    broadcast?.setMuted(!broadcast.isMuted);
+    remember({ isMuted: broadcast?.isMuted });
+  };
   button("end").onclick = () => question.showModal();
   button("go-on").onclick = () => question.close();
   button("really-end").onclick = () => {
     question.close();
     void end();
   };
-  microphones.onchange = () => void useMicrophone(microphones.value);
+  microphones.onchange = () => {
+    remember({ microphoneId: microphones.value });
+    void useMicrophone(microphones.value);
+  };
   navigator.mediaDevices.ondevicechange = () => {
     const id = broadcast?.microphoneId;
     void (id === undefined ? useMicrophone() : listMicrophones(id));
@@ -128,11 +143,13 @@ async function main(): Promise<void> {
     draw("unable", undefined, undefined, lack);
     return;
   }
-  remember(offAir === "reloaded");
+  remember({});
   listen(await fetchSender());
   do {
     await lecture.refresh();
     broadcast?.setHosts(lecture.hosts, lecture.query);
+    vacantLooks = lecture.news?.presented === false ? vacantLooks + 1 : 0;
+    if (offAir === "taken" && vacantLooks >= looksToBeVacant) offAir = "ready";
     update();
     await sleep(newsMs);
   } while (lecture.news?.state !== "ended");

@@ -20,6 +20,8 @@ export interface Report {
   peak: number;
   refusal?: Refusal;
   fault?: string;
+  /** The computer has been asleep, and nothing has been sent since. */
+  hasSlept?: boolean;
 }
 
 export const largest = { width: 2560, height: 1440 };

@@ -2,7 +2,7 @@
 import { element, setText } from "../page/dom";
 import type { Broadcast } from "./broadcast";
 import type { News } from "./lecture";
-import { receptions, type State, states } from "./words";
+import { earlyAdvice, receptions, type State, states } from "./words";
 
 const quietestDb = -60;
 
@@ -13,7 +13,10 @@ export const microphones = element("microphones", HTMLSelectElement);
 function drawLecture(news: News | undefined, isLive: boolean): void {
   setText(part("title"), news?.title ?? "Present a lecture");
   const until = news?.until && new Date(1000 * news.until).toLocaleTimeString([], { timeStyle: "short" });
-  setText(part("until"), until ? `Booked until ${until}` : "");
+  const opens =
+    news?.opens &&
+    new Date(1000 * news.opens).toLocaleString([], { dateStyle: "medium", timeStyle: "short" });
+  setText(part("until"), opens ? `Opens ${opens}` : until ? `Booked until ${until}` : "");
   setText(part("viewers"), news?.viewers?.toLocaleString() ?? "–");
   setText(part("reception"), isLive && news?.viewers ? receptions[news.reception ?? "unknown"] : "");
   part("reception").dataset.level = news?.reception;
@@ -27,14 +30,14 @@ function drawLecture(news: News | undefined, isLive: boolean): void {
 
 function drawControls(state: State, broadcast: Broadcast | undefined, news: News | undefined): void {
   const focused = document.activeElement;
-  const mayShare = ["ready", "reloaded", "unshared", "taken"].includes(state);
+  const mayShare = ["ready", "reloaded", "slept", "taken"].includes(state) || broadcast?.hasScreen === false;
   button("share").hidden = !mayShare;
   setText(button("share"), state === "taken" ? "Take over" : "Share screen and go live");
   part("desk").hidden = !mayShare && !broadcast;
   for (const id of ["pause", "change"]) button(id).disabled = !broadcast?.hasScreen;
   microphones.disabled = button("mute").disabled = !broadcast;
   button("end").disabled = news?.state !== "open";
-  setText(button("pause"), state === "paused" ? "Resume" : "Pause");
+  setText(button("pause"), broadcast?.isPaused && broadcast.hasScreen ? "Resume" : "Pause");
   setText(button("mute"), broadcast?.isMuted ? "Unmute" : "Mute");
   setText(part("sound-name"), broadcast?.isMuted ? "Microphone muted" : "Sound");
   if (focused instanceof HTMLButtonElement && (focused.hidden || focused.disabled))
@@ -55,7 +58,8 @@ export function draw(
   setText(part("badge"), badge);
   part("card").hidden = !headline;
   setText(part("headline"), headline);
-  setText(part("advice"), state === "unable" ? warning : advice);
+  const isEarly = state === "ready" && news?.state === "planned";
+  setText(part("advice"), state === "unable" ? warning : isEarly ? earlyAdvice : advice);
   setText(part("warning"), state === "unable" ? "" : warning);
 
   const preview = element("preview", HTMLVideoElement);

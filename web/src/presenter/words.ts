@@ -17,11 +17,17 @@ export const states = {
     "Share your screen again",
     "The page was reloaded, so the browser must ask you again. Your students are waiting.",
   ],
+  slept: [
+    "Not live",
+    "warn",
+    "Share your screen again",
+    "This computer was asleep, so the page has stopped sending.",
+  ],
   early: [
     "Waiting",
     "wait",
     "Your lecture has not opened yet",
-    "Nobody sees your screen. It goes live by itself when the lecture opens.",
+    "Nobody sees your screen. It goes live by itself when the lecture opens, 15 minutes before its booked start.",
   ],
   starting: ["Going live", "wait", "", ""],
   live: ["Live", "live", "", ""],
@@ -29,7 +35,7 @@ export const states = {
     "Reconnecting",
     "warn",
     "Reconnecting",
-    "Students do not see or hear you. The page keeps trying by itself.",
+    "Students do not hear you, and may still see your last picture. The page keeps trying by itself.",
   ],
   paused: ["Paused", "warn", "Paused", "Students see a notice in place of your screen, and hear nothing."],
   unshared: [
@@ -74,6 +80,9 @@ export const states = {
 
 export type State = keyof typeof states;
 
+export const earlyAdvice =
+  "The lecture opens 15 minutes before its booked start. If you share now, students see and hear you from then on.";
+
 export const receptions = {
   good: "Their picture is smooth.",
   unknown: "",
@@ -87,6 +96,8 @@ export const warnings = {
   framed: "A page inside another cannot share a screen. Open this link in a window of its own.",
   noMicrophone:
     "Students cannot hear you. Allow the microphone beside the address bar, and choose one below.",
+  presented: "Someone else is presenting now. Once you have shared, you can choose to take over.",
   slow: "Your connection is slow, so the picture is late. Your voice goes first.",
-  notEnded: "The lecture could not be ended, so it is paused. Try again, or close this page.",
+  notEnded:
+    "The end has not been confirmed, and may still take effect. The lecture is paused. Try again, or close this page.",
 };

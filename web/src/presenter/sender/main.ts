@@ -37,7 +37,15 @@ onmessage = ({ data: order }: MessageEvent<Order>) => {
 setInterval(() => {
   uplink.tend();
   pictures.work();
-  const { hosts, isLive, refusal, lagMs } = uplink;
-  const report: Report = { hosts, isLive, refusal, fault, isSlow: lagMs > slowLagMs, peak: sound.takePeak() };
+  const { hosts, isLive, refusal, hasSlept, lagMs } = uplink;
+  const report: Report = {
+    hosts,
+    isLive,
+    refusal,
+    fault,
+    hasSlept,
+    isSlow: lagMs > slowLagMs,
+    peak: sound.takePeak(),
+  };
   postMessage(report);
 }, roundMs);

@@ -2,6 +2,8 @@
 import { sampleRate, soundConfig } from "../terms";
 
 const steadiness = 0.98;
+// Samples come in bunches, but a longer wait for them is a stall, which the sound's stamps will not show.
+const longestBunchMs = 300;
 
 export class SoundCoder {
   private readonly encoder: AudioEncoder;
@@ -16,7 +18,8 @@ export class SoundCoder {
   }
 
   get clockMs(): number {
-    return Math.max(0, performance.now() - (this.originMs ?? Infinity));
+    const evenMs = Math.max(0, performance.now() - (this.originMs ?? Infinity));
+    return Math.min(evenMs, (1000 * this.samples) / sampleRate + longestBunchMs);
   }
 
   takePeak(): number {

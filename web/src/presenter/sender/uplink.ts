@@ -9,6 +9,8 @@ const redialMs = 500;
 // An encoder that lacks a picture this long after a host had all of it will never get it.
 const lostAfterMs = 1000;
 const mostKept = 90;
+// After so long a stop the computer may be in another room, with other work on its screen.
+const shortestSleepMs = 30_000;
 
 interface PicturePiece extends Piece {
   sentBy: Path[];
@@ -42,11 +44,18 @@ export class Uplink {
   private kept: Picture[] = [];
   private pictures = 0;
   private packets = 0;
+  /** By the wall's clock, since performance.now() may stand still in sleep. */
+  private awakeAt = Date.now();
 
   constructor(private readonly onRoom: () => void) {}
 
   get hosts(): string[] {
     return this.paths.filter((path) => path.isOpen).map((path) => new URL(path.url).host);
+  }
+
+  /** It then sends nothing more. */
+  get hasSlept(): boolean {
+    return Date.now() - this.awakeAt > shortestSleepMs;
   }
 
   get isLive(): boolean {
@@ -80,7 +89,7 @@ export class Uplink {
 
   sendSound(chunk: EncodedAudioChunk): void {
     const [message] = cut(chunk, ++this.packets, Math.max(0, Math.round(chunk.timestamp / 1000)));
-    if (message) for (const path of this.paths) path.sendSound(message);
+    if (message && !this.hasSlept) for (const path of this.paths) path.sendSound(message);
   }
 
   sendPicture(chunk: EncodedVideoChunk, stampMs: number): void {
@@ -92,6 +101,8 @@ export class Uplink {
 
   /** To be called many times a second. */
   tend(): void {
+    if (this.hasSlept) return;
+    this.awakeAt = Date.now();
     const now = performance.now();
     for (const picture of this.kept) {
       if (this.isSent(picture) && picture.pieces.every(({ isAcked }) => isAcked)) picture.deliveredAt ??= now;
@@ -134,6 +145,7 @@ export class Uplink {
   }
 
   private pump(): void {
+    if (this.hasSlept) return;
     for (const path of this.paths) {
       for (const picture of this.kept) {
         for (let piece; path.hasRoom && (piece = nextPiece(picture, path));) {
