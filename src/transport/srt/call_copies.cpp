@@ -12,7 +12,28 @@ constexpr Duration kNewCall = 3s;
 
 }  // namespace
 
+CallCopies::CallCopies(CopiedCall call) : call_(std::move(call)), heard_at_(monotonic_now()) {
+  start_anew();
+}
+
+void CallCopies::start_anew() {
+  const std::scoped_lock lock(mutex_);
+  started_wall_us_ = std::chrono::system_clock::now().time_since_epoch() / 1us;
+  started_at_ = monotonic_now();
+}
+
+CallStart CallCopies::start() {
+  const std::scoped_lock lock(mutex_);
+  // In whole seconds, since an encoder of 0.6.0 knows a call that it has turned away only by the whole name.
+  return {started_wall_us_, std::chrono::floor<std::chrono::seconds>(monotonic_now() - started_at_)};
+}
+
+bool CallCopies::has_lapsed() const {
+  return !is_taken() && monotonic_now() - heard_at_ >= kLongSilence;
+}
+
 void CallCopies::aim_at(std::span<const EncoderInlet> inlets) {
+  if (has_lapsed()) start_anew();
   for (EncoderCopy& copy : copies_) {
     if (std::ranges::none_of(inlets,
                              [&](const EncoderInlet& inlet) { return copy.is_aimed_at(inlet.address); }))
@@ -23,12 +44,13 @@ void CallCopies::aim_at(std::span<const EncoderInlet> inlets) {
                             [&](const EncoderCopy& copy) { return copy.is_aimed_at(inlet.address); }))
       continue;
     const auto idle = std::ranges::find_if(copies_, &EncoderCopy::is_idle);
-    (idle == copies_.end() ? copies_.emplace_back(call_) : *idle).aim_at(inlet);
+    (idle == copies_.end() ? copies_.emplace_back(call_, [this] { return start(); }) : *idle).aim_at(inlet);
   }
 }
 
 void CallCopies::put(ByteView bytes) {
-  if (!copies_.empty()) began_at_ = std::min(began_at_, monotonic_now());
+  heard_at_ = monotonic_now();
+  if (!copies_.empty()) first_copied_at_ = std::min(first_copied_at_, heard_at_);
   for (EncoderCopy& copy : copies_) copy.put(bytes);
 }
 
@@ -50,7 +72,8 @@ std::vector<EncoderInlet> CallCopies::takers() const {
 }
 
 bool CallCopies::is_turned_away() const {
-  return is_any(EncoderCopy::State::kTurnedAway) && (!is_taken() || monotonic_now() - began_at_ < kNewCall);
+  return is_any(EncoderCopy::State::kTurnedAway) &&
+         (!is_taken() || monotonic_now() - first_copied_at_ < kNewCall);
 }
 
 bool CallCopies::is_any(EncoderCopy::State state) const {

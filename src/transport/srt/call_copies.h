@@ -11,9 +11,12 @@ namespace holdfast::inline transport {
 // they see just what a direct call would show them, and they decide who presents. Only its end waits.
 class CallCopies {
  public:
-  explicit CallCopies(CopiedCall call) : call_(std::move(call)) {}
+  // The least silence for which an encoder hangs up.
+  static constexpr Duration kLongSilence = 3s;
 
-  // The copy to an address that it already has goes on unbroken.
+  explicit CallCopies(CopiedCall call);
+
+  // The copy to an address that it already has goes on unbroken. Call it also while the presenter is silent.
   void aim_at(std::span<const EncoderInlet> inlets);
   // At most one SRT message.
   void put(ByteView bytes);
@@ -22,16 +25,24 @@ class CallCopies {
 
   // The encoders that have taken the call.
   [[nodiscard]] std::vector<EncoderInlet> takers() const;
-  [[nodiscard]] bool is_taken() const { return is_any(EncoderCopy::State::kTaken); }
+  // It has been silent until no encoder had it. If it sends again, it is a newcomer.
+  [[nodiscard]] bool has_lapsed() const;
   // The lecture has another presenter.
   [[nodiscard]] bool is_turned_away() const;
 
  private:
   [[nodiscard]] bool is_any(EncoderCopy::State state) const;
+  [[nodiscard]] bool is_taken() const { return is_any(EncoderCopy::State::kTaken); }
+  void start_anew();
+  CallStart start();
 
   CopiedCall call_;
+  std::mutex mutex_;  // for the next two
+  std::uint64_t started_wall_us_ = 0;
+  Instant started_at_;
+  Instant heard_at_;
   std::list<EncoderCopy> copies_;  // one that is not needed is kept for the next, since ending it takes time
-  Instant began_at_ = kNever;
+  Instant first_copied_at_ = kNever;
 };
 
 }  // namespace holdfast::inline transport

@@ -3,6 +3,8 @@
 #include <cstdint>
 #include <string_view>
 
+#include "core/base/time.h"
+
 namespace holdfast::inline transport {
 
 // How a hall's second output says what it is: at the end of its stream id, or of its path.
@@ -17,10 +19,12 @@ struct CallKind {
   friend bool operator==(const CallKind&, const CallKind&) = default;
 
   [[nodiscard]] bool is_page() const { return page_run != 0; }
-  // A page that comes back from an outage does not take over from one that began meanwhile.
-  [[nodiscard]] bool takes_over_from(const CallKind& other) const {
-    return claim % 2 == 1 && claim > other.claim;
-  }
+};
+
+// When a presenter began to send.
+struct CallStart {
+  std::uint64_t wall_us = 0;  // by its copier's clock, or 0 if unknown
+  Duration age{};
 };
 
 }  // namespace holdfast::inline transport

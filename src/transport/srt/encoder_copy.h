@@ -31,7 +31,9 @@ class EncoderCopy {
  public:
   enum class State : std::uint8_t { kIdle, kAway, kTaken, kTurnedAway };
 
-  explicit EncoderCopy(const CopiedCall& call) : call_(call) {}
+  // `start` is called on its own thread.
+  EncoderCopy(const CopiedCall& call, std::function<CallStart()> start)
+      : call_(call), start_(std::move(start)) {}
 
   // With none it hangs up.
   void aim_at(const std::optional<EncoderInlet>& inlet);
@@ -59,6 +61,7 @@ class EncoderCopy {
   void run(const std::stop_token& stop);
 
   const CopiedCall& call_;
+  std::function<CallStart()> start_;
   std::atomic<State> state_ = State::kIdle;
   mutable std::mutex mutex_;
   std::optional<EncoderInlet> inlet_;

@@ -19,22 +19,61 @@ namespace {
 
 constexpr std::size_t kRememberedCopies = 64;
 constexpr std::size_t kMostArrivals = 4;
+// Time for a copier to restart, and for its presenter's program to call again.
+constexpr Duration kPlaceIsKept = 15s;
+
+// A stranger in the other seat leaves for one who goes before it.
+bool may_sit_beside(const Contender& caller, const std::optional<Contender>& other) {
+  return !other || caller.is_of_one_hall_with(*other) || caller.goes_before(*other);
+}
 
 }  // namespace
 
 // Between libsrt's thread and the listeners of one port.
 struct SrtListener::Shared {
+  // A copy that has a seat, or had it lately.
+  struct Sitter {
+    Contender who;
+    SRTSOCKET socket;
+    Instant left_at = kNever;
+  };
   struct Seat {
+    void note_sitter(const Caller& caller) {
+      if (caller.copy_name.empty()) return;
+      if (sitters.size() == kRememberedCopies) sitters.pop_front();
+      sitters.push_back({caller, caller.socket->id()});
+    }
+
     std::deque<Caller> arrivals;
-    std::optional<Caller> holder;
+    std::optional<Contender> holder;
+    std::deque<Sitter> sitters;
   };
 
-  std::optional<SrtPort::Refusal> screen(std::string_view name) {
+  std::optional<SrtPort::Refusal> screen(std::string_view stream_id) {
+    const std::string name = without_start(stream_id);
     const std::scoped_lock lock(mutex);
     if (std::ranges::find(turned_away, name) != turned_away.end()) return SrtPort::Refusal::kTaken;
-    const auto has_it = [&](const Seat& seat) { return seat.holder && seat.holder->copy_name == name; };
-    return !name.empty() && std::ranges::any_of(seats, has_it) ? std::optional(SrtPort::Refusal::kBusy)
-                                                               : std::nullopt;
+    for (const Seat& seat : seats) {
+      for (const Sitter& sitter : seat.sitters) {
+        if (sitter.who.copy_name == name && srt_getsockstate(sitter.socket) == SRTS_CONNECTED)
+          return SrtPort::Refusal::kBusy;
+      }
+    }
+    return std::nullopt;
+  }
+
+  void admit(const SrtPort::Caller& accepted) {
+    const Instant now = monotonic_now();
+    Caller caller{
+        {accepted.peer, accepted.stream_id, now}, accepted.socket, accepted.peer, accepted.latency_ms};
+    const std::scoped_lock lock(mutex);
+    for (const Seat& seat : seats) {
+      for (const Sitter& sitter : seat.sitters) {
+        if (sitter.left_at > now - kPlaceIsKept) caller.succeed(sitter.who);
+      }
+    }
+    auto& arrivals = seats.at(takes_backups && caller.kind.is_backup ? 1 : 0).arrivals;
+    if (arrivals.size() < kMostArrivals) arrivals.push_back(caller);
   }
 
   std::mutex mutex;
@@ -49,20 +88,20 @@ class SrtListener::Call final : public SrtCall {
   Call(SrtListener& listener, const Caller& caller)
       : SrtCall(caller.socket, caller.peer, listener.tell_, caller.kind),
         listener_(listener),
-        label_(caller.label),
-        copy_name_(caller.copy_name) {
+        label_(caller.label) {
     if (kind().is_page()) paths_.emplace().add(caller.socket);
   }
 
   ~Call() override {
     const std::scoped_lock lock(listener_.shared_->mutex);
-    listener_.shared_->seats.at(listener_.seat_).holder.reset();
+    seat().holder.reset();
+    for (Shared::Sitter& sitter : seat().sitters) sitter.left_at = std::min(sitter.left_at, monotonic_now());
   }
 
   std::optional<std::size_t> read(std::span<std::uint8_t> into) override {
     if (std::optional<Caller> caller = listener_.next_caller(0ms)) {
       if (paths_ && caller->kind == kind()) {
-        paths_->add(caller->socket);
+        add_path(*caller);
       } else {
         listener_.caller_ = std::move(caller);
         received_before_rival_ = received();
@@ -91,20 +130,29 @@ class SrtListener::Call final : public SrtCall {
  private:
   [[nodiscard]] std::int64_t received() const { return paths_ ? pieces_ : packets_received(); }
 
-  [[nodiscard]] bool must_give_way() const {
-    const auto takes_over = [this](const std::optional<Caller>& rival) {
-      return rival && rival->kind.takes_over_from(kind());
-    };
-    const std::optional<Caller>& rival = listener_.caller_;
-    if (takes_over(rival) || (rival && !paths_ && has_copier_restarted(copy_name_, rival->copy_name)))
-      return true;
+  // It needs the lock.
+  [[nodiscard]] Shared::Seat& seat() const { return listener_.shared_->seats.at(listener_.seat_); }
+
+  // A page has the place of its oldest path.
+  void add_path(const Caller& path) {
+    paths_->add(path.socket);
     const std::scoped_lock lock(listener_.shared_->mutex);
-    return takes_over(listener_.shared_->seats.at(1 - listener_.seat_).holder);
+    seat().note_sitter(path);
+    if (path.goes_before(*seat().holder)) seat().holder = path;
+  }
+
+  [[nodiscard]] bool must_give_way() const {
+    const std::scoped_lock lock(listener_.shared_->mutex);
+    const Contender& own = *seat().holder;
+    const std::optional<Caller>& rival = listener_.caller_;
+    const std::optional<Contender>& other = listener_.shared_->seats.at(1 - listener_.seat_).holder;
+    if (rival && rival->goes_before(own) && may_sit_beside(*rival, other)) return true;
+    if (rival && !paths_ && has_copier_restarted(own.copy_name, rival->copy_name)) return true;
+    return other && !other->is_of_one_hall_with(own) && other->goes_before(own);
   }
 
   SrtListener& listener_;
   std::string label_;
-  std::string copy_name_;
   std::int64_t received_before_rival_ = 0;
   // Only for a page.
   std::optional<SrtPaths> paths_;
@@ -138,21 +186,8 @@ ServedCalls SrtListener::served() {
 }
 
 std::optional<SrtListener::Caller> SrtListener::next_caller(std::chrono::milliseconds patience) {
-  if (const std::optional<SrtPort::Caller> accepted = shared_->port->accept(patience)) {
-    Caller caller{.socket = accepted->socket,
-                  .peer = accepted->peer,
-                  .kind = kind_of_call(accepted->stream_id),
-                  .latency_ms = accepted->latency_ms};
-    caller.presenter = caller.label = format_ip(accepted->peer);
-    if (const auto presenter = presenter_of_copy(accepted->stream_id)) {
-      caller.presenter = format_ip(*presenter);
-      caller.label = fmt::format("{} through {}", caller.presenter, caller.label);
-      caller.copy_name = accepted->stream_id;
-    }
-    const std::scoped_lock lock(shared_->mutex);
-    auto& arrivals = shared_->seats.at(shared_->takes_backups && caller.kind.is_backup ? 1 : 0).arrivals;
-    if (arrivals.size() < kMostArrivals) arrivals.push_back(caller);
-  }
+  if (const std::optional<SrtPort::Caller> accepted = shared_->port->accept(patience))
+    shared_->admit(*accepted);
   std::unique_lock lock(shared_->mutex);
   std::deque<Caller>& arrivals = shared_->seats.at(seat_).arrivals;
   if (arrivals.empty()) return std::nullopt;
@@ -176,17 +211,12 @@ void SrtListener::turn_away_caller(const std::string& present) {
   shared_->turned_away.push_back(caller.copy_name);
 }
 
-// Students may be shown either seat's picture at any moment, so both must be one hall's.
 std::optional<std::string> SrtListener::find_stranger_in_other_seat(const Caller& caller) {
   const std::scoped_lock lock(shared_->mutex);
-  const std::optional<Caller>& other = shared_->seats.at(1 - seat_).holder;
-  if (other && !caller.kind.takes_over_from(other->kind) &&
-      (other->presenter != caller.presenter || other->kind.is_page() || caller.kind.is_page()))
-    return other->label;
-  shared_->seats.at(seat_).holder = {.presenter = caller.presenter,
-                                     .label = caller.label,
-                                     .copy_name = caller.copy_name,
-                                     .kind = caller.kind};
+  const std::optional<Contender>& other = shared_->seats.at(1 - seat_).holder;
+  if (!may_sit_beside(caller, other)) return other->label;
+  shared_->seats.at(seat_).holder = caller;
+  shared_->seats.at(seat_).note_sitter(caller);
   return std::nullopt;
 }
 

@@ -6,6 +6,7 @@
 #include <string>
 #include <tl/expected.hpp>
 
+#include "transport/srt/contender.h"
 #include "transport/srt/srt_call.h"
 #include "transport/srt/srt_port.h"
 
@@ -31,13 +32,9 @@ class SrtListener {
   class Call;
   struct Shared;
 
-  struct Caller {
+  struct Caller : Contender {
     std::shared_ptr<SrtSocket> socket;
     Address peer;
-    std::string presenter;  // its IP address
-    std::string label;
-    std::string copy_name;  // empty unless it is a relay
-    CallKind kind;
     int latency_ms = 0;
   };
 

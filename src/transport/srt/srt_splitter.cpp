@@ -6,14 +6,10 @@
 #include <array>
 #include <utility>
 
-#include "transport/net/clock.h"
 #include "transport/srt/call_copies.h"
 
 namespace holdfast::inline transport {
 namespace {
-
-// The least silence for which an encoder hangs up.
-constexpr Duration kLongSilence = 3s;
 
 tl::expected<SrtUrl, std::string> parse_listener(const std::string& input, const std::string& passphrase) {
   const auto refusal = tl::unexpected<std::string>("it must be an SRT listener, such as srt://0.0.0.0:9000");
@@ -97,22 +93,18 @@ void SrtSplitter::set_hosts(const std::vector<Address>& hosts, const std::vector
 // Returns how the call ended.
 std::string SrtSplitter::pass_on(const std::stop_token& stop, SrtCall& call) {
   CallCopies copies({.presenter = call.peer(), .tell = tell_, .copier = copier_, .kind = call.kind()});
-  Instant heard_at = monotonic_now();
   std::array<std::uint8_t, SRT_LIVE_MAX_PLSIZE> message{};
   for (std::optional<std::size_t> bytes = 0; bytes && !stop.stop_requested(); bytes = call.read(message)) {
     {
       const std::scoped_lock lock(mutex_);
       copies.aim_at(inlets_);
     }
-    if (*bytes != 0) {
-      heard_at = monotonic_now();
-      copies.put(ByteView(message).first(*bytes));
-    }
+    if (*bytes != 0) copies.put(ByteView(message).first(*bytes));
     if (copies.is_turned_away()) {
       return fmt::format("turned away a second presenter, at {}: an encoder has another one",
                          format_ip(call.peer()));
     }
-    if (!copies.is_taken() && monotonic_now() - heard_at >= kLongSilence && call.is_another_waiting()) {
+    if (copies.has_lapsed() && call.is_another_waiting()) {
       return "has dropped: it sends nothing, and another presenter is calling";
     }
   }

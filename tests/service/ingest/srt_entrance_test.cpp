@@ -35,13 +35,14 @@ class Presenter {
     if (!socket.connect(port, {})) return;
     sender = std::jthread([this, mark](const std::stop_token& stop) {
       for (std::array<std::uint32_t, 2> message{mark, 0}; !stop.stop_requested(); ++message[1]) {
-        srt_send(socket.id(), reinterpret_cast<const char*>(message.data()), sizeof message);
+        if (!is_silent) srt_send(socket.id(), reinterpret_cast<const char*>(message.data()), sizeof message);
         std::this_thread::sleep_for(10ms);
       }
     });
   }
 
   SrtSocket socket{SRT_EPOLL_OUT};
+  std::atomic<bool> is_silent = false;
   std::jthread sender;
 };
 
@@ -52,6 +53,7 @@ class Inlet {
     int calls = 0;
     int messages = 0;
     std::set<std::uint32_t> marks;
+    std::uint32_t last_mark = 0;
   };
 
   explicit Inlet(const std::string& key)
@@ -69,6 +71,10 @@ class Inlet {
     return eventually([this, before = heard().messages] { return heard().messages > before + 30; });
   }
 
+  [[nodiscard]] bool comes_to_hear(std::uint32_t mark) const {
+    return eventually([&] { return heard().last_mark == mark; });
+  }
+
   const Address address = free_address();
 
  private:
@@ -81,7 +87,7 @@ class Inlet {
            bytes = call->read(message)) {
         if (*bytes == 0) continue;
         ++heard.messages;
-        heard.marks.insert(message[0]);
+        heard.marks.insert(heard.last_mark = message[0]);
         heard_.publish(heard);
       }
     }
@@ -168,6 +174,87 @@ TEST_F(Entrance, LetsOneLecturesKeyHoldOnlyAFewCalls) {
   EXPECT_FALSE(call(maths).socket.is_connected());
   EXPECT_TRUE(call(physics).socket.is_connected());
   for (const Presenter& each : calls) EXPECT_TRUE(each.socket.is_connected());
+}
+
+TEST_F(Entrance, GivesAllEncodersTheFirstOfThoseWhoWaited) {
+  const std::string key = reception.key_of(physics);
+  const std::array inlets{Inlet(key), Inlet(key), Inlet(key), Inlet(key)};
+  const Presenter first = call(physics, 1);
+  ASSERT_TRUE(eventually([&] { return !reception.lectures_with_a_call().empty(); }));
+  const std::array later{call(physics, 2), call(physics, 3), call(physics, 4)};
+  plan(physics, {inlets[0].slot(), inlets[1].slot(), inlets[2].slot(), inlets[3].slot()});
+  for (const Presenter& each : later) ASSERT_TRUE(eventually([&] { return !each.socket.is_connected(); }));
+  for (const Inlet& inlet : inlets) ASSERT_TRUE(inlet.comes_to_hear(1) && inlet.hears_more());
+  EXPECT_TRUE(first.socket.is_connected());
+}
+
+TEST_F(Entrance, TakesOneWhoHasLapsedForANewcomer) {
+  const Inlet inlet(reception.key_of(physics));
+  Presenter first = call(physics, 1);
+  ASSERT_TRUE(eventually([&] { return !reception.lectures_with_a_call().empty(); }));
+  first.is_silent = true;
+  const Presenter second = call(physics, 2);
+  std::this_thread::sleep_for(6s);  // twice the silence after which a call lapses
+  first.is_silent = false;
+  plan(physics, {inlet.slot()});
+  EXPECT_TRUE(eventually([&] { return !first.socket.is_connected(); }));
+  EXPECT_TRUE(inlet.comes_to_hear(2));
+}
+
+class Rivals : public testing::Test {
+ protected:
+  static constexpr Duration kNow = 1000h;
+
+  // It has been sending for `age`, through a copier whose clock may be `behind`.
+  Presenter copy(std::uint32_t mark, Duration age, const std::string& from = "@a", Duration behind = {}) {
+    return {inlet.address,
+            fmt::format("holdfast-copy/{}.{}+{:016x}+{:016x}/127.0.0.{}:1", from, ++dials,
+                        (kNow - age - behind) / 1us, age / 1ms, mark),
+            "", mark};
+  }
+  Presenter page_that_took_over(std::uint32_t mark, Duration ago) {
+    return {inlet.address,
+            fmt::format("holdfast-copy/@a.{}+{:016x}+{:016x}/{:016x}{:016x}/127.0.0.9:1", ++dials, kNow / 1us,
+                        0, mark, ((kNow - ago) / 1ms) + 1),
+            "", mark};
+  }
+  bool is_turned_away(const Presenter& rival) const {
+    return eventually([&] { return !rival.socket.is_connected() || inlet.heard().calls > 1; }) &&
+           inlet.heard().calls == 1;
+  }
+
+  const Inlet inlet{""};
+  int dials = 0;
+};
+
+TEST_F(Rivals, TheOlderHasTheSeatThoughItReachesARestartedEncoderLater) {
+  const Presenter second = copy(2, 1s);
+  ASSERT_TRUE(inlet.comes_to_hear(2));
+  const Presenter first = copy(1, 1min);
+  EXPECT_TRUE(inlet.comes_to_hear(1));
+}
+
+TEST_F(Rivals, ANewcomerGainsNothingByAClockThatIsBehind) {
+  const Presenter first = copy(1, 1min);
+  ASSERT_TRUE(inlet.comes_to_hear(1));
+  EXPECT_TRUE(is_turned_away(copy(2, 0s, "@b", 1h)));
+}
+
+TEST_F(Rivals, TheFirstKeepsItsPlaceOverARestartOfItsCopier) {
+  const Presenter dead = copy(1, 1min, "ingest-1@a");
+  ASSERT_TRUE(inlet.comes_to_hear(1));
+  const Presenter second = copy(2, 1s, "ingest-1@b");
+  ASSERT_TRUE(inlet.comes_to_hear(2));
+  const Presenter again = copy(1, 0s, "ingest-1@b");
+  EXPECT_TRUE(inlet.comes_to_hear(1));
+}
+
+TEST_F(Rivals, APageTakesOverOnlyFromOneWhoWasOnWhenItsButtonWasPressed) {
+  const Presenter hall = copy(1, 10s);
+  ASSERT_TRUE(inlet.comes_to_hear(1));
+  EXPECT_TRUE(is_turned_away(page_that_took_over(2, 20s)));
+  const Presenter page = page_that_took_over(3, 1s);
+  EXPECT_TRUE(inlet.comes_to_hear(3));
 }
 
 // The first still sends here, so only its name can show that it is dead.

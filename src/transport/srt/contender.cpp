@@ -1,0 +1,51 @@
+#include "transport/srt/contender.h"
+
+#include <tuple>
+
+#include "transport/srt/copy_name.h"
+
+namespace holdfast::inline transport {
+namespace {
+
+// A call may be so much older than its name says.
+constexpr Duration kLongestDial = 5s;
+
+}  // namespace
+
+Contender::Contender(const Address& peer, std::string_view stream_id, Instant now)
+    : label(format_ip(peer)), kind(kind_of_call(stream_id)), presenter_(label) {
+  const std::optional<Address> presenter = presenter_of_copy(stream_id);
+  if (!presenter) return;
+  presenter_ = format_ip(*presenter);
+  label = presenter_ + " through " + label;
+  copy_name = without_start(stream_id);
+  const CallStart start = start_of_copy(stream_id);
+  own_wall_us_ = start.wall_us;
+  place_ = {start.wall_us, now - start.age - kLongestDial, now - start.age};
+}
+
+bool Contender::goes_before(const Contender& other) const {
+  if (takes_over_from(other)) return true;
+  if (other.takes_over_from(*this) || place_.wall_us == 0) return false;
+  // The ages keep a copier whose clock is behind from putting its newcomers first.
+  return std::tie(place_.wall_us, own_wall_us_) < std::tie(other.place_.wall_us, other.own_wall_us_) &&
+         place_.earliest < other.place_.latest;
+}
+
+// The button was meant for whoever was on when it was pressed.
+bool Contender::takes_over_from(const Contender& other) const {
+  return kind.claim % 2 == 1 && kind.claim > std::max(other.kind.claim, other.place_.wall_us / 1000);
+}
+
+bool Contender::is_of_one_hall_with(const Contender& other) const {
+  return presenter_ == other.presenter_ && !kind.is_page() && !other.kind.is_page();
+}
+
+void Contender::succeed(const Contender& former) {
+  const bool is_same = kind.is_page() ? kind == former.kind : is_of_one_hall_with(former);
+  if (is_same && has_copier_restarted(former.copy_name, copy_name) && former.place_.wall_us != 0 &&
+      former.place_.wall_us < place_.wall_us)
+    place_ = former.place_;
+}
+
+}  // namespace holdfast::inline transport

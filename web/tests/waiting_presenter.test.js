@@ -1,0 +1,48 @@
+// The presenter's page while it is not on the air.
+import assert from "node:assert/strict";
+import { launch } from "./rig/browser.js";
+import { startCampus } from "./rig/campus.js";
+import { sideBySide } from "./rig/checks.js";
+import { Presenter, presenterArgs, presentFromHall } from "./rig/presenter.js";
+
+const scopedTest = sideBySide(1);
+const [red, green] = ["#c03020", "#20a040"];
+
+scopedTest(
+  "a page that is not live tells of its microphone, and of the other presenter's leaving",
+  async (scope) => {
+    const campus = await startCampus(scope);
+    const browser = await launch(scope, "chromium", { args: presenterArgs });
+    const early = await Presenter.open(
+      browser,
+      (await campus.book("law", { from: 120, input: "" })).presenterLink,
+      red,
+    );
+    await early.untilState("ready");
+    assert.match(await early.text("advice"), /opens/);
+    await early.page.evaluate(() => {
+      const { mediaDevices } = navigator;
+      const { getDisplayMedia } = mediaDevices;
+      mediaDevices.getDisplayMedia = (options) => ((window.askedSound = options.audio), getDisplayMedia());
+      mediaDevices.getUserMedia = () => Promise.reject(new DOMException("", "NotAllowedError"));
+    });
+    await early.press("share");
+    await early.until("a warning", async () => /cannot hear you/.test(await early.text("warning")));
+    await early.untilState("early");
+    assert.deepEqual(await early.page.evaluate(() => window.askedSound), {
+      echoCancellation: false,
+      noiseSuppression: false,
+      autoGainControl: false,
+    });
+    await early.page.close();
+
+    const { id, presenterLink } = await campus.book("physics", { input: "" });
+    const hall = presentFromHall(scope, [/srt:\S+/.exec(await campus.run("lecture", "keys", id))[0]]);
+    const guest = await Presenter.open(browser, presenterLink, green);
+    await guest.until("word of the hall", async () => /Someone else/.test(await guest.text("warning")));
+    await guest.press("share");
+    await guest.untilState("taken");
+    await hall.stop();
+    await guest.untilState("ready");
+  },
+);
