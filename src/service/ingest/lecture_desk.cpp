@@ -26,7 +26,8 @@ std::string LectureDesk::describe(LectureId lecture) {
   json["state"] = booking.input.empty() ? "open" : "own-input";
   json["title"] = booking.title.empty() ? booking.stream : booking.title;
   json["until"] = booking.until.time_since_epoch().count();
-  if (booking.record) json["recording"] = open->second.recorders.empty() ? "failing" : "on";
+  if (booking.record)
+    json["recording"] = open->second.is_unrecorded || open->second.recorders.empty() ? "failing" : "on";
 
   const std::scoped_lock lock(mutex_);
   Watched& watched = watched_[lecture];
