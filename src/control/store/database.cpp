@@ -1,5 +1,7 @@
 #include "control/store/database.h"
 
+#include <regex>
+#include <stdexcept>
 #include <utility>
 
 namespace holdfast::inline control {
@@ -18,6 +20,16 @@ void Database::insert(const std::string& table, std::vector<Row> rows, const std
     if (done % kRowsInAStatement == 0 || done == rows.size())
       run(std::exchange(statement, {}).append(") ").append(sequel), std::exchange(values, {}));
   }
+}
+
+std::unique_ptr<Database> open_database(const std::string& place) {
+  if (is_postgresql_url(place)) return open_postgresql(place);
+  // SQLite would make a file of that name, or quote it in an error.
+  if (std::regex_search(place, std::regex(":/|:.*@|password *=|host *=|dbname *=", std::regex::icase))) {
+    throw std::runtime_error(
+        "control.database must be a file's path, or a URL that begins with postgresql://");
+  }
+  return open_sqlite(place);
 }
 
 }  // namespace holdfast::inline control

@@ -16,7 +16,8 @@ class Database {
   virtual ~Database() = default;
 
   virtual std::vector<Row> run(const std::string& statement, const Row& values) = 0;
-  // The statements survive a power cut once it returns, and are undone if they throw.
+  // The statements survive a power cut once it returns, and are undone if they throw. Within another
+  // transaction they are only a part of that.
   virtual void transact(const std::function<void()>& statements) = 0;
 
   // Runs "INSERT INTO `table` VALUES ... `sequel`" for rows of one length, which have no key twice.
@@ -24,16 +25,14 @@ class Database {
 };
 
 std::unique_ptr<Database> open_sqlite(const std::string& path);
-// It connects again by itself.
+// It turns by itself from a server that is lost, silent or read-only to one that takes writes.
 std::unique_ptr<Database> open_postgresql(const std::string& url);
 
 inline bool is_postgresql_url(const std::string& place) {
   return place.starts_with("postgresql://") || place.starts_with("postgres://");
 }
 
-// By such a URL, or else a file's path.
-inline std::unique_ptr<Database> open_database(const std::string& place) {
-  return is_postgresql_url(place) ? open_postgresql(place) : open_sqlite(place);
-}
+// By such a URL, or else a file's path. No error quotes a password.
+std::unique_ptr<Database> open_database(const std::string& place);
 
 }  // namespace holdfast::inline control

@@ -1,7 +1,12 @@
 #include <libpq-fe.h>
+#include <poll.h>
 
 #include <array>
+#include <chrono>
+#include <condition_variable>
+#include <mutex>
 #include <stdexcept>
+#include <thread>
 
 #include "control/store/database.h"
 
@@ -11,32 +16,56 @@ namespace {
 // A control host that stands still in a transaction must not lock the others out. No server's own setting may
 // have a commit confirmed before it is on disk, but a stronger one stays.
 constexpr const char* kSession =
-    "SET statement_timeout = '15s'; SET idle_in_transaction_session_timeout = '10s'; "
+    "SET statement_timeout = '15s'; SET idle_in_transaction_session_timeout = '2s'; "
     "SET client_min_messages = error; SELECT set_config('synchronous_commit', 'on', false) "
     "WHERE current_setting('synchronous_commit') = 'off'";
+
+using Clock = std::chrono::steady_clock;
+
+// A server that stands still applies no timeout, and its kernel goes on answering keepalives. Nor does any
+// timeout cover a commit's wait for a standby.
+constexpr std::chrono::seconds kLongestStatement{16};
+constexpr std::chrono::seconds kLongestCheck{3};
+constexpr std::chrono::seconds kCheckLasts{1};
+constexpr std::chrono::milliseconds kPulsePeriod{250};
+
+// libpq's own messages would quote the password, or the parts of it that it takes for something else.
+void require_readable(const std::string& url) {
+  const std::unique_ptr<PQconninfoOption, void (*)(PQconninfoOption*)> parsed(
+      PQconninfoParse(url.c_str(), nullptr), PQconninfoFree);
+  bool is_readable = parsed != nullptr;
+  for (const PQconninfoOption* part = parsed.get(); is_readable && part->keyword != nullptr; ++part) {
+    const std::string_view name = part->keyword;
+    const std::string_view value = part->val == nullptr ? "" : part->val;
+    if (name == "host" || name == "dbname") is_readable = value.find('@') == std::string_view::npos;
+    if (name == "port") is_readable = value.find_first_not_of("0123456789,") == std::string_view::npos;
+  }
+  if (!is_readable) {
+    throw std::runtime_error(
+        "control.database is no URL that PostgreSQL's client can read; in a password, write @ as %40, / as "
+        "%2F "
+        "and % as %25");
+  }
+}
 
 class Postgresql final : public Database {
  public:
   explicit Postgresql(std::string url) : url_(std::move(url)), connection_(nullptr, PQfinish) {
-    // libpq's own message would quote the password.
-    const std::unique_ptr<PQconninfoOption, void (*)(PQconninfoOption*)> parsed(
-        PQconninfoParse(url_.c_str(), nullptr), PQconninfoFree);
-    if (!parsed) throw std::runtime_error("control.database is no URL that PostgreSQL's client can read");
+    require_readable(url_);
   }
 
   std::vector<Row> run(const std::string& statement, const Row& values) override {
-    std::vector<const char*> texts;
-    for (const std::string& value : values) texts.push_back(value.c_str());
-    const auto execute = [&] {
-      if (!is_in_transaction_ && !is_connected()) connect();
-      return Result(PQexecParams(connection_.get(), statement.c_str(), static_cast<int>(texts.size()),
-                                 nullptr, texts.data(), nullptr, nullptr, 0),
-                    PQclear);
-    };
-    Result result = execute();
-    // Only its use shows that a connection has ended. Outside a transaction no statement minds a repeat.
-    if (!is_in_transaction_ && !is_connected()) result = execute();
-    check(result);
+    const std::scoped_lock lock(mutex_);
+    if (!is_in_transaction_ && (!is_connected() || Clock::now() > checked_at_ + kCheckLasts) &&
+        !takes_writes())
+      connect();
+    Result result = execute(statement, values, kLongestStatement);
+    // Outside a transaction no statement minds a repeat.
+    if (!is_in_transaction_ && !is_success(result) && may_be_the_servers_fault(result)) {
+      connect();
+      result = execute(statement, values, kLongestStatement);
+    }
+    if (!is_success(result)) fail();
     std::vector<Row> rows;
     for (int row = 0; row < PQntuples(result.get()); ++row) {
       rows.emplace_back();
@@ -47,16 +76,20 @@ class Postgresql final : public Database {
   }
 
   void transact(const std::function<void()>& statements) override {
+    if (is_in_transaction_) return statements();
+    checked_at_ = {};
     run("BEGIN ISOLATION LEVEL READ COMMITTED", {});
     is_in_transaction_ = true;
     try {
       // As in SQLite, one transaction runs at a time. The number is "holdfast" in ASCII.
       run("SELECT pg_advisory_xact_lock(7525352680829580148)", {});
-      statements();
+      with_pulse(statements);
+      // COMMIT would undo a failed transaction, and give no error.
+      if (PQtransactionStatus(connection_.get()) != PQTRANS_INTRANS) fail();
       run("COMMIT", {});
       is_in_transaction_ = false;
     } catch (...) {
-      PQclear(PQexec(connection_.get(), "ROLLBACK"));
+      if (!is_success(execute("ROLLBACK", {}, kLongestCheck))) connection_.reset();
       is_in_transaction_ = false;
       throw;
     }
@@ -65,7 +98,68 @@ class Postgresql final : public Database {
  private:
   using Result = std::unique_ptr<PGresult, void (*)(PGresult*)>;
 
+  static bool is_success(const Result& result) {
+    const ExecStatusType status = PQresultStatus(result.get());
+    return status == PGRES_COMMAND_OK || status == PGRES_TUPLES_OK;
+  }
+
   [[nodiscard]] bool is_connected() const { return PQstatus(connection_.get()) == CONNECTION_OK; }
+
+  // It has hung up, or has become read-only. One that is silent may still be at work on the statement.
+  [[nodiscard]] bool may_be_the_servers_fault(const Result& result) const {
+    const char* state = PQresultErrorField(result.get(), PG_DIAG_SQLSTATE);
+    return connection_ && (!is_connected() || (state != nullptr && std::string_view(state) == "25006"));
+  }
+
+  // So that the server can tell a host that computes from one that stands still.
+  void with_pulse(const std::function<void()>& work) {
+    const std::jthread pulse([this](const std::stop_token& stop) {
+      std::condition_variable_any stopped;
+      std::unique_lock lock(mutex_);
+      while (!stopped.wait_for(lock, stop, kPulsePeriod, [&] { return stop.stop_requested(); }))
+        execute("SELECT 1", {}, kLongestCheck);
+    });
+    work();
+  }
+
+  // libpq asks this only when it connects.
+  bool takes_writes() {
+    const Result result = execute("SHOW transaction_read_only", {}, kLongestCheck);
+    checked_at_ = Clock::now();
+    return is_success(result) && std::string_view(PQgetvalue(result.get(), 0, 0)) == "off";
+  }
+
+  Result execute(const std::string& statement, const Row& values, Clock::duration patience) {
+    std::vector<const char*> texts;
+    for (const std::string& value : values) texts.push_back(value.c_str());
+    PQsendQueryParams(connection_.get(), statement.c_str(), static_cast<int>(texts.size()), nullptr,
+                      texts.data(), nullptr, nullptr, 0);
+    return await(patience);
+  }
+
+  // Gives the last result of what was sent, if any. It hangs up on a server that is silent.
+  Result await(Clock::duration patience) {
+    const Clock::time_point deadline = Clock::now() + patience;
+    Result last(nullptr, PQclear);
+    while (is_connected()) {
+      const bool has_more_to_send = PQflush(connection_.get()) == 1;
+      if (PQisBusy(connection_.get()) == 0) {
+        PGresult* next = PQgetResult(connection_.get());
+        if (next == nullptr) return last;
+        last.reset(next);
+        continue;
+      }
+      const auto left = std::chrono::ceil<std::chrono::milliseconds>(deadline - Clock::now());
+      pollfd socket{PQsocket(connection_.get()), POLLIN, 0};
+      if (has_more_to_send) socket.events = POLLIN | POLLOUT;
+      if (poll(&socket, 1, std::max(static_cast<int>(left.count()), 0)) == 0) {
+        connection_.reset();
+      } else {
+        PQconsumeInput(connection_.get());
+      }
+    }
+    return {nullptr, PQclear};
+  }
 
   // The URL overrides what comes before it.
   void connect() {
@@ -75,21 +169,31 @@ class Postgresql final : public Database {
     const std::array<const char*, 8> values{"3", "5000", "2", "1", "read-write", url_.c_str(), "UTF8"};
     connection_.reset(PQconnectdbParams(names.data(), values.data(), /*expand_dbname=*/1));
     if (!is_connected()) fail();
-    check(Result(PQexec(connection_.get(), kSession), PQclear));
+    require_any_text();
+    PQsetnonblocking(connection_.get(), 1);
+    PQsendQuery(connection_.get(), kSession);
+    if (!is_success(await(kLongestCheck))) fail();
+    checked_at_ = Clock::now();
   }
 
-  void check(const Result& result) const {
-    const ExecStatusType status = PQresultStatus(result.get());
-    if (status != PGRES_COMMAND_OK && status != PGRES_TUPLES_OK) fail();
+  void require_any_text() {
+    const char* reported = PQparameterStatus(connection_.get(), "server_encoding");
+    const std::string encoding = reported == nullptr ? "UTF8" : reported;
+    if (encoding == "UTF8" || encoding == "SQL_ASCII") return;
+    connection_.reset();
+    throw std::runtime_error("control.database has the encoding " + encoding +
+                             ", which cannot hold every name; move it to a database in UTF8, with pg_dump");
   }
 
   [[noreturn]] void fail() const {
-    const std::string cause = PQerrorMessage(connection_.get());
+    const std::string cause = connection_ ? PQerrorMessage(connection_.get()) : "the server does not answer";
     throw std::runtime_error("PostgreSQL: " + cause.substr(0, cause.find('\n')));
   }
 
   std::string url_;
+  std::mutex mutex_;  // keeps the pulse out of a statement
   std::unique_ptr<PGconn, void (*)(PGconn*)> connection_;
+  Clock::time_point checked_at_;  // that the server takes writes
   bool is_in_transaction_ = false;
 };
 

@@ -1,5 +1,6 @@
 #include <sqlite3.h>
 
+#include <filesystem>
 #include <map>
 #include <stdexcept>
 
@@ -15,9 +16,12 @@ class Sqlite final : public Database {
     const int outcome = sqlite3_open(path.c_str(), &opened);
     connection_.reset(opened);
     check(outcome == SQLITE_OK);
+    close_to_others();
     run("PRAGMA busy_timeout = 10000", {});
     // With the plain journal the one file is the whole database, so a copy of it is a backup.
     run("PRAGMA synchronous = EXTRA", {});
+    // Under its unit, control can write in no folder for temporary files.
+    run("PRAGMA temp_store = MEMORY", {});
   }
 
   std::vector<Row> run(const std::string& statement, const Row& values) override {
@@ -41,6 +45,7 @@ class Sqlite final : public Database {
   }
 
   void transact(const std::function<void()>& statements) override {
+    if (sqlite3_get_autocommit(connection_.get()) == 0) return statements();
     run("BEGIN IMMEDIATE", {});
     try {
       statements();
@@ -53,6 +58,14 @@ class Sqlite final : public Database {
 
  private:
   using Statement = std::unique_ptr<sqlite3_stmt, int (*)(sqlite3_stmt*)>;
+
+  // An earlier release or a restore may have left it open. The mode of another user's file is that user's
+  // choice.
+  void close_to_others() const {
+    namespace fs = std::filesystem;
+    std::error_code not_its_own;
+    fs::permissions(path_, fs::perms::others_all, fs::perm_options::remove, not_its_own);
+  }
 
   sqlite3_stmt* prepare(const std::string& statement) {
     if (const auto known = prepared_.find(statement); known != prepared_.end()) return known->second.get();
