@@ -1,6 +1,6 @@
 #pragma once
 
-#include "control/timetable/attendance.h"
+#include "service/relay_server/attendance_book.h"
 #include "service/server/side_thread.h"
 #include "service/settings/server_settings.h"
 
@@ -8,7 +8,8 @@ namespace holdfast::inline service {
 
 inline constexpr Duration kRollCallPeriod = 1s;
 
-// Tells control who has had a seat here, on a thread of its own. What control has not taken is kept on disk.
+// Tells control who has had a seat here, and keeps on disk what control has not taken. Each has a thread of
+// its own, so neither waits for the other.
 class AttendanceTaker {
  public:
   AttendanceTaker(EventLoop& loop, const ServerSettings& settings, RelayId id);
@@ -17,9 +18,8 @@ class AttendanceTaker {
   void add(std::vector<Stay> seen);
 
  private:
-  struct Book;
-
-  std::shared_ptr<Book> book_;
+  std::shared_ptr<AttendanceBook> book_;
+  SideThread keeper_;
   SideThread sender_;
 };
 
