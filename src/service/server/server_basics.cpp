@@ -1,5 +1,7 @@
 #include "service/server/server_basics.h"
 
+#include <sys/stat.h>
+
 #include <random>
 #include <stdexcept>
 
@@ -57,6 +59,8 @@ ServerBasics::ServerBasics(const ServerSettings& settings, ServerClock& clock, L
                }),
       owner_(owner) {
   set_log_level(settings.log_level);
+  // Other users may read nothing that a server or its children write. A stricter mask stays.
+  umask(umask(S_IRWXO) | S_IRWXO);
   if (!settings.records.empty()) records_ = make_folder_store(settings.records);
 }
 
