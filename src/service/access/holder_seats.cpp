@@ -82,23 +82,35 @@ FullHolders HolderTally::take(Instant now, const HolderSeats& told) {
 
 std::optional<HolderSeats> HolderRoll::next_list(Instant now, RelayId relay, std::uint32_t max_devices,
                                                  const Seated& seated) {
+  for (const auto& entry : seated) {
+    if (told_.try_emplace(entry.first).second) newcomers_.push_back(entry.first);
+  }
   if (untold_.empty() && now >= next_round_) {
     next_round_ = now + kShortestRound;
-    for (const auto& entry : seated) told_.try_emplace(entry.first);
-    for (const auto& entry : told_) untold_.push_back(entry.first);
-    // A list may be lost, and the next round may be longer.
-    lasts_ = 3 * (kShortestRound + kListSpacing * static_cast<int>(untold_.size() / kDevicesPerList));
+    for (const auto& [device, told] : told_) {
+      if (!told.is_new) untold_.push_back(device);
+    }
   }
+  // A list may be lost, and the next round may be longer.
+  lasts_ = 3 * (kShortestRound + kListSpacing * static_cast<int>(told_.size() / kDevicesPerList));
   // A round may be long, and a student who has closed one tab may open the next at once.
   for (auto& [device, told] : told_) {
     if (!seated.contains(device) && std::exchange(told.had_seats, false)) untold_.push_back(device);
   }
+  // Those that an encoder hears of first stay, so newcomers wait for no round. They leave it half of the
+  // list.
+  const std::size_t room = kDevicesPerList - std::min(untold_.size(), kDevicesPerList / 2);
+  const auto last = newcomers_.begin() + static_cast<std::ptrdiff_t>(std::min(room, newcomers_.size()));
+  untold_.insert(untold_.end() - static_cast<std::ptrdiff_t>(kDevicesPerList - room),
+                 std::make_reverse_iterator(last), newcomers_.rend());
+  newcomers_.erase(newcomers_.begin(), last);
   if (untold_.empty()) return std::nullopt;
   HolderSeats list{.relay = relay, .limit = max_devices, .lasts = lasts_};
   for (; !untold_.empty() && list.counts.size() < kDevicesPerList; untold_.pop_back()) {
     const HoldersDevice device = untold_.back();
     const auto found = seated.find(device);
     const bool has_seats = told_[device].had_seats = found != seated.end();
+    told_[device].is_new = false;
     list.counts.push_back({device, has_seats ? static_cast<std::uint32_t>(found->second.size()) : 0});
     if (!has_seats && told_[device].barred_until <= now) told_.erase(device);
   }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <deque>
 #include <map>
 #include <optional>
 #include <vector>
@@ -122,6 +123,7 @@ class HolderRoll {
 
  private:
   struct Told {
+    bool is_new = true;
     bool had_seats = false;
     Instant barred_until = kLongAgo;
     std::vector<DeviceTag> others;
@@ -129,7 +131,8 @@ class HolderRoll {
 
   // Those with seats here, those that had some when they were last told of, and those that are barred.
   std::map<HoldersDevice, Told> told_;
-  std::vector<HoldersDevice> untold_;  // in this round, from the back
+  std::vector<HoldersDevice> untold_;    // in this round, from the back
+  std::deque<HoldersDevice> newcomers_;  // not told of yet, in the order of their coming
   Instant next_round_ = kLongAgo;
   Duration lasts_{};
 };

@@ -130,6 +130,14 @@ TEST_F(CrowdedRelay, AStudentWhoClosesATabMayOpenAnotherAtOnce) {
   EXPECT_THAT(ended, IsEmpty());
 }
 
+TEST_F(CrowdedRelay, TheTabThatCameLastIsClosedWithinSeconds) {
+  for (std::uint16_t tab = 1; tab <= 3; ++tab) {
+    seat(0, tab, HolderTag{0});
+    run(2s);
+  }
+  EXPECT_THAT(ended, ElementsAre(connections));
+}
+
 TEST_F(CrowdedRelay, WhenItDiesItsDevicesKeepTheirNextSeats) {
   relays[0].is_cut_off = true;
   seat(1, 1);
