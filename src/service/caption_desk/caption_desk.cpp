@@ -106,7 +106,10 @@ CaptionDesk::Answer CaptionDesk::judge(Instant now, const HttpRequest& request) 
   const auto is_stuck = [&](const auto& each) {
     return !each.second.came_back && !each.second.is_overtaken && now - each.second.at > kLongestWait;
   };
-  if (std::ranges::any_of(posts_, is_stuck)) return {503, "This relay cannot reach an encoder. Try another."};
+  if (hour_ == Hour::kBetweenLectures)
+    return {409, "The last lecture has ended and the next has not begun, so this is left out."};
+  if (hour_ == Hour::kInDoubt || std::ranges::any_of(posts_, is_stuck))
+    return {503, "This relay cannot reach an encoder. Try another."};
   std::size_t charge = 0;
   for (const std::string& line : *lines) charge += std::max(line.size(), kLeastCharge);
   if (!allowance_.try_spend(now, static_cast<double>(charge))) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <functional>
 #include <map>
 #include <mutex>
@@ -23,11 +24,15 @@ class CaptionDesk {
     // safe.
     std::uint64_t awaited = 0;
   };
+  // A relay that hears no encoder cannot tell whether the next lecture has begun.
+  enum class Hour : std::uint8_t { kInLecture, kBetweenLectures, kInDoubt };
   using IsOvertaken = std::function<bool(std::uint64_t line, Duration age)>;
 
   // `wake` is called when there are lines to take.
   CaptionDesk(const AccessSettings& access, std::function<void()> wake);
   void reload(const AccessSettings& access);
+  // What is said between two lectures of a hall is meant for neither class.
+  void set_hour(Hour hour) { hour_ = hour; }
 
   Answer answer(Instant now, const HttpRequest& request);
   Answer answer_again(Instant now, std::uint64_t awaited);
@@ -50,6 +55,7 @@ class CaptionDesk {
   Answer counted(Answer answer);
   [[nodiscard]] std::optional<Answer> check_credential(const HttpRequest& request) const;
 
+  std::atomic<Hour> hour_ = Hour::kInLecture;
   mutable std::mutex mutex_;
   std::function<void()> wake_;
   std::string token_;

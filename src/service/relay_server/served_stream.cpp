@@ -1,6 +1,7 @@
 #include "service/relay_server/served_stream.h"
 
 #include "core/fleet/envelope.h"
+#include "core/wire/lecture_id.h"
 #include "service/server/input_log.h"
 #include "transport/net/places.h"
 #include "transport/srt/srt_log.h"
@@ -116,6 +117,7 @@ void ServedStream::on_viewer_opened(Instant now) {
 void ServedStream::begin_lecture(const std::vector<Address>& encoders) {
   at_last_end_ = status(now());
   let_relay_go();
+  if (is_between_lectures()) router_->desk().set_hour(CaptionDesk::Hour::kBetweenLectures);
   // Lines that the desk still holds were posted to the last lecture.
   router_->desk().take_lines(monotonic_now(), [](std::uint64_t /*line*/, Duration /*age*/) { return true; });
   router_->set_lecture(keeper_.plan());
@@ -144,6 +146,7 @@ void ServedStream::on_detached(LectureId lecture) {
 void ServedStream::on_datagram(const Address& from, ByteView datagram) {
   due_at_ = kLongAgo;
   const auto [message, is_foreign] = keeper_.sort(from, datagram);
+  if (!is_between_lectures()) router_->desk().set_hour(CaptionDesk::Hour::kInLecture);
   if (Carriage::is_call(message)) return on_viewer_opened(now());
   if (message.empty() || heartbeats_->on_datagram(monotonic_now(), from, message) || is_foreign ||
       relay_ == nullptr)
@@ -228,6 +231,16 @@ void ServedStream::publish_contacts(const RelayStatus& status) {
   router_->set_contacts(std::move(contacts));
   // A relay that does not carry the lecture cannot tell, and leaves it to those that do.
   router_->set_source(relay_ != nullptr ? status.source : SourceState::kLive);
+  if (!is_between_lectures()) return;
+  using enum CaptionDesk::Hour;
+  // The news that the lecture has begun may come after its pictures.
+  const CaptionDesk::Hour heard = status.source == SourceState::kLive ? kInLecture : kBetweenLectures;
+  router_->desk().set_hour(status.attached && !status.starved ? heard : kInDoubt);
+}
+
+bool ServedStream::is_between_lectures() const {
+  const LecturePlan& plan = keeper_.plan();
+  return !settings_.server.is_of_campus() && plan.phase == LecturePhase::kAwaited && number_of(plan.id) > 1;
 }
 
 void ServedStream::tell_of_holders(Instant now) {

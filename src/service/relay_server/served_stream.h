@@ -62,6 +62,7 @@ class ServedStream {
   // Its totals are of all its lectures so far.
   [[nodiscard]] RelayStatus status(Instant now) const;
   void publish_contacts(const RelayStatus& status);
+  [[nodiscard]] bool is_between_lectures() const;
   void tell_of_holders(Instant now);
   // False if the datagram is something else.
   bool take_full_holders(ByteView datagram);
