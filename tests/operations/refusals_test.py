@@ -66,6 +66,15 @@ class RefusalsTest(SecuredFleetTest):
         self.config.write_text(text.replace("\n[relays.1]", "\n[relays.0]\nmax_viewers = 0\n\n[relays.1]"))
         self.assertIn("relay 0 is rejected. It has another fleet.stream", self.doctor(code=1))
 
+    def test_the_doctors_own_ticket_is_not_refused_in_a_later_lecture(self):
+        self.holdfast("lecture", "end", first := json.loads(self.join(self.ticket())[1])["lecture"])
+        until("the next lecture", lambda: first not in self.join(self.ticket("--valid", "1d"))[1])
+        self.holdfast("lecture", "start")
+        until("two relays", lambda: self.status()["fleet"]["relays"] == 2)
+        for relay in self.relays:
+            until("the stream", lambda: get(relay.ports["admin_port"], "/readyz")[0] == 200)
+        self.assertRegex(self.doctor(), "ok .* WebTransport")
+
     def test_students_reach_no_admin_page(self):
         student = {"Authorization": f"Bearer {self.ticket()}"}
         for path in ("/status", "/metrics", "/drain", "/fleet.js"):

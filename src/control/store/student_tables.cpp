@@ -1,5 +1,10 @@
 #include "control/store/student_tables.h"
 
+#include <unicase.h>
+
+#include <algorithm>
+#include <set>
+
 #include "core/wire/lecture_id.h"
 
 namespace holdfast::inline control {
@@ -23,6 +28,16 @@ std::string text_of(sys_seconds time) {
 
 sys_seconds time_of(const std::string& text) {
   return sys_seconds(std::chrono::seconds(std::strtoll(text.c_str(), nullptr, 10)));
+}
+
+// Each database has its own idea of case, and SQLite's ends with ASCII.
+std::string folded(const std::string& text) {
+  std::size_t size = 0;
+  const std::unique_ptr<std::uint8_t, void (*)(void*)> bytes(
+      u8_casefold(reinterpret_cast<const std::uint8_t*>(text.data()), text.size(), nullptr, UNINORM_NFKC,
+                  nullptr, &size),
+      std::free);
+  return bytes ? std::string(bytes.get(), bytes.get() + size) : text;
 }
 
 }  // namespace
@@ -74,16 +89,28 @@ std::vector<PlatformCourse> StudentTables::courses() {
 }
 
 std::vector<KnownStudent> StudentTables::find_students(const std::string& text, std::size_t most) {
-  std::string pattern = "%";
-  for (const char letter : text)
-    pattern.append(letter == '%' || letter == '_' || letter == '!' ? "!" : "") += letter;
+  const std::string part = folded(text);
   std::vector<KnownStudent> found;
   for (const Database::Row& row :
-       database_.run("SELECT id, name, email FROM students WHERE lower(id || ' ' || name || ' ' || email) "
-                     "LIKE lower($1) ESCAPE '!' ORDER BY name, id LIMIT $2",
-                     {pattern + '%', std::to_string(most)}))
-    found.push_back({row[0], row[1], row[2]});
+       database_.run("SELECT id, name, email FROM students ORDER BY name, id", {})) {
+    if (found.size() < most && folded(row[0] + ' ' + row[1] + ' ' + row[2]).find(part) != std::string::npos)
+      found.push_back({row[0], row[1], row[2]});
+  }
   return found;
+}
+
+std::vector<std::string> StudentTables::ids_behind(const std::vector<std::string>& texts) {
+  const std::set<std::string> given(texts.begin(), texts.end());
+  std::set<std::string> wanted;
+  for (const std::string& text : texts) wanted.insert(folded(text));
+  std::vector<std::string> ids;
+  if (texts.empty()) return ids;
+  for (const Database::Row& row : database_.run("SELECT id, name, email FROM students ORDER BY id", {})) {
+    if (!given.contains(row[0]) &&
+        std::ranges::any_of(row, [&](const std::string& cell) { return wanted.contains(folded(cell)); }))
+      ids.push_back(row[0]);
+  }
+  return ids;
 }
 
 void StudentTables::add_stays(std::vector<Stay> stays) {

@@ -38,6 +38,8 @@ class StudentTables {
   [[nodiscard]] std::vector<PlatformCourse> courses();
   // By any part of an id, a name or an address.
   [[nodiscard]] std::vector<KnownStudent> find_students(const std::string& text, std::size_t most);
+  // The ids, other than these texts, of all whose whole id, name or address is one of them, in either case.
+  [[nodiscard]] std::vector<std::string> ids_behind(const std::vector<std::string>& texts);
 
   void add_stays(std::vector<Stay> stays);
   void forget_stays_before(sys_seconds oldest);

@@ -35,9 +35,8 @@ std::vector<NamedRevocation> revocations_of(const RevocationOrder& order) {
     require_stream_name(order.stream);
   }
   std::vector<NamedRevocation> all;
-  for (const std::string& student : order.students) {
-    require(!student.empty() && student.size() <= kMaxHolderBytes && !has_control_character(student),
-            "a student's id must be 1 to 255 bytes, with no line end or other control character");
+  for (const std::string& given : order.students) {
+    const std::string student = require_student_id(given);
     all.push_back({{student_id(student, order.stream)}, "student", student, order.stream});
   }
   std::ranges::transform(order.links, std::back_inserter(all), revocation_of_link);

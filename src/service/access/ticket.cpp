@@ -64,6 +64,7 @@ json claims_of(const Ticket& ticket) {
   if (!ticket.holder.empty()) claims["sub"] = ticket.holder;
   if (ticket.starts != sys_seconds{}) claims["nbf"] = ticket.starts.time_since_epoch().count();
   if (ticket.is_pass) claims["pass"] = true;
+  if (ticket.is_early_pass()) claims["early"] = true;
   if (ticket.lecture != LectureId{}) claims["lecture"] = format_lecture_id(ticket.lecture);
   if (ticket.given_at != sys_seconds{}) claims["iat"] = ticket.given_at.time_since_epoch().count();
   if (ticket.serial != 0) claims["jti"] = std::to_string(ticket.serial);
@@ -112,6 +113,17 @@ bool CurrentLecture::is_awaited_by(LectureId told, sys_seconds came_at) const {
   return are_of_one_stream(told, id) && told < id && came_at > last_end;
 }
 
+TicketFault fault_at_lecture(const Ticket& ticket, const CurrentLecture& lecture, sys_seconds from,
+                             sys_seconds until) {
+  if (ticket.lecture != LectureId{} && lecture.id != LectureId{} && ticket.lecture != lecture.id &&
+      !lecture.is_awaited_by(ticket.lecture, ticket.given_at)) {
+    if (!are_of_one_stream(ticket.lecture, lecture.id)) return TicketFault::kWrongStream;
+    return ticket.lecture < lecture.id ? TicketFault::kEnded : TicketFault::kNotYetValid;
+  }
+  if (from > ticket.expires) return TicketFault::kExpired;
+  return until < ticket.starts ? TicketFault::kNotYetValid : TicketFault::kNone;
+}
+
 std::string sign_ticket(const Ticket& ticket, std::string_view signing_key) {
   return Jwt::sign(claims_of(ticket), signing_key);
 }
@@ -133,7 +145,12 @@ RevocationId student_id(const std::string& holder, std::string_view stream) {
 
 std::vector<RevocationId> ids_of(const Ticket& ticket) {
   if (ticket.holder.empty()) return {ticket.link};
-  return {ticket.link, student_id(ticket.holder), student_id(ticket.holder, ticket.stream)};
+  const std::string student = student_named_by(ticket.holder);
+  std::vector ids{ticket.link, student_id(student), student_id(student, ticket.stream)};
+  // 0.6.0 revoked an id just as it was given.
+  if (student != ticket.holder)
+    ids.insert(ids.end(), {student_id(ticket.holder), student_id(ticket.holder, ticket.stream)});
+  return ids;
 }
 
 bool is_revoked(const Ticket& ticket, const Revocations& revocations) {
@@ -210,7 +227,7 @@ tl::expected<VerifiedTicket, TicketFault> Keyring::verify(std::string_view text,
   Ticket ticket = ticket_of(*jwt, own_key == nullptr ? stream : "", own_key != nullptr);
   if (ticket.stream != stream) return tl::unexpected(TicketFault::kWrongStream);
   // A pass of a release that knew no lectures is for the one that the fleet had then.
-  if (ticket.is_pass) {
+  if (ticket.is_pass && !claims.contains("early")) {
     ticket.lecture = first_lecture_of(stream);
     ticket.given_at = to_time(claims.value("iat", json(0)));
   }
@@ -218,15 +235,14 @@ tl::expected<VerifiedTicket, TicketFault> Keyring::verify(std::string_view text,
   const json named = claims.value("lecture", json());
   if (const auto id = parse_hex_id(named.is_string() ? named.get<std::string>() : ""))
     ticket.lecture = LectureId{*id};
-  if (ticket.lecture != LectureId{} && lecture.id != LectureId{} && ticket.lecture != lecture.id &&
-      !lecture.is_awaited_by(ticket.lecture, ticket.given_at)) {
-    if (!are_of_one_stream(ticket.lecture, lecture.id)) return tl::unexpected(TicketFault::kWrongStream);
-    return tl::unexpected(ticket.lecture < lecture.id ? TicketFault::kEnded : TicketFault::kNotYetValid);
-  }
-  if (now > ticket.expires + kClockLeeway) return tl::unexpected(TicketFault::kExpired);
-  if (now < ticket.starts - kClockLeeway) return tl::unexpected(TicketFault::kNotYetValid);
+  // Nobody is let in who could not be shut out.
+  const std::string student = student_named_by(ticket.holder);
+  if (student.empty() != ticket.holder.empty() || student.size() > kMaxHolderBytes)
+    return tl::unexpected(TicketFault::kMalformed);
+  const TicketFault fault = fault_at_lecture(ticket, lecture, now - kClockLeeway, now + kClockLeeway);
+  if (fault != TicketFault::kNone) return tl::unexpected(fault);
   return VerifiedTicket{std::move(ticket), own_key != nullptr ? *own_key : platform_pass_keys_.at(0),
-                        is_of_control};
+                        is_of_control, own_key == nullptr};
 } catch (const json::exception&) {
   return tl::unexpected(TicketFault::kMalformed);
 }

@@ -11,12 +11,12 @@
 #include "control/bulletin/revocations.h"
 #include "core/base/ids.h"
 #include "service/access/public_keys.h"
+#include "service/access/student_id.h"
 #include "service/settings/settings.h"
 
 namespace holdfast::inline service {
 
 inline constexpr std::size_t kMaxTicketBytes = 4096;
-inline constexpr std::size_t kMaxHolderBytes = 255;
 
 enum class TicketFault : std::uint8_t {
   kNone,
@@ -55,11 +55,19 @@ struct Ticket {
   std::chrono::sys_seconds starts;
   std::chrono::sys_seconds expires;
   bool is_pass = false;               // given out by a relay for one visit, and never extended
-  LectureId lecture{};                // none if it is for any lecture of the stream, which no pass is
-  std::chrono::sys_seconds given_at;  // of a pass
+  LectureId lecture{};                // none if it is for any lecture of the stream
+  std::chrono::sys_seconds given_at;  // of a pass, or a hall's link, that may be for more than one lecture
   std::uint32_t serial = 0;  // tells it from a link that says the same, so that each is revoked alone
   RevocationId link{};       // once it has been read: its own, or that of the link behind a pass
+
+  // It was given with no lecture in view, and is exchanged for a lecture's pass that lasts no longer.
+  [[nodiscard]] bool is_early_pass() const { return is_pass && lecture == LectureId{}; }
 };
+
+// Why a ticket does not open a lecture that was on from `from` until `until`, if it does not. Relays and
+// recorders both go by this.
+TicketFault fault_at_lecture(const Ticket& ticket, const CurrentLecture& lecture,
+                             std::chrono::sys_seconds from, std::chrono::sys_seconds until);
 
 // With no stream, of all streams.
 RevocationId student_id(const std::string& holder, std::string_view stream = "");
@@ -83,6 +91,7 @@ struct VerifiedTicket {
   // Signs this ticket's passes, so that retiring a key ends them along with its links, and no others.
   std::string_view pass_key;
   bool is_of_control = false;
+  bool is_of_platform = false;
 };
 
 // All the keys whose tickets a relay honours.

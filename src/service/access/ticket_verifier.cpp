@@ -10,6 +10,29 @@
 #include "service/access/secrets.h"
 
 namespace holdfast::inline service {
+namespace {
+
+// Nothing if the ticket will do as it is.
+std::optional<std::string> pass_for(const VerifiedTicket& verified, LectureId lecture, WallTime now,
+                                    const AccessSettings& settings) {
+  Ticket pass = verified.ticket;
+  const auto second = std::chrono::floor<std::chrono::seconds>(now);
+  const auto visit_end = second + std::chrono::hours(settings.visit_hours);
+  if (!pass.is_early_pass()) {
+    // A longer pass for a platform's token would outlive the retiring of the platform's key.
+    // A link of control's always gets one, which is far quicker to verify.
+    if (pass.is_pass || (pass.expires >= visit_end && !verified.is_of_control)) return std::nullopt;
+    pass.expires = std::max(pass.expires, visit_end);
+  }
+  pass.is_pass = true;
+  pass.starts = {};
+  // A link for one lecture must not gain the next by way of its pass.
+  if (pass.lecture == LectureId{}) pass.given_at = second;
+  pass.lecture = lecture;
+  return sign_ticket(pass, verified.pass_key);
+}
+
+}  // namespace
 
 // What the verifiers of one relay share.
 struct TicketVerifier::Common {
@@ -55,26 +78,13 @@ class TicketVerifier::State : public std::enable_shared_from_this<State> {
   JoinDecision join(WallTime now, CurrentLecture lecture, std::string_view text, TabKey tab) {
     const auto keys = current_keys();
     if (!keys->settings().asks_for_tickets()) return {};
-    const auto second = std::chrono::floor<std::chrono::seconds>(now);
     const auto verified = common_->verify(*keys, text, stream_, lecture, now);
     if (!verified) return {verified.error()};
     // A browser is not told why a WebTransport session failed, so the cap is explained here.
     if (const std::lock_guard lock(mutex_); is_at_cap(verified->ticket.holder, tab)) {
       return {refuse(TicketFault::kTooManyConnections)};
     }
-    Ticket pass = verified->ticket;
-    const auto visit_end = second + std::chrono::hours(keys->settings().visit_hours);
-    // A longer pass for a platform's token would outlive the retiring of the platform's key.
-    // A link of control's always gets one, which is far quicker to verify.
-    if (pass.is_pass || (pass.expires >= visit_end && !verified->is_of_control))
-      return {.pass = std::string(text)};
-    pass.expires = std::max(pass.expires, visit_end);
-    pass.is_pass = true;
-    pass.starts = {};
-    // A link for one lecture must not gain the next by way of its pass.
-    if (pass.lecture == LectureId{}) pass.given_at = second;
-    pass.lecture = lecture.id;
-    return {.pass = sign_ticket(pass, verified->pass_key)};
+    return {.pass = pass_for(*verified, lecture.id, now, keys->settings()).value_or(std::string(text))};
   }
 
   ConnectDecision connect(WallTime now, CurrentLecture lecture, std::string_view text, TabKey tab) {
@@ -82,7 +92,7 @@ class TicketVerifier::State : public std::enable_shared_from_this<State> {
     if (!keys->settings().asks_for_tickets()) return {};
     const auto verified = common_->verify(*keys, text, stream_, lecture, now);
     if (!verified) return {verified.error()};
-    const std::string& holder = verified->ticket.holder;
+    const std::string holder = student_named_by(verified->ticket.holder);
     Bearer bearer{ids_of(verified->ticket), holder};
     if (holder.empty()) return {.bearer = std::move(bearer)};
     const std::lock_guard lock(mutex_);
@@ -156,11 +166,16 @@ ConnectDecision TicketVerifier::connect(WallTime now, CurrentLecture lecture, st
   return state_->connect(now, lecture, ticket, tab);
 }
 
-tl::expected<LectureId, TicketFault> TicketVerifier::lecture_of(WallTime now, std::string_view ticket) const {
+EarlyDecision TicketVerifier::come_early(WallTime now, std::string_view ticket) const {
   const std::string stream = claimed_stream(ticket).value_or("");
-  const auto verified = common_->verify(*common_->current_keys(), ticket, stream, {}, now);
-  if (verified && !stream.empty()) return verified->ticket.lecture;
-  return tl::unexpected(verified ? common_->refuse(TicketFault::kWrongStream) : verified.error());
+  const auto keys = common_->current_keys();
+  const auto verified = common_->verify(*keys, ticket, stream, {}, now);
+  if (!verified) return {verified.error()};
+  if (stream.empty()) return {common_->refuse(TicketFault::kWrongStream)};
+  const LectureId only = verified->ticket.lecture;
+  // A link's times say which lectures it is for, and those of a platform's token do not.
+  if (!verified->is_of_platform) return {.only = only};
+  return {.only = only, .pass = pass_for(*verified, only, now, keys->settings()).value_or("")};
 }
 
 void TicketVerifier::bar(HolderRoll::Barred holders) {

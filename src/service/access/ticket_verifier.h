@@ -23,6 +23,12 @@ struct JoinDecision {
       pass;  // a ticket to use from now on, good for this visit to this lecture; empty if none is needed
 };
 
+struct EarlyDecision {
+  TicketFault fault{};
+  LectureId only{};  // the one lecture that the ticket is for, if it names one
+  std::string pass;  // to wait with, if the ticket may not last
+};
+
 // Who has opened a connection.
 struct Bearer {
   std::vector<RevocationId> ids;  // as ids_of()
@@ -58,8 +64,8 @@ class TicketVerifier {
   [[nodiscard]] ConnectDecision connect(WallTime now, CurrentLecture lecture, std::string_view ticket,
                                         TabKey tab = {});
 
-  // For a ticket of any stream: the one lecture that it is for, if it names one.
-  [[nodiscard]] tl::expected<LectureId, TicketFault> lecture_of(WallTime now, std::string_view ticket) const;
+  // For a ticket of any stream that has no lecture open.
+  [[nodiscard]] EarlyDecision come_early(WallTime now, std::string_view ticket) const;
 
   // Refuses these holders, and no others, as having too many devices.
   void bar(HolderRoll::Barred holders);

@@ -38,6 +38,8 @@ void require_pool_host(std::string_view role, const ServerSettings& server) {
 
 void require_fit_for_campus(const RelaySettings& relay) {
   require_campus("a relay of a campus", relay.server);
+  // Passes and the keys of presenters and captioners follow from it.
+  require_credential("relay.advertise", relay.advertise, "fleet.secret", !relay.server.fleet_secret.empty());
   if (!relay.id) throw std::invalid_argument("a relay of a campus needs --id, with a number of its own");
   if (!relay.input.empty())
     throw std::invalid_argument("relay.input is for a fleet of one lecture; a campus has `holdfast ingest`");
@@ -98,6 +100,8 @@ void require_fit(const ControlSettings& settings) {
   require_campus("the control service", server);
   require_credential("control.listen", server.admin_listen, "fleet.secret", !server.fleet_secret.empty());
   require_credential("control.listen", server.admin_listen, "fleet.admin_token", !server.admin_token.empty());
+  if (const auto site = parse_page_url(settings.page_url))
+    require_credential("fleet.url", format_host_port(*site), "fleet.secret", !server.fleet_secret.empty());
   // The admin token only reads, since every scrape carries it.
   require_together(!server.admin_token.empty(), "with fleet.admin_token, control.address",
                    !settings.token.empty(), "control.token");
@@ -140,6 +144,8 @@ void require_fit(const IngestSettings& settings) {
   require_pool_host("an ingest host", settings.server);
   // The presenters' keys follow from it.
   require_credential("ingest.listen", settings.listen, "fleet.secret", !settings.server.fleet_secret.empty());
+  require_credential("ingest.advertise", settings.advertise, "fleet.secret",
+                     !settings.server.fleet_secret.empty());
   for (const std::string& other :
        {settings.page_listen, settings.rtmp_listen, settings.rtmps_listen, settings.whip_listen}) {
     require_credential("an address of [ingest]", other, "fleet.secret",
@@ -169,6 +175,10 @@ void require_fit(const RecorderSettings& settings) {
   require_together(true, "a recorder", !settings.dir.empty(), "recorder.dir");
   if (server.is_of_campus()) {
     require_pool_host("a recorder", server);
+    // A campus's passes follow from it.
+    require_credential("recorder.listen", settings.listen, "fleet.secret", !server.fleet_secret.empty());
+    require_credential("recorder.advertise", settings.advertise, "fleet.secret",
+                       !server.fleet_secret.empty());
   } else if (std::ranges::count(settings.listed, settings.id.value(), &ListedRecorder::id) == 0) {
     throw std::invalid_argument(
         "the relays find a recorder by its [recorders.ID] section, and this one has none");

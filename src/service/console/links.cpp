@@ -4,6 +4,7 @@
 #include <charconv>
 #include <map>
 #include <nlohmann/json.hpp>
+#include <random>
 
 #include "control/timetable/times.h"
 #include "core/wire/lecture_id.h"
@@ -58,11 +59,9 @@ std::vector<std::string> make_links(const Settings& settings, const LinkOrder& o
       !is_loopback(parse_page_url(settings.url).value())) {
     throw std::invalid_argument("fleet.url must be https://, or the link's ticket would travel in the clear");
   }
-  if (std::ranges::any_of(order.holders, [](const std::string& holder) {
-        return holder.empty() || holder.size() > kMaxHolderBytes || holder.find('\0') != std::string::npos;
-      })) {
-    throw std::invalid_argument("--for: must be 1 to 255 bytes");
-  }
+  // A course link names nobody.
+  std::vector<std::string> holders(std::max<std::size_t>(order.holders.size(), 1));
+  std::ranges::transform(order.holders, holders.begin(), require_student_id);
 
   Ticket ticket{.stream = settings.relay.server.stream, .lecture = order.lecture};
   if (!order.from.empty()) ticket.starts = parse_time("--from", order.from);
@@ -74,7 +73,8 @@ std::vector<std::string> make_links(const Settings& settings, const LinkOrder& o
   const std::string page =
       order.bare ? "" : settings.url + (settings.url.ends_with('/') ? "" : "/") + "#ticket=";
   std::vector<std::string> links;
-  for (const std::string& holder : order.holders.empty() ? std::vector<std::string>(1) : order.holders) {
+  for (const std::string& holder : holders) {
+    ticket.serial = std::random_device()();
     ticket.holder = holder;
     links.push_back(page + sign(ticket, order, settings, control));
   }

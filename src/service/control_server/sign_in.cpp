@@ -3,6 +3,7 @@
 #include <boost/asio/post.hpp>
 #include <boost/asio/thread_pool.hpp>
 #include <nlohmann/json.hpp>
+#include <random>
 
 #include "control/store/catalogue.h"
 #include "control/timetable/times.h"
@@ -123,7 +124,8 @@ class SignInDesk {
       return refuse(403, "This sign-in has been used already.");
     Ticket ticket{.stream = tables.note_course(launch.course, launch.course_title),
                   .holder = launch.student,
-                  .expires = now + kShortestTicket};
+                  .expires = now + kShortestTicket,
+                  .serial = std::random_device()()};
     if (ticket.stream.empty()) {
       return refuse(404,
                     "This course has no lectures yet. Holdfast's operator must link it to its stream, by the "

@@ -1,7 +1,6 @@
 #include "service/control_server/student_routes.h"
 
 #include <nlohmann/json.hpp>
-#include <ranges>
 
 #include "control/timetable/times.h"
 #include "core/wire/lecture_id.h"
@@ -138,15 +137,9 @@ class StudentExchange {
   }
 
   // The ids of those whose name or address was given in place of one.
-  std::vector<std::string> perhaps_meant(const std::vector<std::string>& students) {
-    constexpr int kMostLookedUp = 10;
-    std::vector<std::string> ids;
-    for (const std::string& given : students | std::views::take(kMostLookedUp)) {
-      for (const auto& [id, name, email] : catalogue_.students().find_students(given, kMostStudentsFound)) {
-        if (id != given && (name == given || email == given)) ids.push_back(id);
-      }
-    }
-    return ids;
+  std::vector<std::string> perhaps_meant(std::vector<std::string> students) {
+    std::ranges::transform(students, students.begin(), student_named_by);
+    return catalogue_.students().ids_behind(students);
   }
 
   ordered_json revocations() {

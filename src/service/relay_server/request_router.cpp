@@ -26,17 +26,13 @@ HttpResponse refusal(TicketFault fault,
   return json_response(http_status(fault), body);
 }
 
-HttpResponse behind() {
-  return json_response(503, {{"error", "This relay has not heard of that lecture yet."}, {"code", "behind"}});
-}
-
 // A page names the lecture that it came for, so that it is never shown another.
 std::optional<HttpResponse> refuse_other_lecture(const HttpRequest& request, LectureId carried) {
   const std::string named = request.query("lecture");
   const LectureId wanted{parse_hex_id(named).value_or(0)};
   if (named.empty() || wanted == carried) return std::nullopt;
   if (!are_of_one_stream(wanted, carried) || wanted < carried) return refusal(TicketFault::kEnded);
-  return behind();
+  return behind_response();
 }
 
 TabKey tab_of(const HttpRequest& request) {
@@ -99,6 +95,10 @@ std::string host_of(std::string_view authority) {
 }
 
 }  // namespace
+
+HttpResponse behind_response() {
+  return json_response(503, {{"error", "This relay has not heard of that lecture yet."}, {"code", "behind"}});
+}
 
 RequestRouter::RequestRouter(const RelaySettings& settings, const ServerClock& clock,
                              std::function<void()> on_captions, const TicketVerifier* sibling)
@@ -172,18 +172,20 @@ HttpResponse RequestRouter::join(const HttpRequest& request) const {
 }
 
 HttpResponse RequestRouter::turn_away(const HttpRequest& request, const Bulletin& bulletin) const {
-  const auto only = verifier_.lecture_of(clock_.wall(), request.query("ticket"));
+  const EarlyDecision decision = verifier_.come_early(clock_.wall(), request.query("ticket"));
   const LectureId joined{parse_hex_id(request.query("lecture")).value_or(0)};
-  for (const LectureId id : {joined, only.value_or(LectureId{})}) {
+  for (const LectureId id : {joined, decision.only}) {
     if (id != LectureId{} && bulletin.has_ended(id)) return refusal(TicketFault::kEnded);
   }
-  if (!only) return refusal(only.error());
-  if (joined != LectureId{} || bulletin.revision == 0) return behind();
+  if (decision.fault != TicketFault::kNone) return refusal(decision.fault);
+  if (joined != LectureId{} || bulletin.revision == 0) return behind_response();
   // For `doctor`, which must do without a lecture.
-  return refusal(TicketFault::kNotYetValid, {{"version", kProtocolVersion},
-                                             {"fleet_protocol", kFleetProtocolVersion},
-                                             {"relay", id_.value_or(0)},
-                                             {"contacts", contacts_.get()}});
+  nlohmann::ordered_json more{{"version", kProtocolVersion},
+                              {"fleet_protocol", kFleetProtocolVersion},
+                              {"relay", id_.value_or(0)},
+                              {"contacts", contacts_.get()}};
+  if (!decision.pass.empty()) more["ticket"] = decision.pass;
+  return refusal(TicketFault::kNotYetValid, more);
 }
 
 HttpResponse RequestRouter::post_captions(const HttpRequest& request) {

@@ -24,6 +24,9 @@ struct WatchDecision {
   TabKey tab{};
 };
 
+// It makes a page ask another relay.
+HttpResponse behind_response();
+
 // Every request to a relay's public port: the page, /join, /watch on either carrier, and /captions.
 // Thread-safe.
 class RequestRouter {

@@ -2,9 +2,13 @@
 
 #include "core/wire/lecture_id.h"
 #include "service/relay_server/recorder_route.h"
+#include "transport/net/clock.h"
 
 namespace holdfast::inline service {
 namespace {
+
+// A page waits 4 s for an answer.
+constexpr Duration kLongestHold = 3500ms;
 
 using Router = std::shared_ptr<RequestRouter>;
 
@@ -39,10 +43,15 @@ HttpResponse list_page_entrances(const Bulletin& bulletin) {
 
 }  // namespace
 
+HttpResponse Switchboard::hold(const HttpRequest& request, Instant until) const {
+  if (!holds_viewers_) return answer(request);
+  if (monotonic_now() >= until) return behind_response();
+  return {.later = [this, request, until] { return hold(request, until); }};
+}
+
 HttpResponse Switchboard::answer(const HttpRequest& request) const {
   if (launch_door_ && request.path().starts_with("/lti/")) return launch_door_(request);
-  if (holds_viewers_ && request.path() == "/join")
-    return {.later = [this, request] { return answer(request); }};
+  if (holds_viewers_ && request.path() == "/join") return hold(request, monotonic_now() + kLongestHold);
   const std::shared_ptr<const Lines> lines = lines_.get();
   if (lines->bulletin && request.path() == "/present/hosts") return list_page_entrances(*lines->bulletin);
   if (request.path() == "/recorders") return name_recorders(request, lines->bulletin.get(), lines->recorders);

@@ -27,6 +27,8 @@ class Switchboard {
   [[nodiscard]] WatchDecision watch(const HttpRequest& request) const;
 
  private:
+  [[nodiscard]] HttpResponse hold(const HttpRequest& request, Instant until) const;
+
   Snapshot<std::shared_ptr<const Lines>> lines_;
   HttpHandler launch_door_;
   std::atomic<bool> holds_viewers_ = false;

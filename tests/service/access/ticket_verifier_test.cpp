@@ -82,6 +82,24 @@ TEST_F(TicketVerifierTest, APassThatWasGivenBetweenLecturesIsForTheOneThatFollow
   EXPECT_EQ(judge(pass, kNow + 2h), kEnded);
 }
 
+TEST_F(TicketVerifierTest, AStudentWhoComesEarlyFromAPlatformGetsAPassToWaitWith) {
+  const std::string secret = make_secret();
+  settings.access.platform_secrets = {secret};
+  claims["stream"] = "lecture";
+  EXPECT_EQ(TicketVerifier(settings).come_early(kNow, link()).pass, "");
+  const std::string early =
+      TicketVerifier(settings).come_early(kNow, platform::sign_hmac(claims, secret)).pass;
+  EXPECT_EQ(TicketVerifier(settings).come_early(kNow + 1h, early).pass, "");
+  lecture = {next_lecture(lecture.id)};
+  const std::string pass = TicketVerifier(settings).join(kNow + 1h, lecture, early).pass;
+  for (const std::string& each : {early, pass}) {
+    EXPECT_EQ(judge(each, kNow + 4h), kNone);
+    EXPECT_EQ(judge(each, kNow + 4h + 1min), kExpired);
+  }
+  lecture = {next_lecture(lecture.id)};
+  EXPECT_EQ(judge(pass, kNow + 2h), kEnded);
+}
+
 TEST_F(TicketVerifierTest, ALinkForOneLectureWorksNeitherBeforeNorAfterIt) {
   const std::string one =
       sign_ticket({.stream = "lecture", .expires = kNow + 99h, .lecture = next_lecture(lecture.id)}, key);

@@ -11,7 +11,8 @@ export type JoinAnswer =
   | { outcome: "invited"; invitation: Invitation; hasStarted: boolean; hasEnded: boolean; time: string }
   /** For good. With `hasNext`, the same link is for the stream's next lecture too. */
   | { outcome: "ended"; hasNext: boolean }
-  | { outcome: "denied"; denial: Denial; reason: string }
+  /** One who is early may be given a `pass` to wait with. */
+  | { outcome: "denied"; denial: Denial; reason: string; pass?: string }
   /** A browser does not tell a closed port from the false certificate of a network that wants a sign-in. */
   | { outcome: "unreachable"; sign: "silence" | "turnedAway" | "strangePage" };
 
@@ -64,7 +65,8 @@ async function ask(
     if (response.status === gone && body.code === "ended") return { outcome: "ended", hasNext: false };
     if ([401, 403, 429].includes(response.status) || body.code === "unknown_stream") {
       const reason = typeof body.error === "string" ? body.error.slice(0, maxReasonLength) : "";
-      return { outcome: "denied", denial: denialOf(response.status, body.code, ticket), reason };
+      const pass = typeof body.ticket === "string" ? body.ticket : undefined;
+      return { outcome: "denied", denial: denialOf(response.status, body.code, ticket), reason, pass };
     }
     if (response.ok && typeof body.stream === "string" && Array.isArray(body.contacts)) {
       const contacts = body.contacts.filter((contact) => typeof contact === "string").slice(0, maxContacts);
@@ -88,11 +90,12 @@ async function askForOwnLecture(endpoint: string): Promise<JoinAnswer> {
   const link = ticketInLink();
   // A pass outlasts the link that it was given for.
   const answer = await ask(endpoint, pass ?? link, recall());
-  if (answer.outcome === "denied" && answer.denial !== "ticketRevoked" && pass !== undefined)
+  const standing: Denial[] = ["ticketRevoked", "ticketEarly"];
+  if (answer.outcome === "denied" && !standing.includes(answer.denial) && pass !== undefined)
     return ask(endpoint, link ?? pass, recall());
   if (answer.outcome !== "ended") return answer;
   const next = await ask(endpoint, link);
-  if (lecture === undefined) return next.outcome === "denied" ? answer : next;
+  if (lecture === undefined) return next.outcome === "denied" && next.pass === undefined ? answer : next;
   return { outcome: "ended", hasNext: next.outcome === "invited" };
 }
 
@@ -117,6 +120,7 @@ export class Joiner {
     if (answer.outcome === "unreachable") this.failures += 1;
     if (answer.outcome === "unreachable" && answer.sign === "strangePage") this.strangePage = answer;
     else if (answer.outcome !== "unreachable" || endpoint === "join") this.strangePage = undefined;
+    if (answer.outcome === "denied" && answer.pass !== undefined) remember({ pass: answer.pass });
     if (answer.outcome === "invited") {
       const { contacts, ticket, lecture } = answer.invitation;
       const others = contacts.map(joinEndpointOf);

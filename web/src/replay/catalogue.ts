@@ -26,10 +26,17 @@ export interface Catalogue {
 const timeoutMs = 3000;
 const mostRelays = 3;
 
-async function get<Answer>(url: string, lecture?: string): Promise<Partial<Answer>> {
-  const query = queryOf({ ticket: ticketInLink() ?? recall().pass, lecture, stream: streamInLink() });
+async function get<Answer>(
+  url: string,
+  lecture?: string,
+  ticket = ticketInLink() ?? recall().pass,
+): Promise<Partial<Answer>> {
+  const query = queryOf({ ticket, lecture, stream: streamInLink() });
   const response = await fetch(url + query, { cache: "no-store", signal: AbortSignal.timeout(timeoutMs) });
   if (response.status >= 500) throw new Error(`${url} was answered with status ${response.status}`);
+  // A pass outlasts the link that it was given for.
+  const { pass } = recall();
+  if (response.status === 403 && pass !== undefined && pass !== ticket) return get(url, lecture, pass);
   return (await response.json()) as Partial<Answer>;
 }
 

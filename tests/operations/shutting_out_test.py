@@ -1,0 +1,89 @@
+"""Whoever can be let in can be found and shut out, and nobody else is."""
+
+import contextlib
+import socket
+import time
+import unittest
+
+from control_rig import SECRET, in_seconds
+from course_rig import CourseTest
+from doors_rig import platform_token
+from rig import HOLDFAST, free_port, until
+
+
+class ShuttingOutTest(CourseTest):
+    def test_an_id_is_the_same_however_its_roster_was_saved(self):
+        self.serve_course()
+        ids = ("\ufeffada\r", "grace\r", "mary\r")
+        # These have the ids just as they were given, as the links of 0.6.0 do.
+        tickets = self.tickets(*ids) + [platform_token("algebra", sub=each) for each in ids]
+        self.holdfast("revoke", "--student", "ada")
+        self.assertEqual([self.door(each) for each in tickets], ["revoked", "open", "open"] * 2)
+        self.holdfast("revoke", "--student", "grace\r")
+        self.assertEqual([self.door(each) for each in tickets], ["revoked", "revoked", "open"] * 2)
+        self.assertIn("line end", self.holdfast("ticket", "--bare", "--stream", "algebra", "--for", "a\nb", code=2))
+        self.assertEqual([self.door(platform_token("algebra", sub=each)) for each in ("x" * 256, "\r")],
+                         ["malformed"] * 2)
+
+    def test_students_who_sign_in_are_all_found_and_a_revoked_link_can_be_replaced(self):
+        self.add_platform()
+        self.serve_course()
+        self.book("botany", 86_400, 90_000)
+        self.holdfast("course", "link", "7", "--stream", "botany")
+        with self.subTest("a new link"):
+            leaked = self.ticket_of(self.launch())
+            self.holdfast("revoke", "--link", leaked)
+            self.assertEqual(self.door(leaked), "revoked")
+            self.assertEqual(self.door(self.ticket_of(self.launch())), "not_yet_valid")
+        with self.subTest("many addresses"):
+            ids = [f"s{number}" for number in range(10, 22)]
+            for each in ids:
+                self.ticket_of(self.launch({"sub": each, "email": f"{each}@Example.edu"}))
+            answer = self.api("/revocations", {"students": [f"{each}@example.edu" for each in ids]})
+            self.assertEqual(answer["perhaps_meant"], ids)
+        with self.subTest("names beyond ASCII"):
+            self.ticket_of(self.launch({"sub": "s1", "name": "Ayşe Özdemir-Петрова"}))
+            for text in ("özdemir", "o\u0308zdemir", "петрова"):
+                self.assertIn("s1  Ayşe", self.holdfast("student", text))
+
+    def test_two_links_of_a_hall_with_the_same_times_differ(self):
+        hall = ("--config", self.folder / "hall.toml")
+        self.run_to_end(HOLDFAST, "init", *hall)
+        command = (HOLDFAST, "ticket", "--bare", "--from", in_seconds(0), "--valid", "120d", *hall)
+        self.assertNotEqual(self.run_to_end(*command), self.run_to_end(*command))
+
+    def test_no_host_of_a_campus_behind_a_proxy_starts_without_the_fleets_secret(self):
+        self.hosts_config.write_text(self.hosts_config.read_text().replace(f'secret = "{SECRET}", ', ""))
+        for role, more in (("relay", "--admin-listen"), ("ingest", None), ("recorder", "--address")):
+            with self.subTest(role):
+                server = self.start(HOLDFAST, role, "--config", self.hosts_config, "--id", 1,
+                                    "--listen", f"127.0.0.1:{free_port()}", "--advertise", "192.0.2.1:443",
+                                    *((more, f"127.0.0.1:{free_port()}") if more else ()))
+                self.assertEqual(server.stdout.readline(), "")
+                self.assertEqual(server.wait(), 2)
+                self.assertIn("needs fleet.secret", server.log.read_text())
+
+
+class SilentControlTest(CourseTest):
+    def test_a_relay_stores_a_stay_without_waiting_for_control(self):
+        silent = [self.enterContext(socket.create_server(("127.0.0.1", free_port()))) for _ in range(4)]
+        places = "".join(f", '127.0.0.1:{each.getsockname()[1]}'" for each in silent)
+        own = f"'127.0.0.1:{self.apis[0]}'"
+        self.hosts_config.write_text(self.hosts_config.read_text().replace(own, own + places))
+        self.config.write_text(self.config.read_text() + "attendance_days = 30\n")
+        self.serve_course(with_picture=True)
+        self.person(1, self.tickets("ada")[0], 1)
+        until("her stay", lambda: "ada" in self.holdfast("attendance", "--lecture", self.lecture))
+        self.kill(self.controls[0])
+        book, killed_at, ends = self.disk(1).with_suffix(".attendance"), time.time(), set()
+
+        def two_writes():
+            with contextlib.suppress(FileNotFoundError):
+                ends.update(end for end in [int(book.read_text().split()[-2])] if end > killed_at)
+            return len(ends) == 2
+        until("two writes", two_writes)
+        self.assertLess(max(ends) - min(ends), 14, "a round of the silent hosts takes 12 s, and 5 s lie between two")
+
+
+if __name__ == "__main__":
+    unittest.main()
