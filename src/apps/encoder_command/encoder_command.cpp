@@ -5,6 +5,7 @@
 #include "media/synthetic/synthetic_source.h"
 #include "service/config/fitness.h"
 #include "service/encoder_server/agent_line.h"
+#include "service/encoder_server/kept_generation.h"
 #include "service/encoder_server/open_source.h"
 #include "service/server/drifting_clock.h"
 #include "service/server/log.h"
@@ -81,6 +82,7 @@ std::function<int()> declare_encoder(CLI::App& app, ReadScenario read_scenario) 
   return [load, lab, synthetic, read_scenario, pooled] {
     if (*pooled) return run_pooled({}, *synthetic, read_scenario);
     EncoderSettings settings = load();
+    keep_generation(settings);
     settings.server.records = lab->server.records;
     settings.screen_started_us = lab->screen_started_us;
     settings.save_stream = lab->save_stream;

@@ -67,6 +67,8 @@ class HeartbeatSender {
   void set_copies_source(bool does) { heartbeat_.copies_source = does; }
   void note_silent_visit() { ++heartbeat_.silent_visits; }
   void set_certificate_lapsed(bool has_lapsed) { heartbeat_.has_lapsed_certificate = has_lapsed; }
+  // A relay attaches anew for each lecture, which is no outage.
+  void note_new_lecture() { fed_at_.reset(); }
   // False if the datagram is not for the heartbeats or for a standby's trial of its link.
   bool on_datagram(Instant now, const Address& from, ByteView datagram);
   Instant on_wake(Instant now);

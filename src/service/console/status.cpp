@@ -4,6 +4,7 @@
 #include <functional>
 #include <map>
 #include <nlohmann/json.hpp>
+#include <regex>
 #include <thread>
 
 #include "service/console/admin_client.h"
@@ -143,6 +144,23 @@ json miss_unknown_servers(json status, const std::vector<RelaySettings>& listed,
   return status;
 }
 
+// No encoder knows of a hall's recorders.
+json ask_recorders(json status, const RecorderSettings& settings) {
+  if (status.value("protocol", 0) != kFleetProtocolVersion || status.at("role") != "encoder") return status;
+  const std::regex is_fed("\nholdfast_recorder_unfed_lectures\\S* 0\n");
+  for (const ListedRecorder& recorder : settings.listed) {
+    const auto reply = fetch(AdminPort(recorder.address, settings.server.admin_token).call("/metrics"));
+    if (!reply || reply->status != 200) {
+      add_fault(status, "encoder",
+                fmt::format("Recorder {} does not answer: {}.", recorder.id,
+                            reply ? first_line_of(*reply) : reply.error()));
+    } else if (status.at("source") == "live" && !std::regex_search(reply->body, is_fed)) {
+      add_fault(status, "encoder", fmt::format("Recorder {} writes nothing of the lecture.", recorder.id));
+    }
+  }
+  return status;
+}
+
 // A server that stopped just before the wait began is still well by its last heartbeat. So the wait goes on,
 // past its time if need be, until that server is heard or missed.
 json await_status(const std::function<json()>& ask, Duration patience) {
@@ -170,8 +188,8 @@ std::function<json()> choose_question(const Sources& sources, const std::string&
     };
   }
   return [servers = choose_servers(sources, admin), listed = load_listed_relays(sources),
-          lists_standby = settings.encoder.encoders.size() == 2] {
-    return miss_unknown_servers(ask_leader(servers), listed, lists_standby);
+          lists_standby = settings.encoder.encoders.size() == 2, recorders = settings.recorder] {
+    return ask_recorders(miss_unknown_servers(ask_leader(servers), listed, lists_standby), recorders);
   };
 }
 
