@@ -116,6 +116,7 @@ void ServedStream::on_viewer_opened(Instant now) {
 // It begins with the hosts that it knew, and then takes any others that the names mean as a change.
 void ServedStream::begin_lecture(const std::vector<Address>& encoders) {
   at_last_end_ = status(now());
+  if (heartbeats_) heartbeats_->note_new_lecture();
   let_relay_go();
   if (is_between_lectures()) router_->desk().set_hour(CaptionDesk::Hour::kBetweenLectures);
   // Lines that the desk still holds were posted to the last lecture.
