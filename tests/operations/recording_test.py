@@ -236,7 +236,7 @@ class OnACampus(WithRecorders, PoolRig):
         self.assertEqual(self.holdfast("recording", "list"), "There is no recording.\n")
 
 
-class WithNoControl(WithRecorders, SecuredFleetTest):
+class WithOneRecorder(WithRecorders):
     def holdfast(self, *arguments, **options):
         output = super().holdfast(*arguments, **options)
         if arguments == ("init",):
@@ -254,6 +254,8 @@ class WithNoControl(WithRecorders, SecuredFleetTest):
     def until_recording(self, ticket):
         return until("a recording", lambda: self.recordings(1, ticket))[0]
 
+
+class WithNoControl(WithOneRecorder, SecuredFleetTest):
     def test_a_hall_records_each_class_apart_through_a_full_disk_and_forgets_them_in_time(self):
         self.assertIn('"egress_mbps":492', self.relays[0].log.read_text())
         self.serve_recorder(1)

@@ -104,6 +104,9 @@ async function useSlidesAndTranscript(tab) {
   await tab.untilAt(11, 14);
   await page.keyboard.press("r");
   await page.waitForSelector("#transcript li:nth-child(2) button");
+  await page.type("#transcript-search", "morning.  Poincaré");
+  assert.equal(await tab.text("transcript-found"), "2 found");
+  await page.$eval("#transcript-search", (input) => (input.value = ""));
   await page.type("#transcript-search", "POINCARE");
   assert.deepEqual(await page.$$eval("#transcript li span", (all) => all.map((row) => row.textContent)), [
     lines[1],
@@ -162,6 +165,7 @@ async function watchAfterwards(browser, link, isPhone, note) {
   await late.untilAt((await late.lengthS()) / 2 - 4);
   await press("#go-live");
   await late.untilState("ended");
+  await late.page.waitForSelector("#transcript-toggle[hidden]");
   await late.screenshot("replay-offered");
   assert.deepEqual(await late.seen("errors"), []);
 }
@@ -219,3 +223,31 @@ for (const name of ["chromium", "firefox"]) {
     },
   );
 }
+
+scopedTest("a watcher's sign follows the recording, and the slides outlast each recorder", async (scope) => {
+  const [campus, browser] = await Promise.all([
+    startCampus(scope, { recorders: 2, relays: 1 }),
+    launch(scope, "chromium"),
+  ]);
+  const [from, end] = [0, 3600e3].map((ms) => new Date(Date.now() + ms).toISOString().replace(/\.\d+/, ""));
+  const booking = ["--stream", "law", "--from", from, "--until", end, "--input", "lavfi:smptebars=s=320x180"];
+  const record = (isOn) => campus.run("lecture", "add", ...booking, `--record=${isOn}`);
+  const [id] = (await record(false)).split(" ");
+  const tab = await Rewinder.open(browser, await campus.run("ticket", "--lecture", id));
+  await tab.watch(1);
+  await record(true);
+  await tab.page.waitForSelector("#recorded:not([hidden])");
+  await tab.untilLength(3);
+
+  const cues = tab.page.waitForRequest((request) => request.url().endsWith("slides.vtt"));
+  await tab.page.keyboard.press("p");
+  const used = (await cues).url();
+  const lost = campus.recorders.find(({ url }) => used.startsWith(url));
+  await lost.run.stop("SIGKILL");
+  await tab.page.waitForResponse(
+    (answer) => answer.url().endsWith("slides.vtt") && !answer.url().startsWith(lost.url),
+  );
+  await tab.page.waitForFunction(() => document.querySelector("#slides img")?.naturalWidth > 0);
+  await record(false);
+  await tab.page.waitForSelector("#recorded[hidden]");
+});

@@ -21,21 +21,19 @@ struct ReplayFlags {
 };
 
 int replay(const ReplayFlags& flags) try {
-  ArchiveReader reader(flags.archives);
+  ArchiveReader reader(flags.archives, CodecId::kAv1);
   ReplayCopy copy(flags.output);
-  for (;;) {
+  const Instant began = monotonic_now();
+  for (Instant now = began;; now = monotonic_now()) {
     const bool is_whole = !flags.follows || has_archive_ended(flags.archives[0]);
     if (is_whole) {
       reader.read_to_end();
     } else {
-      reader.follow(monotonic_now());
+      reader.follow(now);
     }
-    bool has_read = false;
-    while (const std::optional<PlayedEntry> entry = reader.next()) {
-      copy.add(*entry);
-      has_read = true;
-    }
+    while (const std::optional<PlayedEntry> entry = reader.next()) copy.add(*entry);
     if (is_whole) copy.finish();
+    const bool has_read = is_whole || now >= began + ArchiveReader::kSettledAfter;
     if (has_read && !std::filesystem::exists(flags.output / "caught-up"))
       publish_file(flags.output / "caught-up", "");
     if (is_whole) return 0;
@@ -67,7 +65,8 @@ std::function<int()> declare_export(CLI::App& app) {
   app.add_option("-o,--output", flags->output, "The new MP4 file")->required();
   return [flags] {
     av_log_set_level(AV_LOG_ERROR);
-    export_mp4(flags->archives, flags->output);
+    for (const std::string& doubt : export_mp4(flags->archives, flags->output))
+      std::cerr << "holdfast: " << doubt << "; name the other recorder's folder too, if there is one\n";
     return 0;
   };
 }

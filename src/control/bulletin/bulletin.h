@@ -35,6 +35,15 @@ struct OpenLecture {
   [[nodiscard]] bool is_placed() const { return !plan.relays.empty() && !plan.encoders.empty(); }
 };
 
+// A time for which a lecture's recording was turned off.
+struct RecordingPause {
+  std::uint64_t revision = 0;  // of the bulletin that first had it
+  sys_seconds from;            // zero if the lecture opened so
+  sys_seconds until;           // zero while it is off
+
+  friend bool operator==(const RecordingPause&, const RecordingPause&) = default;
+};
+
 struct ListedHost {
   HostOffer offer;
   bool is_retired = false;         // its lectures move away, and it gets no more
@@ -54,6 +63,8 @@ struct Bulletin {
   std::map<LectureId, sys_seconds> ended;
   Revocations revocations;
   bool takes_attendance = false;
+  // Also for a while after the end, for a recorder that was cut off and went on.
+  std::map<LectureId, std::vector<RecordingPause>> pauses;
 
   friend bool operator==(const Bulletin&, const Bulletin&) = default;
 

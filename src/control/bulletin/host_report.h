@@ -94,6 +94,7 @@ struct HostReport {
   std::vector<LectureId> carried;       // by a relay, an ingest host or a recorder
   std::vector<EncoderReport> encoders;  // of an agent
   std::vector<LectureId> unwritten;     // by a recorder: no picture has reached its disk for kUnwrittenAfter
+  std::uint32_t lone_recordings = 0;    // of a recorder: those that no other has whole, but for retired ones
   // Of the certificate that an ingest host or a recorder serves, if it has one.
   std::chrono::sys_seconds certificate_starts;
   std::chrono::sys_seconds certificate_expires;

@@ -63,6 +63,7 @@ void fields(auto io, Is<HostReport> auto& self) {
   io("carried", self.carried);
   io("encoders", self.encoders);
   io("unwritten", self.unwritten);
+  io("lone_recordings", self.lone_recordings);
   io("certificate_starts", self.certificate_starts);
   io("certificate_expires", self.certificate_expires);
   io("version", self.version);
@@ -113,6 +114,12 @@ void fields(auto io, Is<OpenLecture> auto& self) {
   io("unrecorded", self.is_unrecorded);
 }
 
+void fields(auto io, Is<RecordingPause> auto& self) {
+  io("revision", self.revision);
+  io("from", self.from);
+  io("until", self.until);
+}
+
 void fields(auto io, Is<ListedHost> auto& self) {
   io("offer", self.offer);
   io("retired", self.is_retired);
@@ -127,6 +134,7 @@ void fields(auto io, Is<Bulletin> auto& self) {
   io("ended", self.ended);
   io("revocations", self.revocations);
   io("attendance", self.takes_attendance);
+  io("pauses", self.pauses);
 }
 
 void require(bool holds, const char* cause) {

@@ -2,6 +2,7 @@
 
 #include "control/steering/kept_seats.h"
 #include "control/steering/recorder_steering.h"
+#include "control/steering/recording_pauses.h"
 #include "control/steering/relay_steering.h"
 #include "control/steering/room.h"
 #include "control/steering/voter_steering.h"
@@ -81,6 +82,7 @@ Steered steer(sys_seconds now, const Bulletin& last, const HeardHosts& hosts,
   end_lectures(now, next, bookings);
   open_lectures(now, next, hosts, bookings);
   steer_relays(revision, hosts, next.lectures);
+  note_pauses(now, last, next);
   steer_recorders(hosts, next.lectures);
   steered.faults = place_encoders(now, pool_of(hosts), next.lectures);
   keep_seats(now, room_beside(next, hosts, bookings), bookings, next);

@@ -3,7 +3,9 @@
 #include <fcntl.h>
 
 #include <algorithm>
+#include <map>
 
+#include "core/wire/lecture_id.h"
 #include "transport/net/descriptor.h"
 
 namespace holdfast::inline media {
@@ -12,13 +14,24 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr std::size_t kScanBytes = std::size_t{1} << 20;
+constexpr std::size_t kSectorBytes = 4096;
+// A head that names a higher one is damaged.
+constexpr std::uint32_t kLastLikelyVersion = 31;
 
 Bytes read_part(const fs::path& path, std::uint64_t offset, std::uint64_t most) {
   const Descriptor file(check_system(::open(path.c_str(), O_RDONLY | O_CLOEXEC), path));
   Bytes bytes(std::min(most, std::max(fs::file_size(path), offset) - offset));
-  const auto got =
-      static_cast<int>(::pread(file.get(), bytes.data(), bytes.size(), static_cast<off_t>(offset)));
-  bytes.resize(static_cast<std::size_t>(check_system(got, path)));
+  const auto read = [&](std::size_t at, std::size_t size) {
+    return static_cast<int>(::pread(file.get(), bytes.data() + at, size, static_cast<off_t>(offset + at)));
+  };
+  const int got = read(0, bytes.size());
+  if (got < 0 && errno != EIO) check_system(got, path);
+  // What lies behind a bad sector is still good. The sector is left as zeros, which no checksum passes.
+  for (auto at = static_cast<std::size_t>(std::max(got, 0)); at < bytes.size();) {
+    const std::size_t size = std::min(kSectorBytes - ((offset + at) % kSectorBytes), bytes.size() - at);
+    if (read(at, size) < 0 && errno != EIO) check_system(-1, path);
+    at += size;
+  }
   return bytes;
 }
 
@@ -45,10 +58,18 @@ void ArchiveFiles::find_files() {
   }
 }
 
-// A power cut may leave a file with no head. Its entries are then judged by the lecture of the others.
+// A power cut or damage may leave a file with no head. Its entries are then judged by the lecture that its
+// folder is named after, or else by that of the others.
 bool ArchiveFiles::read_head(File& file) {
-  const Bytes bytes = read_part(file.path, 0, kArchiveHeadBytes);
-  if (const std::optional<ArchiveHead> head = read_archive_head(bytes)) {
+  const Bytes bytes = read_part(file.path, 0, kArchiveHeadBytes + kEntryHeadBytes);
+  const LectureId named{parse_hex_id(file.path.parent_path().filename().string()).value_or(0)};
+  std::optional<ArchiveHead> head = read_archive_head(bytes);
+  if (head && head->version > kLastLikelyVersion) head.reset();
+  const ByteView first = ByteView(bytes).subspan(std::min(bytes.size(), kArchiveHeadBytes));
+  if (head && first.size() == kEntryHeadBytes && parse_entry(first, named).size > first.size())
+    head->lecture = named;
+  if (!head && lecture_ == LectureId{}) lecture_ = named;
+  if (head) {
     if (head->version > kArchiveVersion)
       throw std::runtime_error(file.path.string() + " was written by a later release of Holdfast");
     if (lecture_ != LectureId{} && head->lecture != lecture_)
@@ -93,6 +114,23 @@ void ArchiveFiles::scan_file(std::uint32_t number, const Visitor& visit) {
 
 std::optional<ArchiveEntry> ArchiveFiles::load(EntryPlace place) const {
   return parse_entry(read_part(files_.at(place.file).path, place.offset, place.size), lecture_).entry;
+}
+
+void ArchiveFiles::blank(std::span<const EntryPlace> places) const {
+  std::map<std::uint32_t, std::vector<EntryPlace>> by_file;
+  for (const EntryPlace& place : places) by_file[place.file].push_back(place);
+  for (const auto& [number, own] : by_file) {
+    const fs::path& path = files_.at(number).path;
+    const Descriptor file(check_system(::open(path.c_str(), O_WRONLY | O_CLOEXEC), path));
+    for (const EntryPlace& place : own) {
+      Bytes bytes;
+      append_entry(bytes, lecture_, {.kind = EntryKind::kBlank, .body = Bytes(place.size - kEntryHeadBytes)});
+      errno = ENOSPC;  // a short write sets none
+      const auto written = ::pwrite(file.get(), bytes.data(), bytes.size(), static_cast<off_t>(place.offset));
+      check_system(written == std::ssize(bytes) ? 0 : -1, path);
+    }
+    check_system(::fdatasync(file.get()), path);
+  }
 }
 
 }  // namespace holdfast::inline media

@@ -14,7 +14,7 @@ struct EntryPlace {
 };
 
 // Every entry of one lecture's files, as they lie on disk. A call throws std::runtime_error that names a file
-// which cannot be read, or is of another lecture or a later version.
+// which cannot be read, or is of another lecture or a later version. A bad sector counts as damage.
 class ArchiveFiles {
  public:
   using Visitor = std::function<void(ArchiveEntry entry, EntryPlace place)>;
@@ -26,6 +26,8 @@ class ArchiveFiles {
   void scan(const Visitor& visit);
   // Nothing if it has been damaged since.
   [[nodiscard]] std::optional<ArchiveEntry> load(EntryPlace place) const;
+  // Overwrites each with a blank of its size, which a power cut does not undo.
+  void blank(std::span<const EntryPlace> places) const;
 
   // None until a file has been found.
   [[nodiscard]] LectureId lecture() const { return lecture_; }

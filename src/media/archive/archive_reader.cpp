@@ -5,7 +5,6 @@
 namespace holdfast::inline media {
 namespace {
 
-constexpr Duration kSettledAfter = 2s;
 // A key that mends the line has to be coded first.
 constexpr Duration kHopelessAfter = 6s;
 constexpr Duration kEpochBreak = 3s;
@@ -53,15 +52,19 @@ ArchiveReader::Queue* ArchiveReader::choose_epoch() {
   const auto own = epochs_.find(line_.epoch);
   if (own != epochs_.end() && std::get<SourceTime>(own->second.begin()->first) < line_.captured + kEpochBreak)
     return &own->second;
+  // A caption may be from long before the epoch that it is filed under.
+  const auto start_of = [](const Queue& queue) {
+    const auto found = std::ranges::find_if(
+        queue, [](const auto& each) { return std::get<EntryKind>(each.first) != EntryKind::kCaption; });
+    return (found == queue.end() ? queue.begin() : found)->second.received;
+  };
   Queue* first = nullptr;
   for (auto& [epoch, queue] : epochs_) {
     if (epoch != line_.epoch && queue.rbegin()->second.received + kEpochBreak < received_) {
       std::erase_if(queue,
                     [](const auto& each) { return std::get<EntryKind>(each.first) != EntryKind::kCaption; });
     }
-    if (!queue.empty() &&
-        (first == nullptr || queue.begin()->second.received < first->begin()->second.received))
-      first = &queue;
+    if (!queue.empty() && (first == nullptr || start_of(queue) < start_of(*first))) first = &queue;
   }
   return first;
 }
@@ -86,10 +89,14 @@ std::optional<PlayedEntry> ArchiveReader::next() {
     const Waiting waiting = queue->begin()->second;
     if (waiting.found_at + kSettledAfter > now_) break;
     std::optional<ArchiveEntry> entry = files_.load(waiting.place);
+    if (entry &&
+        (entry->kind == EntryKind::kBlank || (entry->kind == EntryKind::kSound && is_of_other_codec_)))
+      entry.reset();
     std::optional<Frame> frame;
     if (entry && entry->kind == EntryKind::kFrame) {
       frame = Frame::verify(std::move(entry->body));
-      const bool is_wanted = frame && is_next(*frame);
+      if (frame && codec_) is_of_other_codec_ = frame->header().codec != *codec_;
+      const bool is_wanted = frame && !is_of_other_codec_ && is_next(*frame);
       const bool is_stranded = is_wanted && lacks_reference(frame->header());
       if (is_stranded && waiting.found_at + kHopelessAfter > now_) break;
       if (!is_wanted || is_stranded) entry.reset();

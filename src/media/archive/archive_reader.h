@@ -27,8 +27,13 @@ struct PlayedEntry {
 // ArchiveFiles throws.
 class ArchiveReader {
  public:
-  // Each is a file, or a folder of them.
-  explicit ArchiveReader(std::vector<std::filesystem::path> copies) : files_(std::move(copies)) {}
+  static constexpr Duration kSettledAfter = 2s;
+
+  // Each is a file, or a folder of them. With a `codec`, the time for which the picture is of another is a
+  // pause.
+  explicit ArchiveReader(std::vector<std::filesystem::path> copies,
+                         std::optional<CodecId> codec = std::nullopt)
+      : files_(std::move(copies)), codec_(codec) {}
 
   // Takes in what has been written since. Of a lecture that goes on, next() then keeps each entry back for
   // 2 s, since one before it may still come.
@@ -65,6 +70,8 @@ class ArchiveReader {
   std::optional<PlayedEntry> play(ArchiveEntry entry, std::optional<Frame> frame);
 
   ArchiveFiles files_;
+  std::optional<CodecId> codec_;
+  bool is_of_other_codec_ = false;  // the last frame was
   std::map<std::uint32_t, Queue> epochs_;
   std::unordered_set<std::uint64_t> captions_;
   Instant now_ = kLongAgo;

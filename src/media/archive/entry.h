@@ -16,14 +16,14 @@ inline constexpr std::uint8_t kEntryMarker = 0xff;
 
 using ArchiveWallTime = std::chrono::sys_time<Duration>;
 
-// Readers pass over any other kind.
-enum class EntryKind : std::uint8_t { kFrame = 1, kSound, kCaption };
+// Readers pass over a blank, which stands where an entry was taken back, and any other kind.
+enum class EntryKind : std::uint8_t { kBlank, kFrame, kSound, kCaption };
 
 struct ArchiveEntry {
   EntryKind kind{};
   std::uint32_t epoch = 0;  // the low half
   SourceTime captured{};
-  ArchiveWallTime received;  // by the clock of the recorder that first got it
+  ArchiveWallTime received;  // when it would have reached the recorder, had it come at once
   Bytes body;                // a sealed frame, a packet of Opus, or a caption's id and text
 
   // The same at every recorder that has this frame, packet or line.

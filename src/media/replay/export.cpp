@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cstring>
 
+#include "media/archive/archive_writer.h"
 #include "media/replay/cues.h"
 #include "media/replay/mp4_writer.h"
 #include "media/replay/publish.h"
@@ -17,18 +18,22 @@ constexpr ReplayTime kKeySpacingOfAnExport = 10s;
 struct Contents {
   PictureSize largest;
   TimedTexts captions;
+  std::uint64_t damaged_bytes = 0;
 };
 
-void read_all(const std::vector<fs::path>& archive, const std::function<void(const PlayedEntry&)>& take) {
-  ArchiveReader reader(archive);
+// Gives the number of damaged bytes.
+std::uint64_t read_all(const std::vector<fs::path>& archive,
+                       const std::function<void(const PlayedEntry&)>& take) {
+  ArchiveReader reader(archive, CodecId::kAv1);
   reader.read_to_end();
   while (const std::optional<PlayedEntry> entry = reader.next()) take(*entry);
+  return reader.files().damaged_bytes();
 }
 
 Contents survey(const std::vector<fs::path>& archive) {
   Contents contents;
   Dav1dDecoder decoder;
-  read_all(archive, [&](const PlayedEntry& entry) {
+  contents.damaged_bytes = read_all(archive, [&](const PlayedEntry& entry) {
     if (entry.kind == EntryKind::kCaption)
       contents.captions.emplace(std::chrono::floor<ReplayTime>(entry.at), entry.caption);
     if (!entry.frame || !is_key(entry.frame->header().kind)) return;
@@ -80,7 +85,7 @@ void write_mp4(const std::vector<fs::path>& archive, const Contents& contents, c
 
 }  // namespace
 
-void export_mp4(const std::vector<fs::path>& archive, const fs::path& output) {
+std::vector<std::string> export_mp4(const std::vector<fs::path>& archive, const fs::path& output) {
   if (output.extension() != ".mp4") throw std::runtime_error("the name of the output must end in .mp4");
   const fs::path captions = fs::path(output).replace_extension(".vtt");
   const fs::path draft = output.string() + ".draft";
@@ -95,6 +100,14 @@ void export_mp4(const std::vector<fs::path>& archive, const fs::path& output) {
   }
   if (!contents.captions.empty()) publish_file(captions, write_webvtt(contents.captions));
   fs::rename(draft, output);
+  std::vector<std::string> doubts;
+  if (std::ranges::none_of(archive, has_archive_ended))
+    doubts.emplace_back("this archive has no mark of the lecture's end, so the export may stop early");
+  if (contents.damaged_bytes > 0) {
+    doubts.push_back(std::to_string(contents.damaged_bytes) +
+                     " bytes of this archive are damaged, so the export may have a hole");
+  }
+  return doubts;
 }
 
 }  // namespace holdfast::inline media

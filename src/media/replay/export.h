@@ -1,12 +1,15 @@
 #pragma once
 
 #include <filesystem>
+#include <string>
 #include <vector>
 
 namespace holdfast::inline media {
 
 // Writes all that the copies of an archive have as one MP4, at the largest size that the picture had.
 // Captions become a track of it, and a WebVTT file beside it. It overwrites nothing, and throws if it fails.
-void export_mp4(const std::vector<std::filesystem::path>& archive, const std::filesystem::path& output);
+// Gives the reasons, if any, why it may not be the whole lecture.
+std::vector<std::string> export_mp4(const std::vector<std::filesystem::path>& archive,
+                                    const std::filesystem::path& output);
 
 }  // namespace holdfast::inline media

@@ -11,8 +11,6 @@ void Transcoder::add(const PlayedEntry& entry) {
   while (video_ && cut_at_ + settings_.clip_length <= at) cut(cut_at_ + settings_.clip_length);
   if (entry.kind == EntryKind::kSound) {
     sound_.add(entry.opus, at);
-  } else if (entry.frame->header().codec != CodecId::kAv1) {
-    throw NoRealPictures();
   } else if (is_dispensable(*entry.frame)) {
     return;
   } else if (const std::optional<PictureView> picture = decoder_.show(entry.frame->payload())) {

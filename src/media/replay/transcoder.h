@@ -38,8 +38,9 @@ class Transcoder {
   Transcoder(const Settings& settings, std::function<void(Clip)> take)
       : settings_(settings), take_(std::move(take)) {}
 
-  // Both throw NoRealPictures.
+  // Its frames must be in AV1.
   void add(const PlayedEntry& entry);
+  // Throws NoRealPictures.
   void finish();
 
   // Null until there is one.

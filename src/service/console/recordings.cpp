@@ -14,7 +14,13 @@
 namespace holdfast::inline service {
 namespace {
 
-using Answer = std::function<void(const std::string& recorder, const Reply& reply)>;
+// Gives the body of a recorder's answer at a path, or nothing for status 404.
+using Ask = std::function<std::optional<std::string>(const std::string& path)>;
+using Errand = std::function<void(const std::string& recorder, const Ask& ask)>;
+
+struct NoAnswer : std::runtime_error {
+  using std::runtime_error::runtime_error;
+};
 
 // Each one's address, by its name.
 std::map<std::string, std::string> recorders_of(const Settings& settings) {
@@ -33,20 +39,23 @@ std::map<std::string, std::string> recorders_of(const Settings& settings) {
   return recorders;
 }
 
-// Status 404 is an answer, and is not passed on.
-bool ask_all(const Settings& settings, const std::string& path, std::ostream& errors,
-             const Answer& on_answer) {
+bool ask_all(const Settings& settings, std::ostream& errors, const Errand& errand) {
   const ServerSettings& server = settings.recorder.server;
+  HttpClient client;
   bool have_all_answered = true;
   for (const auto& [name, address] : recorders_of(settings)) {
-    const auto reply =
-        fetch(AdminPort(address, server.admin_token).call(path, archive_proof(server.fleet_secret)));
-    if (reply && reply->status == 409) throw ServerError("that lecture is being recorded; end it first");
-    if (reply && reply->status == 200) {
-      on_answer(name, *reply);
-    } else if (!reply || reply->status != 404) {
-      errors << fmt::format("holdfast: {} did not answer: {}\n", name,
-                            reply ? first_line_of(*reply) : reply.error());
+    const AdminPort port(address, server.admin_token);
+    try {
+      errand(name, [&](const std::string& path) -> std::optional<std::string> {
+        auto reply = client.fetch(port.call(path, archive_proof(server.fleet_secret)));
+        if (!reply) throw NoAnswer(reply.error());
+        if (reply->status == 409) throw ServerError("that lecture is being recorded; end it first");
+        if (reply->status == 404) return std::nullopt;
+        if (reply->status != 200) throw NoAnswer(first_line_of(*reply));
+        return std::move(reply->body);
+      });
+    } catch (const NoAnswer& cause) {
+      errors << fmt::format("holdfast: {} did not answer: {}\n", name, cause.what());
       have_all_answered = false;
     }
   }
@@ -54,7 +63,8 @@ bool ask_all(const Settings& settings, const std::string& path, std::ostream& er
 }
 
 const char* state_of(const RecordingNote& note) {
-  if (!note.has_ended) return "recording";
+  if (!note.has_ended) return is_off_the_record(note.pauses, Pause::kOpen - 1us) ? "paused" : "recording";
+  if (note.is_damaged()) return "damaged";
   if (note.copy_state == RecordingNote::Copy::kUnfinished) return "coding";
   return note.copy_state == RecordingNote::Copy::kWhole ? "ready" : "unplayable";
 }
@@ -67,13 +77,18 @@ bool list_recordings(const Sources& sources, std::ostream& out, std::ostream& er
     std::vector<std::string> recorders;
   };
   std::map<std::pair<std::string, LectureId>, Row> rows;
-  const bool is_whole = ask_all(
-      load_settings(sources), "/archives", errors, [&](const std::string& recorder, const Reply& reply) {
-        for (const RecordingNote& note : read_notes(reply.body)) {
+  const auto worth = [](const RecordingNote& note) {
+    return std::pair(!note.is_damaged(), note.until - note.from);
+  };
+  const bool is_whole =
+      ask_all(load_settings(sources), errors, [&](const std::string& recorder, const Ask& ask) {
+        const auto page = [&](const std::string& query) {
+          return read_notes(ask("/archives?" + query).value_or("[]"));
+        };
+        for (const RecordingNote& note : read_pages(page)) {
           if (note.is_deleted) continue;
           Row& row = rows[{note.stream, note.lecture}];
-          if (row.recorders.empty() || note.until - note.from > row.longest.until - row.longest.from)
-            row.longest = note;
+          if (row.recorders.empty() || worth(note) > worth(row.longest)) row.longest = note;
           row.recorders.push_back(recorder);
         }
       });
@@ -93,11 +108,12 @@ bool delete_recording(const Sources& sources, const std::string& lecture, std::o
                       std::ostream& errors) {
   if (!parse_hex_id(lecture)) throw std::invalid_argument("a lecture's id is 16 hexadecimal digits");
   bool is_deleted = false;
-  const bool is_whole = ask_all(load_settings(sources), "/archives/delete?lecture=" + lecture, errors,
-                                [&](const std::string& recorder, const Reply& /*reply*/) {
-                                  out << "Deleted on " << recorder << ".\n";
-                                  is_deleted = true;
-                                });
+  const bool is_whole =
+      ask_all(load_settings(sources), errors, [&](const std::string& recorder, const Ask& ask) {
+        if (!ask("/archives/delete?lecture=" + lecture)) return;
+        out << "Deleted on " << recorder << ".\n";
+        is_deleted = true;
+      });
   if (is_whole && !is_deleted) throw ServerError("no recorder has a recording of that lecture");
   if (!is_whole && is_deleted) out << "The others will delete it when they reach one of these.\n";
   return is_whole;

@@ -37,6 +37,11 @@ void Continuity::add(Instant now, const Frame& frame) {
   broken_since_ = is_whole ? kNever : std::min(broken_since_, now);
 }
 
+void Continuity::pass_over(const FrameHeader& header) {
+  if (is_key(header.kind)) newest_key_ = std::max(newest_key_, header.id);
+  if (header.on_spine()) doubted_until_ = std::max(doubted_until_, header.captured);
+}
+
 bool Continuity::wants_checkpoint(Instant now) const {
   return broken_since_ < now - kPatience ||
          key_captured_ < std::max(doubted_until_, newest_captured_ - kLongestChain);

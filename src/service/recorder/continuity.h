@@ -11,7 +11,9 @@ class Continuity {
  public:
   void add(Instant now, const Frame& frame);
   // What has been recorded may not have reached the disk.
-  void doubt() { doubted_until_ = newest_captured_; }
+  void doubt() { doubted_until_ = std::max(doubted_until_, newest_captured_); }
+  // That frame is not recorded, so it takes a checkpoint to go on. A key need not be sent again.
+  void pass_over(const FrameHeader& header);
 
   [[nodiscard]] bool wants_checkpoint(Instant now) const;
   [[nodiscard]] FrameId newest_key() const { return newest_key_; }

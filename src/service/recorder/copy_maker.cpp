@@ -6,6 +6,7 @@
 #include <csignal>
 
 #include "core/wire/lecture_id.h"
+#include "service/recorder/copy_files.h"
 #include "service/server/log.h"
 #include "service/server/spawn.h"
 
@@ -19,6 +20,7 @@ constexpr int kExitImpossible = 3;
 constexpr Duration kFormerCopyStays = 1min;
 constexpr Duration kJustBegun = 30s;
 constexpr Duration kFailureMemory = 10min;
+constexpr Duration kProvenAfter = 5s;
 
 // Or a power cut could leave a copy that is called whole, and is not.
 void sync_files(const fs::path& folder) {
@@ -57,14 +59,16 @@ std::optional<Copy> CopyMaker::Process::outcome() {
 
 bool CopyMaker::poll(Instant now, bool may_start) {
   const RecordingNote before = recording_->note();
-  if (before.is_deleted) {
-    served_.reset();
-    next_.reset();
-    former_copy_ = 0;
+  for (std::unique_ptr<Process>* slot : {&served_, &next_}) {
+    if (*slot && !recording_->may_serve((*slot)->repairs())) slot->reset();
   }
+  if (before.copy == 0) former_copy_ = 0;
   // A recorder that comes back begins a copy just before it has filled its hole.
   if (next_ && next_->repairs() != recording_->repairs() && now < start_at_ + kJustBegun) next_.reset();
-  if (next_ && fs::exists(recording_->copy_folder(next_->copy()) / "caught-up")) served_ = std::move(next_);
+  if (next_ && has_caught_up(*next_)) {
+    served_ = std::move(next_);
+    served_since_ = now;
+  }
   for (std::unique_ptr<Process>* slot : {&served_, &next_}) {
     if (!*slot) continue;
     const std::optional<Copy> outcome = (*slot)->outcome();
@@ -89,13 +93,14 @@ bool CopyMaker::poll(Instant now, bool may_start) {
   }
   if (now >= former_goes_at_) former_copy_ = 0;
   if (served_ && now > start_at_ + kFailureMemory) failures_ = 0;
-  remove_unused_copies();
+  recording_->remove_copies_but({recording_->copy_folder(note.copy), recording_->copy_folder(former_copy_),
+                                 recording_->copy_folder(served_ ? served_->copy() : 0),
+                                 recording_->copy_folder(next_ ? next_->copy() : 0)});
   const bool is_unfinished = note.copy_state == Copy::kUnfinished && !note.is_deleted;
   const bool is_in_hand = next_ || (served_ && served_->repairs() == recording_->repairs());
   if (is_unfinished && !is_in_hand && may_start && now >= start_at_ && note.bytes > 0) {
     start_at_ = now;
-    last_copy_ = std::max(last_copy_, note.copy) + 1;
-    next_ = std::make_unique<Process>(program_, *recording_, last_copy_);
+    next_ = std::make_unique<Process>(program_, *recording_, recording_->number_next_copy());
   }
   return is_unfinished || former_copy_ != 0;
 }
@@ -106,14 +111,15 @@ void CopyMaker::note_failure(Instant now) {
             {{"lecture", format_lecture_id(recording_->note().lecture)}, {"failures", failures_}});
 }
 
-void CopyMaker::remove_unused_copies() const {
-  const std::set<fs::path> used{recording_->copy_folder(recording_->note().copy),
-                                recording_->copy_folder(former_copy_),
-                                recording_->copy_folder(next_ ? next_->copy() : 0)};
-  for (const fs::directory_entry& each : fs::directory_iterator(recording_->folder())) {
-    if (each.path().filename().string().starts_with("copy-") && !used.contains(each.path()))
-      fs::remove_all(each.path());
-  }
+bool CopyMaker::keeps_failing(Instant now) const {
+  return failures_ >= 3 && (!served_ || now < served_since_ + kProvenAfter);
+}
+
+// Its reader also comes to rest for a while at an old hole, long before the archive's end.
+bool CopyMaker::has_caught_up(const Process& process) const {
+  const fs::path folder = recording_->copy_folder(process.copy());
+  return fs::exists(folder / "caught-up") &&
+         seconds_of_copy(folder) >= seconds_of_copy(recording_->copy_folder(recording_->note().copy));
 }
 
 }  // namespace holdfast::inline service

@@ -16,7 +16,7 @@ class CopyMaker {
   // False once nothing is left to do. It waits for the disk, and throws std::runtime_error if that fails.
   bool poll(Instant now, bool may_start);
   [[nodiscard]] bool is_catching_up() const { return next_ != nullptr; }
-  [[nodiscard]] bool keeps_failing() const { return failures_ >= 3; }
+  [[nodiscard]] bool keeps_failing(Instant now) const;
 
  private:
   // It is killed with this object, or with the thread that made it.
@@ -39,13 +39,13 @@ class CopyMaker {
   };
 
   void note_failure(Instant now);
-  void remove_unused_copies() const;
+  [[nodiscard]] bool has_caught_up(const Process& process) const;
 
   std::filesystem::path program_;
   std::shared_ptr<Recording> recording_;
   std::unique_ptr<Process> served_;
   std::unique_ptr<Process> next_;
-  std::uint32_t last_copy_ = 0;
+  Instant served_since_ = kLongAgo;
   int failures_ = 0;
   Instant start_at_ = kLongAgo;
   std::uint32_t former_copy_ = 0;  // players have a while to leave it

@@ -1,12 +1,16 @@
 #include "service/recorder/inventory.h"
 
 #include <algorithm>
+#include <set>
 
 namespace holdfast::inline service {
 namespace {
 
 constexpr Duration kStretch = 4s;
 constexpr Inventory::Stretch kCaptions = UINT64_MAX;
+// In a summary, this and an epoch come before that epoch's origin. No stretch has such a number.
+constexpr std::uint64_t kOriginMark = UINT32_MAX - 1;
+constexpr Duration kSameClockWithin = 1s;
 constexpr std::size_t kAnswerBytes = std::size_t{4} << 20;
 
 std::string pack(const std::vector<std::uint64_t>& numbers) {
@@ -23,15 +27,23 @@ std::vector<std::uint64_t> unpack(std::string_view bytes) {
 
 const Inventory::Totals& Inventory::refresh() {
   files_.scan([this](const ArchiveEntry& entry, EntryPlace place) {
+    totals_.bytes += place.size;
+    if (entry.kind == EntryKind::kBlank) return;
     const Stretch stretch = static_cast<std::uint64_t>(entry.captured / kStretch) << 32 | entry.epoch;
     Items& items = stretches_[entry.kind == EntryKind::kCaption ? kCaptions : stretch];
     const std::uint64_t identity = entry.identity();
     const auto later = std::ranges::lower_bound(items.sorted, identity, {}, &Item::identity);
-    totals_.bytes += place.size;
-    if (later != items.sorted.end() && later->identity == identity) return;
-    items.sorted.insert(later, {identity, place});
+    items.first = std::min(items.first, entry.received);
+    items.last = std::max(items.last, entry.received);
+    const Item item{identity, place, entry.received};
+    if (later != items.sorted.end() && later->identity == identity) return items.repeats.push_back(item);
+    items.sorted.insert(later, item);
     items.digest += identity;
     totals_.digest += identity;
+    if (entry.kind == EntryKind::kCaption) return;
+    const Duration origin = entry.received.time_since_epoch() - entry.captured;
+    Duration& least = origins_.try_emplace(entry.epoch, origin).first->second;
+    least = std::min(least, origin);
     totals_.first = std::min(totals_.first, entry.received);
     totals_.last = std::max(totals_.last, entry.received);
   });
@@ -42,6 +54,8 @@ const Inventory::Totals& Inventory::refresh() {
 std::string Inventory::summary() const {
   std::vector<std::uint64_t> numbers;
   for (const auto& [stretch, items] : stretches_) numbers.insert(numbers.end(), {stretch, items.digest});
+  for (const auto& [epoch, origin] : origins_)
+    numbers.insert(numbers.end(), {kOriginMark << 32 | epoch, static_cast<std::uint64_t>(origin.count())});
   return pack(numbers);
 }
 
@@ -50,6 +64,7 @@ std::vector<std::string> Inventory::requests(std::string_view summary) const {
   const std::vector<std::uint64_t> theirs = unpack(summary);
   std::vector<std::string> requests;
   for (std::size_t at = 0; at + 1 < theirs.size(); at += 2) {
+    if (theirs[at] >> 32 == kOriginMark) continue;
     std::vector<std::uint64_t> request{theirs[at]};
     if (const auto own = stretches_.find(theirs[at]); own != stretches_.end()) {
       if (own->second.digest == theirs[at + 1]) continue;
@@ -72,6 +87,84 @@ Bytes Inventory::answer(std::string_view request, ArchiveWallTime until) const {
     if (entry && entry->received <= until) append_entry(entries, files_.lecture(), *entry);
   }
   return entries;
+}
+
+Duration Inventory::lead_over(std::string_view summary) const {
+  const std::vector<std::uint64_t> theirs = unpack(summary);
+  for (std::size_t at = 0; at + 1 < theirs.size(); at += 2) {
+    const auto own = origins_.find(static_cast<std::uint32_t>(theirs[at]));
+    if (theirs[at] >> 32 != kOriginMark || own == origins_.end()) continue;
+    const Duration lead(
+        static_cast<std::int64_t>(static_cast<std::uint64_t>(own->second.count()) - theirs[at + 1]));
+    return std::chrono::abs(lead) > kSameClockWithin ? lead : Duration{};
+  }
+  return {};
+}
+
+std::optional<ArchiveWallTime> Inventory::earliest_in(const Pauses& pauses) const {
+  std::optional<ArchiveWallTime> earliest;
+  for (const auto& [stretch, items] : stretches_) {
+    if (!is_off_the_record(pauses, items.first, items.last)) continue;
+    for (const Item& item : items.sorted) {
+      if (is_off_the_record(pauses, item.date)) earliest = std::min(earliest.value_or(item.date), item.date);
+    }
+  }
+  return earliest;
+}
+
+void Inventory::blank(const Pauses& pauses) {
+  const auto header_of = [this](const Item& item) -> std::optional<FrameHeader> {
+    std::optional<ArchiveEntry> entry = files_.load(item.place);
+    if (!entry || entry->kind != EntryKind::kFrame) return std::nullopt;
+    const std::optional<Frame> frame = Frame::verify(std::move(entry->body));
+    return frame ? std::optional(frame->header()) : std::nullopt;
+  };
+  const ArchiveWallTime earliest = earliest_in(pauses).value_or(ArchiveWallTime::max());
+  std::set<std::pair<Epoch, FrameId>> hidden;
+  blank_if([&](const Item& item) {
+    if (!is_off_the_record(pauses, item.date)) return false;
+    if (const auto header = header_of(item)) hidden.emplace(header->epoch, header->id);
+    return true;
+  });
+  blank_if([&](const Item& item) {
+    const auto header = item.date > earliest ? header_of(item) : std::nullopt;
+    return header && !is_key(header->kind) && hidden.contains({header->epoch, header->reference});
+  });
+  totals_.first = ArchiveWallTime::max();
+  totals_.last = {};
+  for (const auto& [stretch, items] : stretches_) {
+    if (stretch == kCaptions) continue;
+    for (const Item& item : items.sorted) {
+      totals_.first = std::min(totals_.first, item.date);
+      totals_.last = std::max(totals_.last, item.date);
+    }
+  }
+}
+
+void Inventory::blank_if(const std::function<bool(const Item&)>& goes) {
+  std::set<std::uint64_t> gone;
+  std::vector<EntryPlace> places;
+  for (const auto& [stretch, items] : stretches_) {
+    for (const Item& item : items.sorted) {
+      if (!goes(item)) continue;
+      gone.insert(item.identity);
+      places.push_back(item.place);
+    }
+    for (const Item& item : items.repeats) {
+      if (gone.contains(item.identity)) places.push_back(item.place);
+    }
+  }
+  files_.blank(places);
+  const auto is_gone = [&](const Item& item) { return gone.contains(item.identity); };
+  totals_.digest = 0;
+  for (auto& [stretch, items] : stretches_) {
+    std::erase_if(items.sorted, is_gone);
+    std::erase_if(items.repeats, is_gone);
+    items.digest = 0;
+    for (const Item& item : items.sorted) items.digest += item.identity;
+    totals_.digest += items.digest;
+  }
+  std::erase_if(stretches_, [](const auto& each) { return each.second.sorted.empty(); });
 }
 
 }  // namespace holdfast::inline service

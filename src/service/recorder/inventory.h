@@ -3,6 +3,7 @@
 #include <map>
 
 #include "media/archive/archive_files.h"
+#include "service/recording_note/pauses.h"
 
 namespace holdfast::inline service {
 
@@ -15,6 +16,7 @@ class Inventory {
   struct Totals {
     std::uint64_t digest = 0;
     std::uint64_t bytes = 0;
+    // Of its frames and sound. A caption may be from long before or after.
     ArchiveWallTime first = ArchiveWallTime::max();
     ArchiveWallTime last;
   };
@@ -29,19 +31,34 @@ class Inventory {
   [[nodiscard]] std::vector<std::string> requests(std::string_view summary) const;
   // A few megabytes at most. It leaves out what came after `until`, which the other is about to write anyway.
   [[nodiscard]] Bytes answer(std::string_view request, ArchiveWallTime until) const;
+  // How far the clock that dates these entries is ahead of that of the summary's, if they differ greatly.
+  [[nodiscard]] Duration lead_over(std::string_view summary) const;
+
+  // The date of the first entry that is off the record.
+  [[nodiscard]] std::optional<ArchiveWallTime> earliest_in(const Pauses& pauses) const;
+  // Overwrites those entries on the disk, and the frames that were coded as changes of their pictures.
+  void blank(const Pauses& pauses);
 
  private:
   struct Item {
     std::uint64_t identity = 0;
     EntryPlace place;
+    ArchiveWallTime date;
   };
   struct Items {
     std::vector<Item> sorted;
+    std::vector<Item> repeats;
     std::uint64_t digest = 0;
+    // No item is outside these.
+    ArchiveWallTime first = ArchiveWallTime::max();
+    ArchiveWallTime last;
   };
+
+  void blank_if(const std::function<bool(const Item&)>& goes);
 
   ArchiveFiles files_;
   std::map<Stretch, Items> stretches_;
+  std::map<std::uint32_t, Duration> origins_;  // the date at which each epoch's clock began
   Totals totals_;
 };
 

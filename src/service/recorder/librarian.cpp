@@ -8,11 +8,14 @@ namespace {
 
 // Each takes all the CPU that it can get. A lecture that is on never waits for these.
 constexpr std::ptrdiff_t kOldCopiesAtOnce = 2;
+constexpr std::size_t kOldRecordingsInATurn = 500;
+// By then every other recorder knows its age, and so does not give it back.
+constexpr double kExpiredNoteDays = 30;
 
 }  // namespace
 
 Librarian::Report Librarian::tidy(const RecorderNews& news) {
-  Report report;
+  Report report{.fault = library_->fault()};
   const auto attempt = [&](const auto& work) {
     try {
       work();
@@ -21,23 +24,58 @@ Librarian::Report Librarian::tidy(const RecorderNews& news) {
     }
   };
   const Instant now = monotonic_now();
-  attempt([&] { library_->grow_older(now - std::exchange(tidied_at_, now)); });
   for (const RecordingNote& note : news.taped) {
     attempt([&] {
       if (std::filesystem::exists(library_->folder_of(note.lecture))) library_->adopt(note);
     });
   }
-  for (const std::shared_ptr<Recording>& recording : library_->all())
+  for (const auto& times : news.times) {
+    if (const std::shared_ptr<Recording> recording = library_->find(times.first))
+      attempt([&] { recording->learn_pauses(times.second.pauses(), times.second.clock()); });
+  }
+  attempt([&] { library_->grow_older(now - std::exchange(tidied_at_, now)); });
+  for (const std::shared_ptr<Recording>& recording : choose_work())
     attempt([&] { tend(recording, news, report); });
+  report.recordings = kept_.size();
   attempt([&] { report.free_bytes = std::filesystem::space(library_->folder()).available; });
   return report;
+}
+
+std::set<std::shared_ptr<Recording>> Librarian::choose_work() {
+  std::set<std::shared_ptr<Recording>> work;
+  for (const auto& some : {library_->lively(), library_->next_in_turn(cursor_, kOldRecordingsInATurn)})
+    work.insert(some.begin(), some.end());
+  for (const auto& [id, maker] : makers_) work.insert(library_->find(id));
+  for (auto room = room_for_old_copies(); room > 0 && !waiting_.empty(); --room)
+    work.insert(library_->find(waiting_.extract(waiting_.begin()).value()));
+  work.erase(nullptr);
+  return work;
+}
+
+std::ptrdiff_t Librarian::room_for_old_copies() const {
+  return kOldCopiesAtOnce -
+         std::ranges::count_if(makers_, [](const auto& each) { return each.second.is_catching_up(); });
 }
 
 void Librarian::tend(const std::shared_ptr<Recording>& recording, const RecorderNews& news, Report& report) {
   RecordingNote note = recording->note();
   const LectureId id = note.lecture;
-  if (!note.is_deleted) cleared_.erase(id);
-  if (cleared_.contains(id)) return;
+  if (note.is_deleted) {
+    kept_.erase(id);
+    makers_.erase(id);
+    if (!cleared_.contains(id)) {
+      recording->clear();
+      recording->review();
+      if (!news.tapes(id)) cleared_.insert(id);
+    }
+    if (note.has_expired && keep_days_ > 0 && note.is_older_than(keep_days_ + kExpiredNoteDays)) {
+      library_->forget(id);
+      cleared_.erase(id);
+    }
+    return;
+  }
+  cleared_.erase(id);
+  kept_.insert(id);
   if (!note.has_ended && !news.tapes(id) && news.has_ended(id)) {
     note.has_ended = true;
     recording->learn(note);
@@ -45,21 +83,28 @@ void Librarian::tend(const std::shared_ptr<Recording>& recording, const Recorder
   if (note.bytes > 0 && note.is_older_than(keep_days_)) {
     log_event(LogLevel::kInfo, "recording deleted",
               {{"lecture", format_lecture_id(id)}, {"cause", "recorder.keep_days"}});
-    recording->erase(/*has_expired=*/true);
+    return recording->expire();
   }
   recording->review();
-  if (!note.is_deleted) ++report.recordings;
-  if (note.copy_state != RecordingNote::Copy::kUnfinished && !makers_.contains(id)) return;
-  const auto busy =
-      std::ranges::count_if(makers_, [](const auto& each) { return each.second.is_catching_up(); });
+  make_copy(recording, report);
+}
+
+void Librarian::make_copy(const std::shared_ptr<Recording>& recording, Report& report) {
+  const RecordingNote note = recording->note();
+  const LectureId id = note.lecture;
+  const bool is_in_hand = makers_.contains(id);
+  if (!is_in_hand && (note.copy_state != RecordingNote::Copy::kUnfinished || note.bytes == 0)) return;
+  const bool may_start = !note.has_ended || room_for_old_copies() > 0;
+  if (!is_in_hand && !may_start) {
+    waiting_.insert(id);
+    return;
+  }
   CopyMaker& maker = makers_.try_emplace(id, program_, recording).first->second;
-  if (maker.keeps_failing()) {
+  if (maker.keeps_failing(monotonic_now())) {
     report.fault =
         "It cannot make the copy of " + format_lecture_id(id) + " that students play. Its log says why.";
   }
-  if (maker.poll(monotonic_now(), !note.has_ended || busy < kOldCopiesAtOnce)) return;
-  makers_.erase(id);
-  if (note.is_deleted) cleared_.insert(id);
+  if (!maker.poll(monotonic_now(), may_start)) makers_.erase(id);
 }
 
 }  // namespace holdfast::inline service

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "service/recorder/copy_maker.h"
+#include "service/recorder/timekeeper.h"
 #include "service/settings/recorder_settings.h"
 #include "transport/net/clock.h"
 
@@ -13,6 +14,8 @@ struct RecorderNews {
   std::vector<RecordingNote> taped;  // the lectures that it is taking
   std::function<bool(LectureId)> has_ended = [](LectureId /*lecture*/) { return false; };
   std::vector<ListedRecorder> others;
+  std::set<std::uint32_t> retired;
+  std::map<LectureId, Timekeeper> times;  // of those that it takes, and those that have had a pause
 
   [[nodiscard]] bool tapes(LectureId lecture) const {
     return std::ranges::count(taped, lecture, &RecordingNote::lecture) > 0;
@@ -37,12 +40,18 @@ class Librarian {
 
  private:
   void tend(const std::shared_ptr<Recording>& recording, const RecorderNews& news, Report& report);
+  void make_copy(const std::shared_ptr<Recording>& recording, Report& report);
+  std::set<std::shared_ptr<Recording>> choose_work();
+  [[nodiscard]] std::ptrdiff_t room_for_old_copies() const;
 
   std::shared_ptr<Library> library_;
   std::filesystem::path program_;
   double keep_days_;
   Instant tidied_at_ = monotonic_now();
   std::map<LectureId, CopyMaker> makers_;
+  LectureId cursor_{};
+  std::set<LectureId> waiting_;  // for their turn to be coded
+  std::set<LectureId> kept_;
   std::set<LectureId> cleared_;  // deleted, with all their copies
 };
 

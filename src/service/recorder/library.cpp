@@ -8,44 +8,23 @@
 #include "control/plan/durable_file.h"
 #include "core/wire/lecture_id.h"
 #include "service/server/log.h"
-#include "transport/net/clock.h"
 
 namespace holdfast::inline service {
 namespace {
 
 namespace fs = std::filesystem;
-using std::chrono::floor;
-using std::chrono::seconds;
-using Copy = RecordingNote::Copy;
 
-constexpr const char* kNoteFile = "recording.json";
 constexpr const char* kAgesFile = "ages";
+// A large library's file is written more seldom.
 constexpr Duration kAgesPeriod = 1min;
-constexpr Duration kWrittenWithin = 3s;
-constexpr Duration kRestAfter = 1min;
-// A fifth of a second of sound or inner frames is not worth coding a lecture again.
-constexpr std::size_t kTrifle = 10;
+constexpr Duration kAgesPeriodForEach = 5ms;
 
-// Of a playlist that may not be there.
-double seconds_in(const fs::path& playlist) {
-  constexpr std::string_view kTag = "#EXTINF:";
-  std::ifstream lines(playlist);
-  double sum = 0;
-  for (std::string line; std::getline(lines, line);) {
-    if (line.starts_with(kTag)) sum += std::strtod(&line[kTag.size()], nullptr);
-  }
-  return sum;
+// An age is of one life.
+std::string name_in_ages(const RecordingNote& note) {
+  return format_lecture_id(note.lecture) + (note.life == 0 ? "" : '.' + std::to_string(note.life));
 }
 
-// Each recorder asks for checkpoints of its own, and a copy has no need of the other's.
-std::size_t weight_of(const ArchiveEntry& entry) {
-  if (entry.kind != EntryKind::kFrame) return entry.kind == EntryKind::kCaption ? kTrifle : 1;
-  const std::optional<Frame> frame = Frame::verify(entry.body);
-  if (!frame || is_copy(frame->header().kind)) return 0;
-  return frame->header().on_spine() ? kTrifle : 1;
-}
-
-// In seconds, by the names of the folders.
+// In seconds.
 std::map<std::string, std::int32_t> read_ages(const fs::path& file) {
   std::map<std::string, std::int32_t> ages;
   std::ifstream words(file);
@@ -54,183 +33,122 @@ std::map<std::string, std::int32_t> read_ages(const fs::path& file) {
   return ages;
 }
 
+// A folder that is another user's stays as that one has set it.
+void close_to_others(const fs::path& folder) {
+  std::error_code not_its_own;
+  if ((fs::status(folder).permissions() & fs::perms::others_all) != fs::perms::none)
+    fs::permissions(folder, fs::perms::others_all, fs::perm_options::remove, not_its_own);
+}
+
 int open_folder(const fs::path& folder) {
-  if (fs::create_directories(folder))
-    fs::permissions(folder, fs::perms::others_all, fs::perm_options::remove);
+  if (fs::create_directories(folder)) close_to_others(folder);
   return check_system(::open(folder.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC), folder);
+}
+
+bool has_archive(const fs::path& folder) {
+  return std::ranges::any_of(fs::directory_iterator(folder), [](const fs::directory_entry& each) {
+    return each.path().extension() == kArchiveExtension;
+  });
+}
+
+// One that is damaged is set aside. Throws if it cannot be opened.
+std::optional<RecordingNote> read_note(const fs::path& folder, LectureId lecture) {
+  const fs::path path = folder / kNoteFile;
+  std::ifstream file(path);
+  if (!file && errno == ENOENT) return std::nullopt;
+  check_system(file ? 0 : -1, path);
+  std::string text;
+  std::getline(file, text, '\0');
+  try {
+    RecordingNote note = read_notes(text).at(0);
+    if (note.lecture != lecture)
+      throw std::runtime_error("its note is of " + format_lecture_id(note.lecture));
+    return note;
+  } catch (const std::logic_error&) {
+    fs::rename(path, path.string() + ".damaged");
+    return std::nullopt;
+  }
+}
+
+// The title comes back from another recorder, if there is one.
+RecordingNote rebuild_note(const fs::path& folder, LectureId lecture,
+                           const std::optional<Ledger::Mark>& mark) {
+  log_event(LogLevel::kWarn, "recording's note rebuilt", {{"folder", folder.string()}});
+  const bool is_deleted = mark && mark->is_deleted && !has_archive(folder);
+  // Whether it was deleted or had expired is not known, and only a deletion may spread.
+  return {.lecture = lecture,
+          .stream = mark ? mark->stream : "",
+          .has_ended = is_deleted || has_archive_ended(folder),
+          .is_deleted = is_deleted,
+          .has_expired = is_deleted,
+          .life = mark ? mark->life : 0};
+}
+
+bool is_restored(const fs::path& folder, const RecordingNote& note, const std::optional<Ledger::Mark>& mark) {
+  // A tool that overwrites nothing leaves the deletion's note among the backup's files.
+  if (note.is_deleted) return has_archive_ended(folder) && has_archive(folder);
+  return !mark || mark->is_deleted || mark->life > note.life;
 }
 
 }  // namespace
 
-Recording::Recording(fs::path folder, const RecordingNote& note, bool is_stored)
-    : folder_(std::move(folder)), note_(note), stored_(is_stored ? note : RecordingNote{}) {
-  published_.publish(note);
-}
-
-fs::path Recording::copy_folder(std::uint32_t number) const {
-  return folder_ / ("copy-" + std::to_string(number));
-}
-
-// The figures of a lecture that goes on are found again at a start, so they alone cause no write.
-void Recording::publish() {
-  published_.publish(note_);
-  if (!note_.has_ended) {
-    std::tie(stored_.until, stored_.digest, stored_.bytes, stored_.seconds) =
-        std::tie(note_.until, note_.digest, note_.bytes, note_.seconds);
-  }
-  stored_.age = note_.age;  // the library stores that
-  if (stored_ == note_) return;
-  if (note_.has_ended && !note_.is_deleted) mark_archive_ended(folder_);
-  const std::string text = write_notes({note_});
-  replace_file(folder_ / kNoteFile, Bytes(text.begin(), text.end()));
-  stored_ = note_;
-}
-
-Inventory& Recording::inventory() {
-  used_at_ = monotonic_now();
-  if (!inventory_) inventory_.emplace(folder_);
-  const Inventory::Totals& totals = inventory_->refresh();
-  note_.digest = totals.digest;
-  note_.bytes = totals.bytes;
-  if (totals.bytes > 0) {
-    note_.from = floor<seconds>(totals.first);
-    note_.until = floor<seconds>(totals.last);
-  }
-  published_.publish(note_);
-  return *inventory_;
-}
-
-void Recording::learn(const RecordingNote& other) {
-  const std::scoped_lock lock(mutex_);
-  if (note_.is_deleted) return;
-  note_.recorders.insert(other.recorders.begin(), other.recorders.end());
-  note_.age = std::max(note_.age, other.age);
-  if (!note_.has_ended) {
-    note_.title = other.title;
-    if (fs::exists(folder_)) inventory();
-    note_.has_ended = other.has_ended;
-  }
-  publish();
-}
-
-void Recording::grow_older(Duration by) {
-  const std::scoped_lock lock(mutex_);
-  if (note_.has_ended) note_.age += by;
-  published_.publish(note_);
-}
-
-void Recording::review() {
-  const std::scoped_lock lock(mutex_);
-  if (!note_.has_ended) {
-    inventory();
-  } else if (monotonic_now() - used_at_ > kRestAfter) {
-    inventory_.reset();
-    filler_.reset();
-  }
-  publish();
-}
-
-void Recording::serve_copy(std::uint32_t number, Copy state, std::uint32_t repairs_at_start) {
-  const std::scoped_lock lock(mutex_);
-  if (note_.is_deleted) return;
-  note_.copy = number;
-  note_.copy_state = repairs_at_start == repairs_ ? state : Copy::kUnfinished;
-  note_.seconds = seconds_in(copy_folder(number) / "index.m3u8");
-  publish();
-}
-
-void Recording::erase(bool has_expired) {
-  const std::scoped_lock lock(mutex_);
-  note_ = {.lecture = note_.lecture,
-           .stream = note_.stream,
-           .recorders = note_.recorders,
-           .from = note_.from,
-           .until = note_.until,
-           .has_ended = true,
-           .is_deleted = true,
-           .has_expired = has_expired && !note_.is_deleted,
-           .age = note_.age};
-  published_.publish(note_);
-  inventory_.reset();
-  filler_.reset();
-  // First, since on a full disk the note could not be written.
-  std::error_code absent;
-  for (const fs::directory_entry& each : fs::directory_iterator(folder_, absent)) {
-    if (each.is_regular_file() && each.path().filename() != kNoteFile) fs::remove(each.path());
-  }
-  publish();
-}
-
-void Recording::revive() {
-  const std::scoped_lock lock(mutex_);
-  if (!note_.has_expired) return;
-  note_.is_deleted = note_.has_expired = false;
-  publish();
-}
-
-std::string Recording::summary() {
-  const std::scoped_lock lock(mutex_);
-  return inventory().summary();
-}
-
-std::vector<std::string> Recording::requests(std::string_view summary) {
-  const std::scoped_lock lock(mutex_);
-  return inventory().requests(summary);
-}
-
-Bytes Recording::answer(std::string_view request) {
-  const std::scoped_lock lock(mutex_);
-  const auto written = floor<Duration>(std::chrono::system_clock::now()) - kWrittenWithin;
-  return inventory().answer(request, note_.has_ended ? ArchiveWallTime::max() : written);
-}
-
-std::size_t Recording::fill(ByteView answer) {
-  const std::scoped_lock lock(mutex_);
-  std::vector<ArchiveEntry> entries;
-  for (ParsedEntry parsed; (parsed = parse_entry(answer, note_.lecture)).entry;
-       answer = answer.subspan(parsed.size))
-    entries.push_back(*std::move(parsed.entry));
-  if (entries.empty() || note_.is_deleted) return 0;
-  for (const ArchiveEntry& entry : entries) {
-    // A copy that follows the archive has yet to reach its last seconds.
-    if (note_.has_ended || entry.received < note_.until) filled_in_ += weight_of(entry);
-  }
-  const bool is_repair = filled_in_ >= kTrifle;
-  if (is_repair) note_.copy_state = Copy::kUnfinished;
-  publish();
-  try {
-    if (!filler_) filler_.emplace(folder_, note_.lecture);
-    filler_->write(entries);
-    filler_->sync();
-  } catch (const std::system_error&) {
-    filler_.reset();
-    throw;
-  }
-  if (is_repair) {
-    filled_in_ = 0;
-    ++repairs_;
-  }
-  inventory();
-  return entries.size();
-}
-
 Library::Library(fs::path folder) : folder_(std::move(folder)), lock_(open_folder(folder_)) {
   if (flock(lock_.get(), LOCK_EX | LOCK_NB) != 0)
     throw std::runtime_error("another recorder is running with " + folder_.string());
+  read_folders();
+}
+
+void Library::read_folders() {
   auto ages = read_ages(folder_ / kAgesFile);
+  const std::optional<Ledger::Marks> ledger = commons_->ledger.read();
+  Ledger::Marks marks;
   for (const fs::directory_entry& each : fs::directory_iterator(folder_)) {
-    std::string text;
-    if (!std::getline(std::ifstream(each.path() / kNoteFile), text, '\0')) continue;
     try {
-      RecordingNote note = read_notes(text).at(0);
-      note.age = std::max<Duration>(note.age, seconds(ages[each.path().filename()]));
-      if (each.path() != folder_of(note.lecture)) throw std::invalid_argument("its folder has another name");
-      recordings_[note.lecture] = std::make_shared<Recording>(each.path(), note, true);
-    } catch (const std::logic_error& error) {
+      if (each.is_directory()) read_folder(each.path(), ledger, ages, marks);
+    } catch (const std::runtime_error& error) {
       log_event(LogLevel::kError, "recording not read",
                 {{"folder", each.path().string()}, {"cause", error.what()}});
+      fault_ =
+          "It cannot read " + each.path().string() + ": " + error.what() + ". Mend that, and restart it.";
     }
   }
+  try {
+    if (ledger != marks) commons_->ledger.replace(marks);
+  } catch (const std::runtime_error& error) {
+    log_event(LogLevel::kError, "ledger not stored", {{"cause", error.what()}});
+  }
+}
+
+void Library::read_folder(const fs::path& folder, const std::optional<Ledger::Marks>& ledger,
+                          std::map<std::string, std::int32_t>& ages, Ledger::Marks& marks) {
+  const LectureId id{parse_hex_id(folder.filename().string()).value_or(0)};
+  if (folder != folder_of(id)) {
+    if (std::error_code closed; fs::exists(folder / kNoteFile, closed)) {
+      log_event(LogLevel::kError, "recording not read",
+                {{"folder", folder.string()}, {"cause", "its folder has another name"}});
+    }
+    return;
+  }
+  std::optional<Ledger::Mark> mark;
+  if (ledger && ledger->contains(id)) mark = marks[id] = ledger->at(id);
+  close_to_others(folder);
+  const std::optional<RecordingNote> stored = read_note(folder, id);
+  if (!stored && !mark && !has_archive(folder)) return;
+  RecordingNote note = stored ? *stored : rebuild_note(folder, id, mark);
+  // Release 0.6.0 kept no ledger, and called a lecture unplayable for one frame of the test picture.
+  if (note.format == 0 && !ledger) mark = Ledger::Mark{};
+  if (note.format == 0 && note.copy_state == RecordingNote::Copy::kImpossible) note.copy_state = {};
+  if (is_restored(folder, note, mark)) {
+    log_event(LogLevel::kInfo, "recording restored", {{"lecture", format_lecture_id(id)}});
+    note.life = life_after(std::max(note.life, mark ? mark->life : 0));
+    note.is_deleted = note.has_expired = false;
+    note.age = {};
+  } else {
+    marks[id] = {note.life, note.is_deleted, note.stream};
+  }
+  const bool is_stored = stored == note;
+  note.age = std::max<Duration>(note.age, std::chrono::seconds(ages[name_in_ages(note)]));
+  recordings_[id] = std::make_shared<Recording>(folder, note, is_stored, commons_);
 }
 
 fs::path Library::folder_of(LectureId lecture) const {
@@ -242,12 +160,31 @@ std::shared_ptr<Recording> Library::find(LectureId lecture) const {
   return recordings_.contains(lecture) ? recordings_.at(lecture) : nullptr;
 }
 
-std::vector<std::shared_ptr<Recording>> Library::all() const {
+RecordingNote Library::note_of(LectureId lecture) const {
+  const std::shared_ptr<Recording> recording = find(lecture);
+  return recording ? recording->note() : RecordingNote{};
+}
+
+Library::Recordings Library::all(LectureId after, std::size_t most) const {
   const std::scoped_lock lock(mutex_);
-  std::vector<std::shared_ptr<Recording>> all;
-  all.reserve(recordings_.size());
-  for (const auto& [id, recording] : recordings_) all.push_back(recording);
+  Recordings all;
+  for (auto each = recordings_.upper_bound(after); each != recordings_.end() && all.size() < most; ++each)
+    all.push_back(each->second);
   return all;
+}
+
+Library::Recordings Library::next_in_turn(LectureId& cursor, std::size_t most) const {
+  Recordings next = all(cursor, most);
+  cursor = next.size() < most ? LectureId{} : next.back()->note().lecture;
+  return next;
+}
+
+Library::Recordings Library::lively() const {
+  Recordings lively;
+  for (const LectureId lecture : commons_->lively.get()) {
+    if (std::shared_ptr<Recording> recording = find(lecture)) lively.push_back(std::move(recording));
+  }
+  return lively;
 }
 
 std::vector<RecordingNote> Library::notes_of(const std::string& stream) const {
@@ -260,28 +197,41 @@ std::vector<RecordingNote> Library::notes_of(const std::string& stream) const {
   return notes;
 }
 
+std::shared_ptr<Recording> Library::open(const RecordingNote& other) {
+  if (std::shared_ptr<Recording> known = find(other.lecture)) return known;
+  const RecordingNote note{.lecture = other.lecture, .stream = other.stream, .life = other.life};
+  auto made = std::make_shared<Recording>(folder_of(other.lecture), note, false, commons_);
+  const std::scoped_lock lock(mutex_);
+  return recordings_.try_emplace(other.lecture, std::move(made)).first->second;
+}
+
 std::shared_ptr<Recording> Library::adopt(const RecordingNote& other) {
-  std::unique_lock lock(mutex_);
-  std::shared_ptr<Recording>& place = recordings_[other.lecture];
-  if (!place) {
-    const RecordingNote note{.lecture = other.lecture, .stream = other.stream};
-    place = std::make_shared<Recording>(folder_of(other.lecture), note, false);
-  }
-  std::shared_ptr<Recording> recording = place;
-  lock.unlock();
+  std::shared_ptr<Recording> recording = open(other);
   recording->learn(other);
   return recording;
 }
 
+void Library::forget(LectureId lecture) {
+  const fs::path folder = folder_of(lecture);
+  std::error_code absent;
+  // A backup may have been put there.
+  if (std::distance(fs::directory_iterator(folder, absent), {}) > 1) return;
+  fs::remove(folder / kNoteFile);
+  fs::remove(folder);
+  const std::scoped_lock lock(mutex_);
+  recordings_.erase(lecture);
+}
+
 void Library::grow_older(Duration by) {
-  for (const std::shared_ptr<Recording>& recording : all()) recording->grow_older(by);
-  unstored_ += by;
-  if (unstored_ < kAgesPeriod) return;
-  unstored_ = {};
+  commons_->uptime = commons_->uptime.load() + by;
+  until_ages_are_stored_ -= by;
+  if (until_ages_are_stored_ > 0s) return;
+  const Recordings recordings = all();
+  until_ages_are_stored_ = kAgesPeriod + (kAgesPeriodForEach * std::ssize(recordings));
   std::string text;
-  for (const std::shared_ptr<Recording>& recording : all()) {
+  for (const std::shared_ptr<Recording>& recording : recordings) {
     const RecordingNote note = recording->note();
-    text += format_lecture_id(note.lecture) + ' ' + std::to_string(note.age / 1s) + '\n';
+    text += name_in_ages(note) + ' ' + std::to_string(note.age / 1s) + '\n';
   }
   replace_file(folder_ / kAgesFile, Bytes(text.begin(), text.end()));
 }

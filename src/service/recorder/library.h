@@ -1,84 +1,53 @@
 #pragma once
 
-#include <atomic>
-#include <memory>
-#include <mutex>
-
-#include "media/archive/archive_writer.h"
-#include "service/recorder/inventory.h"
-#include "service/recording_note/recording_note.h"
-#include "service/server/snapshot.h"
+#include "service/recorder/recording.h"
 
 namespace holdfast::inline service {
-
-// One lecture's folder. Thread-safe. All but note(), repairs() and the paths wait for the disk, and throw
-// std::runtime_error if that fails.
-class Recording {
- public:
-  Recording(std::filesystem::path folder, const RecordingNote& note, bool is_stored);
-
-  [[nodiscard]] RecordingNote note() const { return published_.get(); }
-  // Rises whenever a hole is filled, which a copy that was begun before then still has.
-  [[nodiscard]] std::uint32_t repairs() const { return repairs_; }
-  [[nodiscard]] const std::filesystem::path& folder() const { return folder_; }
-  [[nodiscard]] std::filesystem::path copy_folder(std::uint32_t number) const;
-
-  // Takes over who records it, its title, its end and its age.
-  void learn(const RecordingNote& other);
-  // Only once it has ended.
-  void grow_older(Duration by);
-  // Brings the note up to date with the archive.
-  void review();
-  void serve_copy(std::uint32_t number, RecordingNote::Copy state, std::uint32_t repairs_at_start);
-  // Only the note stays, so that no other recorder gives it back.
-  void erase(bool has_expired = false);
-  // Makes an empty recording of one that has expired.
-  void revive();
-
-  // As Inventory's.
-  std::string summary();
-  std::vector<std::string> requests(std::string_view summary);
-  Bytes answer(std::string_view request);
-  // Appends an answer's entries, and gives their number.
-  std::size_t fill(ByteView answer);
-
- private:
-  Inventory& inventory();
-  void publish();
-
-  const std::filesystem::path folder_;
-  Snapshot<RecordingNote> published_;
-  std::atomic<std::uint32_t> repairs_ = 0;
-  std::mutex mutex_;
-  RecordingNote note_;
-  RecordingNote stored_;
-  std::optional<Inventory> inventory_;  // only while it is in use
-  std::optional<ArchiveWriter> filler_;
-  Instant used_at_;
-  std::size_t filled_in_ = 0;  // since the last repair
-};
 
 // All the recordings in a recorder's folder. Thread-safe.
 class Library {
  public:
+  using Recordings = std::vector<std::shared_ptr<Recording>>;
+
   // Throws if the folder cannot be made, or another recorder has it.
   explicit Library(std::filesystem::path folder);
 
   [[nodiscard]] const std::filesystem::path& folder() const { return folder_; }
   [[nodiscard]] std::filesystem::path folder_of(LectureId lecture) const;
+  // A sentence, if it found a recording's folder that it cannot read.
+  [[nodiscard]] const std::string& fault() const { return fault_; }
   // Null if it has none. Those that are deleted count too.
   [[nodiscard]] std::shared_ptr<Recording> find(LectureId lecture) const;
-  [[nodiscard]] std::vector<std::shared_ptr<Recording>> all() const;
+  // An empty one if it has none.
+  [[nodiscard]] RecordingNote note_of(LectureId lecture) const;
+  // By id. There may be millions.
+  [[nodiscard]] Recordings all(LectureId after = {}, std::size_t most = SIZE_MAX) const;
+  // The next few of an endless round, which `cursor` remembers.
+  [[nodiscard]] Recordings next_in_turn(LectureId& cursor, std::size_t most) const;
+  // As LivelySet's.
+  [[nodiscard]] Recordings lively() const;
+  [[nodiscard]] std::uint64_t losses() const { return commons_->losses; }
   [[nodiscard]] std::vector<RecordingNote> notes_of(const std::string& stream) const;
+  // Makes it if need be, but nothing on the disk.
+  std::shared_ptr<Recording> open(const RecordingNote& other);
   // Makes it if need be, and has it learn from `other`.
   std::shared_ptr<Recording> adopt(const RecordingNote& other);
-  // For one thread alone. All the ages are stored in one file each minute, and it throws if that fails.
+  // Removes the note of one that has expired.
+  void forget(LectureId lecture);
+  // For one thread alone. All the ages are stored in one file now and then, and it throws if that fails.
   void grow_older(Duration by);
 
  private:
+  void read_folders();
+  // Adds to `marks` what the ledger is to say of it from now on.
+  void read_folder(const std::filesystem::path& folder, const std::optional<Ledger::Marks>& ledger,
+                   std::map<std::string, std::int32_t>& ages, Ledger::Marks& marks);
+
   const std::filesystem::path folder_;
   Descriptor lock_;
-  Duration unstored_{};
+  const std::shared_ptr<LibraryCommons> commons_ = std::make_shared<LibraryCommons>(folder_);
+  std::string fault_;
+  Duration until_ages_are_stored_ = 1min;
   mutable std::mutex mutex_;
   std::map<LectureId, std::shared_ptr<Recording>> recordings_;
 };

@@ -8,6 +8,8 @@
 #include "service/admin/answers.h"
 #include "service/admin/guard.h"
 #include "service/admin/metric_sheet.h"
+#include "service/recorder/archive_routes.h"
+#include "service/recorder/scrubber.h"
 #include "service/recorder/twins.h"
 #include "service/server/log.h"
 #include "service/server/own_address.h"
@@ -23,15 +25,18 @@ constexpr Duration kCallerMemory = 30s;
 constexpr Duration kLastWrite = 3s;
 constexpr Duration kTidyPeriod = 500ms;
 constexpr Duration kTwinPeriod = 2s;
+constexpr Duration kScrubPeriod = 1s;
+// An answer of control may be so old, and a change may take so long to reach its bulletin.
+constexpr Duration kControlLag = 250ms;
 constexpr Duration kCertificatePeriod = 1min;
 constexpr int kMostErrands = 64;
 constexpr std::size_t kMostStudentConnections = 8192;
 
-HttpsIdentity load_identity(const RecorderSettings& settings) {
-  if (settings.certificate.empty()) return nullptr;
+std::optional<Certificate> certificate_of(const RecorderSettings& settings) {
+  if (settings.certificate.empty()) return std::nullopt;
   const auto certificate = load_certificate(settings.certificate, settings.private_key);
   if (!certificate) throw std::runtime_error("recorder.certificate: " + certificate.error());
-  return make_https_identity(*certificate);
+  return *certificate;
 }
 
 HttpResponse once_ready(const std::shared_future<HttpResponse>& response) {
@@ -47,7 +52,7 @@ RecorderServer::Tape::Tape(RecordingNote its_note, std::uint32_t recorder, Serve
       port(fleet, note.lecture),
       spool(library.folder_of(note.lecture), note.lecture),
       tap(note.stream, recorder, draw_seed(), port, [this](ArchiveEntry entry) {
-        entry.received = std::chrono::floor<Duration>(std::chrono::system_clock::now());
+        has_entries = true;
         if (!spool.add(std::move(entry))) ++dropped;
       }) {}
 
@@ -73,22 +78,21 @@ RecorderServer::RecorderServer(const RecorderSettings& settings, ServerClock& cl
     control_.emplace(basics_.loop(), settings.server, offer_.id, [this] { follow_bulletin(); });
     follow_bulletin();
   } else {
-    keeper_.emplace(
-        basics_.loop(), settings.server, format_host_id(offer_.id), fleet_,
-        LectureKeeper::Hooks{
-            [this](const Address& to, ByteView message) { send_in_session(*keeper_, to, {}, message); },
-            [] { return std::vector<Address>(); }, [this] { follow_own_fleet(monotonic_now()); }});
-    // A fleet that has lost all its state would otherwise give a new class the id of an old recording.
-    LecturePlan next{.stream = settings.server.stream};
-    for (const RecordingNote& note : library_->notes_of(next.stream)) {
-      if (note.has_ended) next.id = next_lecture(note.lecture);
-    }
-    basics_.loop().post([this, next] { keeper_->adopt(next); });
+    keeper_.emplace(basics_.loop(), settings.server, format_host_id(offer_.id), fleet_,
+                    LectureKeeper::Hooks{[this](const Address& to, ByteView message) {
+                                           send_in_session(*keeper_, to, {}, message);
+                                         },
+                                         [] { return std::vector<Address>(); },
+                                         [this] {
+                                           follow_own_fleet(monotonic_now());
+                                           publish_news();
+                                         }});
   }
+  const std::optional<Certificate> certificate = certificate_of(settings);
   students_.emplace(
       HttpServerConfig{.listen = bindable(resolve_setting("recorder.listen", settings.listen)),
                        .handler = [this](const HttpRequest& request) { return answer_student(request); },
-                       .identity = load_identity(settings),
+                       .identity = certificate ? serve(*certificate) : nullptr,
                        .max_connections = kMostStudentConnections});
   students_->limit_downloads(settings.egress_mbps);
   ServerSettings own = settings.server;
@@ -111,7 +115,14 @@ void RecorderServer::start_side_threads(const std::filesystem::path& program, Re
   });
   const auto twins = std::make_shared<Twins>(library_, settings_);
   side_threads_.emplace_back(basics_.loop(), kTwinPeriod, [this, twins, news = news_](bool /*is_asked*/) {
-    return [this, filled = twins->visit_all([&] { return news->get(); })] { filled_ += filled; };
+    return [this, report = twins->visit_all([&] { return news->get(); })] {
+      filled_ += report.filled;
+      lone_recordings_ = report.lone_recordings;
+    };
+  });
+  const auto scrubber = std::make_shared<Scrubber>(library_, LectureId{draw_seed()});
+  side_threads_.emplace_back(basics_.loop(), kScrubPeriod, [this, scrubber](bool /*is_asked*/) {
+    return [this, fault = scrubber->step(monotonic_now())] { reading_fault_ = fault; };
   });
   side_threads_.emplace_back(basics_.loop(), kCertificatePeriod,
                              [this, settings = settings_, library = library_,
@@ -120,8 +131,8 @@ void RecorderServer::start_side_threads(const std::filesystem::path& program, Re
                                  if (is_asked) settings = load();
                                  return [this, is_asked, access = settings.access,
                                          desk = std::make_shared<ReplayDesk>(settings, *library),
-                                         identity = load_identity(settings)] {
-                                   if (identity) students_->set_identity(identity);
+                                         certificate = certificate_of(settings)] {
+                                   if (certificate) students_->set_identity(serve(*certificate));
                                    if (!is_asked) return;
                                    desk_.publish(desk);
                                    revocations_.take(access);
@@ -133,11 +144,24 @@ void RecorderServer::start_side_threads(const std::filesystem::path& program, Re
                              });
 }
 
+HttpsIdentity RecorderServer::serve(const Certificate& certificate) {
+  certificate_starts_ = reported_time(certificate.starts);
+  certificate_expires_ = reported_time(certificate.expires);
+  return make_https_identity(certificate);
+}
+
+Timekeeper& RecorderServer::times_of(LectureId lecture) {
+  if (!times_.contains(lecture))
+    times_.try_emplace(lecture, monotonic_now(), archive_wall_now(), library_->note_of(lecture));
+  return times_.at(lecture);
+}
+
 RecorderServer::Tape& RecorderServer::tape_of(const RecordingNote& note) {
   const auto [place, is_new] = tapes_.try_emplace(note.lecture, note, offer_.id.number, fleet_, *library_);
   if (is_new) log_event(LogLevel::kInfo, "recording opened", {{"lecture", format_lecture_id(note.lecture)}});
   Tape& tape = place->second;
   tape.note = note;
+  tape.tap.set_times(times_of(note.lecture));
   tape.closes_at = kNever;
   tape.due_at = kLongAgo;
   return tape;
@@ -146,6 +170,12 @@ RecorderServer::Tape& RecorderServer::tape_of(const RecordingNote& note) {
 void RecorderServer::follow_bulletin() {
   const Bulletin& bulletin = control_->bulletin();
   revocations_.take(bulletin);
+  for (const auto& [id, pauses] : bulletin.pauses) times_of(id);
+  for (const auto& [id, lecture] : bulletin.lectures) {
+    if (std::ranges::count(lecture.recorders, offer_.id.number) > 0) times_of(id);
+  }
+  for (auto& [id, times] : times_)
+    times.follow(monotonic_now(), archive_wall_now(), current_at_, bulletin, id);
   for (auto& [id, tape] : tapes_) {
     // Of a lecture that goes on, it keeps nothing more once it has been told not to.
     tape.closes_at =
@@ -174,8 +204,25 @@ void RecorderServer::follow_bulletin() {
   publish_news();
 }
 
+// A fleet that has lost its state, or a folder from another, must not give a new class an old recording's id.
+// A lecture that has begun is ended only if its own id is taken.
+void RecorderServer::skip_taken_ids() {
+  const LectureId current = keeper_->plan().id;
+  const bool is_new = std::exchange(checked_lecture_, current) != current;
+  LecturePlan next{.id = current, .stream = settings_.server.stream};
+  if (is_new && !callers_.empty() && keeper_->plan().phase == LecturePhase::kAwaited) {
+    next = keeper_->plan();
+    for (const RecordingNote& note : library_->notes_of(next.stream)) {
+      if (note.has_ended) next.id = std::max(next.id, next_lecture(note.lecture));
+    }
+  }
+  while (is_new && library_->note_of(next.id).has_ended) next.id = next_lecture(next.id);
+  if (next.id != current) keeper_->adopt(next);
+}
+
 // The relays keep telling it of their lecture, and so of where they are.
 void RecorderServer::follow_own_fleet(Instant now) {
+  skip_taken_ids();
   std::erase_if(callers_, [now](const auto& each) { return now - each.second > kCallerMemory; });
   for (auto& [id, tape] : tapes_) tape.closes_at = std::min(tape.closes_at, now + kLinger);
   RecordingNote note{keeper_->plan().id, settings_.server.stream};
@@ -200,12 +247,17 @@ void RecorderServer::on_datagram(const Address& from, ByteView datagram) {
 
 void RecorderServer::publish_news() {
   RecorderNews news;
-  for (const auto& [id, tape] : tapes_) news.taped.push_back(tape.note);
+  for (const auto& [id, tape] : tapes_) {
+    news.taped.push_back(tape.note);
+    news.taped.back().live_until = std::chrono::floor<std::chrono::seconds>(tape.tap.live_until());
+  }
+  news.times = times_;
   if (control_) {
     news.has_ended = [bulletin = control_->share()](LectureId id) { return bulletin->has_ended(id); };
     for (const auto& [id, host] : control_->bulletin().hosts) {
-      if (id.kind == HostKind::kRecorder)
-        news.others.push_back({id.number, format_address(host.offer.address)});
+      if (id.kind != HostKind::kRecorder) continue;
+      if (host.is_retired) news.retired.insert(id.number);
+      news.others.push_back({id.number, format_address(host.offer.address)});
     }
   } else {
     news.has_ended = [current = keeper_->plan().id](LectureId id) {
@@ -219,15 +271,45 @@ void RecorderServer::publish_news() {
   if (!knows_nobody && !revocations_.is_behind(monotonic_now())) revoked_.publish(revocations_.all());
 }
 
+void RecorderServer::keep_time(Instant now) {
+  if (control_) {
+    const Instant answered_at = now - control_->silence();
+    if (control_->is_current()) current_at_ = answered_at - kControlLag;
+  }
+  std::erase_if(times_, [this](const auto& each) {
+    return !tapes_.contains(each.first) && !(control_ && control_->bulletin().pauses.contains(each.first));
+  });
+  for (auto& [id, tape] : tapes_) {
+    const RecordingNote stored = library_->note_of(id);
+    if (stored.is_deleted) tape.spool.abandon();
+    Timekeeper& times = times_of(id);
+    times.learn(stored);
+    times.follow_wall(monotonic_now(), archive_wall_now(), tape.has_entries || stored.bytes > 0);
+    tape.tap.set_times(times);
+  }
+}
+
 void RecorderServer::keep_house(Instant now) {
   if (keeper_) follow_own_fleet(now);
   revocations_.keep_house(now, !control_ || control_->is_current());
   std::erase_if(tapes_, [now](const auto& each) {
     return now >= each.second.closes_at && each.second.spool.is_empty();
   });
-  HostReport report{.offer = offer_, .fault = shelves_.fault};
+  keep_time(now);
+  HostReport report{.offer = offer_,
+                    .fault = shelves_.fault.empty() ? reading_fault_ : shelves_.fault,
+                    .lone_recordings = lone_recordings_,
+                    .certificate_starts = certificate_starts_,
+                    .certificate_expires = certificate_expires_};
+  std::size_t unfed = 0;
   for (auto& [id, tape] : tapes_) {
     if (tape.tap.feeders() > 0) report.carried.push_back(id);
+    if (tape.closes_at == kNever) {
+      const Instant written_at = tape.spool.frame_written_at();
+      if (now >= written_at + kUnwrittenAfter) report.unwritten.push_back(id);
+      if (tape.tap.feeders() == 0 || now - kUnwrittenAfter >= std::max(written_at, tape.tap.live_since()))
+        ++unfed;
+    }
     std::string fault = tape.spool.fault();
     tape.has_hole = tape.has_hole || tape.dropped > 0;
     dropped_ += std::exchange(tape.dropped, 0);
@@ -241,19 +323,18 @@ void RecorderServer::keep_house(Instant now) {
     log_event(fault_.empty() ? LogLevel::kInfo : LogLevel::kError,
               fault_.empty() ? "recorder well" : "recorder failing", {{"cause", fault_}});
   }
-  const auto unfed = std::ranges::count_if(tapes_, [](const auto& each) {
-    return each.second.closes_at == kNever && each.second.tap.feeders() == 0;
-  });
   const auto figure = [](const char* name, const char* help, auto value) {
     return Figure{name, help, static_cast<double>(value)};
   };
   figures_.publish(
       {figure("recorder_lectures", "Lectures that relays feed it", report.carried.size()),
-       figure("recorder_unfed_lectures", "Lectures that it should record, and no relay feeds it", unfed),
+       figure("recorder_unfed_lectures", "Lectures that it should record, and is not fed or does not write",
+              unfed),
        figure("recorder_failing", "1 if its disk is full, slow or failing, or a copy cannot be made",
               !fault_.empty()),
        figure("recorder_free_bytes", "What is left on its disk", shelves_.free_bytes),
        figure("recorder_recordings", "Recordings that it keeps", shelves_.recordings),
+       figure("recorder_lone_recordings", "Those of them that no other recorder has whole", lone_recordings_),
        figure("recorder_dropped_entries_total", "Frames, packets and captions that its disk did not take",
               dropped_),
        figure("recorder_filled_entries_total", "Those that it got from another recorder", filled_),

@@ -39,12 +39,17 @@ class RecorderServer {
     Instant closes_at = kNever;
     std::uint64_t dropped = 0;
     bool has_hole = false;
+    bool has_entries = false;
   };
 
+  HttpsIdentity serve(const Certificate& certificate);
+  Timekeeper& times_of(LectureId lecture);
   Tape& tape_of(const RecordingNote& note);
   void follow_bulletin();
+  void skip_taken_ids();
   void follow_own_fleet(Instant now);
   void on_datagram(const Address& from, ByteView datagram);
+  void keep_time(Instant now);
   void keep_house(Instant now);
   void publish_news();
   void start_side_threads(const std::filesystem::path& program, Reload reload);
@@ -58,10 +63,17 @@ class RecorderServer {
   FleetSocket fleet_;
   RevocationKeeper revocations_{offer_.id, fleet_};
   std::map<LectureId, Tape> tapes_;
+  std::map<LectureId, Timekeeper> times_;
   std::optional<ControlLink> control_;
+  Instant current_at_ = kLongAgo;        // when control last had no newer bulletin
   std::optional<LectureKeeper> keeper_;  // with no campus
   std::map<Address, Instant> callers_;   // the same: when each relay was last heard
+  LectureId checked_lecture_{};          // the same: the last whose id it has found free
   Librarian::Report shelves_;
+  std::string reading_fault_;
+  std::uint32_t lone_recordings_ = 0;
+  sys_seconds certificate_starts_;
+  sys_seconds certificate_expires_;
   std::string fault_;
   std::uint64_t dropped_ = 0;
   std::uint64_t filled_ = 0;

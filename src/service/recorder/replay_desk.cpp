@@ -1,7 +1,6 @@
 #include "service/recorder/replay_desk.h"
 
 #include <fcntl.h>
-#include <sys/mman.h>
 #include <sys/stat.h>
 
 #include <nlohmann/json.hpp>
@@ -54,11 +53,36 @@ bool is_from_this_machine(const HttpRequest& request) {
   return host && is_loopback(*host) && (request.header("origin").empty() || (origin && is_loopback(*origin)));
 }
 
-// It is mapped, so that a thousand slow downloads cost no memory. Its maker only ever renames over it.
-HttpResponse respond_with(const std::filesystem::path& path, const char* type, const HttpRequest& request) {
-  const Descriptor opened(::open(path.c_str(), O_RDONLY | O_CLOEXEC));
+// It is read in pieces, so that a thousand slow downloads cost little memory, and a bad sector fails only its
+// own.
+class Download {
+ public:
+  Download(int file, std::function<void()> on_failure) : file_(file), on_failure_(std::move(on_failure)) {}
+
+  std::string_view read() {
+    const auto got = ::read(file_.get(), piece_.data(), piece_.size());
+    if (got > 0) return {piece_.data(), static_cast<std::size_t>(got)};
+    on_failure_();
+    return {};
+  }
+
+ private:
+  Descriptor file_;
+  std::function<void()> on_failure_;
+  std::array<char, 32 << 10> piece_{};
+};
+
+// The file's maker only ever renames over it.
+HttpResponse respond_with(const std::filesystem::path& path, const char* type, const HttpRequest& request,
+                          const std::function<void()>& on_failure) {
+  const int file = ::open(path.c_str(), O_RDONLY | O_CLOEXEC);
+  if (file < 0) {
+    if (errno == EIO) on_failure();
+    return not_found();
+  }
+  const auto download = std::make_shared<Download>(file, on_failure);
   struct stat status{};
-  if (::fstat(opened.get(), &status) != 0) return not_found();
+  check_system(::fstat(file, &status), path);
   const auto size = static_cast<std::size_t>(status.st_size);
   const std::string tag = '"' + std::to_string(size) + '-' + std::to_string(status.st_mtim.tv_nsec) + '"';
   const bool is_fixed =
@@ -69,10 +93,8 @@ HttpResponse respond_with(const std::filesystem::path& path, const char* type, c
       .headers = {{"Cache-Control", is_fixed ? "private, max-age=3600" : "private, no-cache"},
                   {"ETag", tag}}};
   if (response.status == 304 || size == 0) return response;
-  void* bytes = ::mmap(nullptr, size, PROT_READ, MAP_PRIVATE, opened.get(), 0);
-  check_system(bytes == MAP_FAILED ? -1 : 0, path);
-  response.file_owner = std::shared_ptr<void>(bytes, [size](void* mapped) { ::munmap(mapped, size); });
-  response.file = {static_cast<const char*>(bytes), size};
+  response.rest_size = size;
+  response.read_rest = [download] { return download->read(); };
   return response;
 }
 
@@ -172,7 +194,8 @@ HttpResponse ReplayDesk::file(sys_seconds now, const Revocations& revoked, const
   const auto* type = std::ranges::find(kTypes, extension, &decltype(kTypes)::value_type::first);
   if (note.is_deleted || type == kTypes.end() || name.find('\0') != std::string::npos) return not_found();
   const auto number = static_cast<std::uint32_t>(std::strtoul(copy.c_str(), nullptr, 10));
-  return respond_with(recording->copy_folder(number) / name, type->second, request);
+  return respond_with(recording->copy_folder(number) / name, type->second, request,
+                      [recording, number] { recording->doubt_copy(number); });
 }
 
 }  // namespace holdfast::inline service

@@ -1,5 +1,6 @@
 #include "service/recorder/spool.h"
 
+#include <atomic>
 #include <condition_variable>
 #include <mutex>
 #include <thread>
@@ -31,12 +32,13 @@ struct Spool::Shared {
           changed.wait_for(lock, error.empty() ? kSyncPeriod : kRetryPeriod, [this] { return is_closed; });
       std::ranges::move(waiting, std::back_inserter(batch));
       waiting.clear();
+      if (is_abandoned) break;
       busy_since = monotonic_now();
       lock.unlock();
       std::string failure;
       std::span<const ArchiveEntry> rest = batch;
       try {
-        while (!rest.empty()) {
+        while (!rest.empty() && !is_abandoned) {
           if (!writer) writer.emplace(folder, lecture);
           const auto part = rest.first(std::min(rest.size(), kEntriesInAWrite));
           writer->write(part);
@@ -51,6 +53,8 @@ struct Spool::Shared {
       const auto written = batch.end() - std::ssize(rest);
       std::for_each(batch.begin(), written,
                     [this](const ArchiveEntry& entry) { bytes -= entry.body.size() + kBytesOfAnEntry; });
+      if (std::ranges::find(batch.begin(), written, EntryKind::kFrame, &ArchiveEntry::kind) != written)
+        frame_written_at = monotonic_now();
       batch.erase(batch.begin(), written);
       error = failure;
       busy_since = kNever;
@@ -65,6 +69,8 @@ struct Spool::Shared {
   std::size_t bytes = 0;  // of all that is not on the disk
   std::string error;
   Instant busy_since = kNever;
+  Instant frame_written_at = monotonic_now();
+  std::atomic<bool> is_abandoned = false;
   bool is_closed = false;
   bool is_done = false;
 };
@@ -81,6 +87,7 @@ Spool::~Spool() {
 
 bool Spool::add(ArchiveEntry entry) {
   const std::scoped_lock lock(shared_->mutex);
+  if (shared_->is_abandoned) return true;
   if (shared_->bytes > kMostWaitingBytes) return false;
   shared_->bytes += entry.body.size() + kBytesOfAnEntry;
   shared_->waiting.push_back(std::move(entry));
@@ -95,7 +102,17 @@ std::string Spool::fault() const {
 
 bool Spool::is_empty() const {
   const std::scoped_lock lock(shared_->mutex);
-  return shared_->bytes == 0;
+  return shared_->bytes == 0 || shared_->is_done;
+}
+
+Instant Spool::frame_written_at() const {
+  const std::scoped_lock lock(shared_->mutex);
+  return shared_->frame_written_at;
+}
+
+void Spool::abandon() {
+  shared_->is_abandoned = true;
+  close(monotonic_now());
 }
 
 void Spool::close(Instant deadline) {

@@ -22,6 +22,10 @@ class Spool {
   // A sentence, if what it is given does not reach the disk in time.
   [[nodiscard]] std::string fault() const;
   [[nodiscard]] bool is_empty() const;
+  // When a frame last reached the disk, or else when this was made.
+  [[nodiscard]] Instant frame_written_at() const;
+  // Drops all that waits, and all that it is given from now on. It is empty once its thread writes no more.
+  void abandon();
   void close(Instant deadline);
 
  private:

@@ -10,6 +10,7 @@ namespace {
 // When a leader dies, its last frame may have reached only one relay.
 constexpr std::size_t kFeeds = 3;
 constexpr std::size_t kMarksKept = 4096;
+constexpr Duration kBeaconAwaited = 1s;
 
 std::uint64_t mark_of(const wire::FrameTag& tag) {
   constexpr std::uint64_t kSpread = 0x9e3779b97f4a7c15;
@@ -51,31 +52,78 @@ void Tap::on_message(Instant now, const Address& from, ByteView datagram) {
     wire::dispatch<wire::Dismissal>(message,
                                     [&](wire::Dismissal dismissal) { is_over = !dismissal.handover; });
     if (is_over) feeds_.erase(Address(each.first));
-    return;
+    return give_dated(now);
   }
 }
 
 void Tap::on_beacon(Instant now, Feed& feed, const wire::Beacon& beacon) {
   const wire::StreamStatus& status = beacon.stream_status;
   if (!feed.link.on_beacon(now, beacon) || status.run.epoch == Epoch{}) return;
-  if (status.run.epoch != epoch_ && (!beacon.place.starved || epoch_ == Epoch{})) {
-    epoch_ = status.run.epoch;
-    clock_ = {};
-  }
-  if (status.run.epoch == epoch_) clock_.observe(now, status.source_now);
+  if (!beacon.place.starved || epoch_ == Epoch{}) epoch_ = status.run.epoch;
+  if (status.source_now != SourceTime{})
+    clocks_[wire::epoch_tag(status.run.epoch)].observe(now, status.source_now);
+  if (beacon.place.starved) return;
+  const bool is_live = status.source == SourceState::kLive;
+  live_since_ = is_live ? std::min(live_since_, now) : kNever;
+  if (is_live) live_until_ = times_.clock().at(now);
 }
 
 void Tap::on_piece(Instant now, Feed& feed, const wire::Piece& piece) {
   feed.link.discard(now, piece);
   if (frames_.has(mark_of(piece.frame))) return;
-  const std::optional<Frame> frame = assembler_.add(piece);
+  std::optional<Frame> frame = assembler_.add(piece);
   if (!frame) return;
   frames_.add(mark_of(piece.frame));
-  lines_[frame->header().epoch].add(now, *frame);
-  sink_({.kind = EntryKind::kFrame,
-         .epoch = piece.frame.epoch,
-         .captured = frame->header().captured,
-         .body = Bytes(frame->sealed().begin(), frame->sealed().end())});
+  undated_.push_back({now,
+                      {.kind = EntryKind::kFrame,
+                       .epoch = piece.frame.epoch,
+                       .captured = frame->header().captured,
+                       .body = Bytes(frame->sealed().begin(), frame->sealed().end())},
+                      std::move(frame)});
+}
+
+void Tap::set_times(const Timekeeper& times) {
+  // What it gave before it heard of a pause is blanked.
+  if (times.pauses() != times_.pauses()) mend();
+  times_ = times;
+}
+
+void Tap::give_dated(Instant now) {
+  for (Undated& each : std::exchange(undated_, {})) {
+    ArchiveEntry& entry = each.entry;
+    const auto clock = clocks_.find(entry.epoch);
+    Instant captured_at = each.came_at;
+    if (clock != clocks_.end()) {
+      captured_at = std::min(captured_at, now - (clock->second.at(now) - entry.captured));
+    } else if (now < each.came_at + kBeaconAwaited) {
+      undated_.push_back(std::move(each));
+      continue;
+    } else if (!times_.pauses().empty()) {
+      continue;
+    }
+    entry.received = times_.clock().at(captured_at);
+    if (!each.frame) {
+      if (!is_off_the_record(times_.pauses(), entry.received)) sink_(std::move(entry));
+    } else if (const FrameHeader& header = each.frame->header(); admits(header, entry.received)) {
+      lines_[header.epoch].add(now, *each.frame);
+      sink_(std::move(entry));
+    } else {
+      lines_[header.epoch].pass_over(header);
+    }
+  }
+}
+
+// A frame that is coded as a change of a picture from a pause would give that picture away.
+bool Tap::admits(const FrameHeader& header, ArchiveWallTime date) {
+  if (is_off_the_record(times_.pauses(), date)) return false;
+  ArchiveWallTime resumed;
+  for (const auto& [revision, pause] : times_.pauses()) {
+    if (pause.until <= date) resumed = std::max(resumed, pause.until);
+  }
+  if (resumed == ArchiveWallTime{}) return true;
+  std::uint32_t& first = resumed_at_.try_emplace({header.epoch, resumed}, UINT32_MAX).first->second;
+  first = std::min(first, capture_of(header.id));
+  return is_key(header.kind) || capture_of(header.reference) >= first;
 }
 
 void Tap::on_sound(Instant now, Feed& feed, const wire::Sound& sound) {
@@ -84,7 +132,7 @@ void Tap::on_sound(Instant now, Feed& feed, const wire::Sound& sound) {
   for (const wire::Sound::Packet& packet : sound.packets) {
     ArchiveEntry entry{
         .kind = EntryKind::kSound, .epoch = sound.epoch, .captured = packet.captured, .body = packet.opus};
-    if (sounds_.add(entry.identity())) sink_(std::move(entry));
+    if (sounds_.add(entry.identity())) undated_.push_back({now, std::move(entry)});
   }
 }
 
@@ -99,12 +147,18 @@ void Tap::on_captions(Instant now, const Address& from, ByteView message) {
 }
 
 void Tap::give_captions(Instant now) {
-  while (epoch_ != Epoch{} && captions_given_ < captions_.transcript().size()) {
+  const std::uint32_t epoch = wire::epoch_tag(epoch_);
+  while (clocks_.contains(epoch) && captions_given_ < captions_.transcript().size()) {
     const wire::CaptionLine line = captions_.transcript().line(now, captions_given_++);
-    const std::uint32_t epoch = wire::epoch_tag(epoch_);
+    const SourceTime source_now = clocks_.at(epoch).at(now);
+    // A line that has waited in a socket is older than it says.
+    const Duration age = std::max(line.age, line.epoch == epoch ? source_now - line.posted : 0us);
+    const ArchiveWallTime date = times_.clock().at(now - age);
+    if (is_off_the_record(times_.pauses(), date)) continue;
     sink_({.kind = EntryKind::kCaption,
            .epoch = epoch,
-           .captured = line.epoch == epoch ? line.posted : std::max(clock_.at(now) - line.age, 0us),
+           .captured = line.epoch == epoch ? line.posted : std::max(source_now - age, 0us),
+           .received = date,
            .body = caption_body(line.id, line.text)});
   }
 }
@@ -138,7 +192,8 @@ void Tap::send_receipt(Instant now, Feed& feed) {
         std::max(status.source_now - (wire::SoundHeld::kSpan - 1) * kAudioPacketTime, 1us);
     progress.sound = {from, feed.sound.describe(from).bits};
   }
-  feed.link.poll(now, {.checkpoint = line.wants_checkpoint(now)}, progress);
+  const bool is_paused = is_off_the_record(times_.pauses(), times_.clock().at(now));
+  feed.link.poll(now, {.checkpoint = !is_paused && line.wants_checkpoint(now)}, progress);
 }
 
 Instant Tap::poll(Instant now) {
@@ -148,6 +203,7 @@ Instant Tap::poll(Instant now) {
     return true;
   });
   if (feeds_.size() < std::min(kFeeds, relays_.size())) dial(now);
+  give_dated(now);
   give_captions(now);
   Instant due = kNever;
   for (auto& [relay, feed] : feeds_) {

@@ -8,6 +8,7 @@
 #include "core/fleet/parent_link.h"
 #include "media/archive/entry.h"
 #include "service/recorder/continuity.h"
+#include "service/recorder/timekeeper.h"
 
 namespace holdfast::inline service {
 
@@ -22,6 +23,8 @@ class Tap {
 
   // The fleet ports of those that may carry the lecture, the likeliest first.
   void set_relays(std::vector<Address> relays) { relays_ = std::move(relays); }
+  // It dates each entry by its capture on that clock, and gives none that is from a pause.
+  void set_times(const Timekeeper& times);
   void on_message(Instant now, const Address& from, ByteView datagram);
   // Returns when to call it again if no message comes first.
   Instant poll(Instant now);
@@ -30,6 +33,9 @@ class Tap {
 
   // The relays that feed it.
   [[nodiscard]] std::size_t feeders() const;
+  // Of the source: since when it has been live, or else never, and the date at which it last was.
+  [[nodiscard]] Instant live_since() const { return live_since_; }
+  [[nodiscard]] ArchiveWallTime live_until() const { return live_until_; }
 
  private:
   struct Feed {
@@ -44,6 +50,13 @@ class Tap {
     FrameId settled{};
     std::uint32_t sound_epoch = 0;
     SoundTrack sound;
+  };
+
+  // A frame or a packet of sound, which waits for a beacon to tell its epoch's time.
+  struct Undated {
+    Instant came_at;
+    ArchiveEntry entry;
+    std::optional<Frame> frame;
   };
 
   // The last few thousand.
@@ -62,6 +75,8 @@ class Tap {
   void on_piece(Instant now, Feed& feed, const wire::Piece& piece);
   void on_sound(Instant now, Feed& feed, const wire::Sound& sound);
   void on_captions(Instant now, const Address& from, ByteView message);
+  void give_dated(Instant now);
+  bool admits(const FrameHeader& header, ArchiveWallTime date);
   void give_captions(Instant now);
   void send_receipt(Instant now, Feed& feed);
 
@@ -75,8 +90,14 @@ class Tap {
   Seen frames_;
   Seen sounds_;
   std::map<Epoch, Continuity> lines_;
-  Epoch epoch_{};  // that was live last
-  SourceClock clock_;
+  Epoch epoch_{};                                // that was live last
+  std::map<std::uint32_t, SourceClock> clocks_;  // of each epoch
+  Timekeeper times_;
+  Instant live_since_ = kNever;
+  ArchiveWallTime live_until_;
+  std::vector<Undated> undated_;
+  // By epoch and a pause's end, the first capture that it has seen from after that.
+  std::map<std::pair<Epoch, ArchiveWallTime>, std::uint32_t> resumed_at_;
   CaptionExchange captions_;
   std::uint32_t captions_given_ = 0;
 };

@@ -4,53 +4,30 @@
 
 #include "core/wire/lecture_id.h"
 #include "service/access/secrets.h"
-#include "service/admin/answers.h"
 #include "service/server/log.h"
-#include "transport/net/clock.h"
 
 namespace holdfast::inline service {
 namespace {
 
 constexpr Duration kSweepPeriod = 10min;
-constexpr double kRecentDays = 1.0 / 24;
-constexpr const char* kBinary = "application/octet-stream";
+constexpr Duration kSweepingInAVisit = 2s;
+constexpr Duration kOldAfter = 10min;
 
-HttpResponse list(const Library& library, const HttpRequest& request) {
-  const auto asker = static_cast<std::uint32_t>(std::strtoul(request.query("for").c_str(), nullptr, 10));
-  const double days = request.query("recent").empty() ? 0 : kRecentDays;
-  std::vector<RecordingNote> notes;
-  for (const std::shared_ptr<Recording>& recording : library.all()) {
-    RecordingNote note = recording->note();
-    if ((asker == 0 || note.is_deleted || note.recorders.contains(asker)) && !note.is_older_than(days))
-      notes.push_back(std::move(note));
+std::string_view host_in(std::string_view address) {
+  return address.substr(0, address.rfind(':'));
+}
+
+void take_note(Holdings& holdings, const RecordingNote& note, bool is_lively) {
+  if (!note.has_ended || note.is_deleted) {
+    holdings.ended.erase(note.lecture);
+    return;
   }
-  return answer(kJson, write_notes(notes));
+  const Holdings::Held held{note.digest, note.bytes, note.is_damaged() ? 0s : note.until - note.from};
+  if (std::exchange(holdings.ended[note.lecture], held) != held && is_lively && note.age > kOldAfter)
+    holdings.gained_at = monotonic_now();
 }
 
 }  // namespace
-
-HttpResponse answer_for_archives(Library& library, const std::string& fleet_secret, const RecorderNews& news,
-                                 const HttpRequest& request) {
-  // The admin token only reads figures, since every scraper holds it.
-  if (!same_secret(request.header("x-holdfast-command"), archive_proof(fleet_secret)))
-    return answer(403, "This needs the recorder's fleet.secret.");
-  if (request.path() == "/archives") return list(library, request);
-  const LectureId id{parse_hex_id(request.query("lecture")).value_or(0)};
-  const std::shared_ptr<Recording> recording = library.find(id);
-  if (!recording) return answer(404, "It has no recording of that lecture.");
-  if (request.path() == "/archives/summary") return answer(kBinary, recording->summary());
-  if (request.path() == "/archives/entries") {
-    const Bytes entries = recording->answer(request.body);
-    return answer(kBinary, std::string(entries.begin(), entries.end()));
-  }
-  if (request.path() != "/archives/delete") return answer(404, "not found");
-  if (!recording->note().has_ended && !news.has_ended(id))
-    return answer(409, "That lecture is being recorded. End it first.");
-  log_event(LogLevel::kInfo, "recording deleted",
-            {{"lecture", format_lecture_id(id)}, {"cause", "an operator"}});
-  recording->erase();
-  return answer(200, "deleted");
-}
 
 std::string Twins::call(const Twin& twin, const std::string& path, std::string body) {
   auto reply =
@@ -59,13 +36,33 @@ std::string Twins::call(const Twin& twin, const std::string& path, std::string b
   return std::move(reply->body);
 }
 
-std::size_t Twins::visit_all(const std::function<RecorderNews()>& news) {
-  for (const ListedRecorder& other : news().others) {
+std::vector<RecordingNote> Twins::list(Twin& twin, const std::string& query) {
+  twin.holdings.answers = false;
+  std::vector<RecordingNote> notes =
+      read_notes(call(twin, "/archives?for=" + std::to_string(settings_.id.value()) + '&' + query));
+  twin.holdings.answers = true;
+  return notes;
+}
+
+Twins::Report Twins::visit_all(const std::function<RecorderNews()>& news) {
+  const RecorderNews known = news();
+  const std::uint64_t losses = library_->losses();
+  const bool has_lost = std::exchange(losses_, losses) != losses;
+  std::vector<const Holdings*> holdings;
+  for (const ListedRecorder& other : known.others) {
     if (!twins_.contains(other.address))
       twins_.emplace(other.address, Twin{AdminPort(other.address, settings_.server.admin_token)});
     Twin& twin = twins_.at(other.address);
+    twin.holdings.recorder = other.id;
+    twin.holdings.is_retired = known.retired.contains(other.id);
+    twin.holdings.shares_host = host_in(other.address) == host_in(settings_.address);
+    holdings.push_back(&twin.holdings);
+    // One that was away may be back with another disk.
+    if (!twin.holdings.answers) twin.swept_to.reset();
+    if (has_lost || !twin.holdings.answers) twin.sweep_at = kLongAgo;
     try {
       visit(twin, news);
+      twin.has_failed = false;
     } catch (const std::exception& error) {
       if (!std::exchange(twin.has_failed, true)) {
         log_event(LogLevel::kWarn, "archives not compared",
@@ -73,62 +70,105 @@ std::size_t Twins::visit_all(const std::function<RecorderNews()>& news) {
       }
     }
   }
-  return std::exchange(filled_, 0);
+  return {std::exchange(filled_, 0),
+          second_copies_.review(monotonic_now(), known.retired.contains(settings_.id.value()), holdings)};
 }
 
 void Twins::visit(Twin& twin, const std::function<RecorderNews()>& news) {
-  const bool sweeps = twin.has_failed || monotonic_now() - twin.swept_at > kSweepPeriod;
-  const std::size_t filled_before = filled_;
   std::exception_ptr failure;
-  const std::string path =
-      "/archives?for=" + std::to_string(settings_.id.value()) + (sweeps ? "" : "&recent=1");
-  for (const RecordingNote& theirs : read_notes(call(twin, path))) {
+  const auto take = [&](const RecordingNote& theirs, bool is_lively = false) {
+    take_note(twin.holdings, theirs, is_lively);
     try {
-      compare(twin, theirs, news().tapes(theirs.lecture));
+      // Only for one that has not ended here does it matter whether it is being taken.
+      const bool is_taped = !library_->note_of(theirs.lecture).has_ended && news().tapes(theirs.lecture);
+      compare(twin, theirs, is_taped);
     } catch (const std::runtime_error&) {
       failure = std::current_exception();  // one bad archive must not hold up the rest
+      twin.sweep_at = std::min(twin.sweep_at, monotonic_now() + kSweepingInAVisit);
     }
-  }
+  };
+  for (const RecordingNote& theirs :
+       read_pages([&](const std::string& query) { return list(twin, "recent=1&" + query); }))
+    take(theirs, /*is_lively=*/true);
+  sweep(twin, take);
   if (failure) std::rethrow_exception(failure);
-  twin.has_failed = false;
-  if (sweeps) twin.swept_at = filled_ == filled_before ? monotonic_now() : kLongAgo;
+}
+
+void Twins::sweep(Twin& twin, const std::function<void(const RecordingNote&)>& take) {
+  const Instant began = monotonic_now();
+  if (!twin.swept_to && began >= twin.sweep_at) {
+    twin.swept_to = LectureId{};
+    twin.sweep_at = began + kSweepPeriod;
+  }
+  auto& held = twin.holdings.ended;
+  while (twin.swept_to) {
+    const std::vector<RecordingNote> page = list(twin, page_query(*twin.swept_to));
+    const bool is_last = is_last_page(page, *twin.swept_to);
+    for (const RecordingNote& theirs : page) {
+      if (theirs.lecture <= *twin.swept_to) continue;
+      held.erase(held.upper_bound(*twin.swept_to), held.lower_bound(theirs.lecture));
+      twin.swept_to = theirs.lecture;
+      take(theirs);
+      if (monotonic_now() > began + kSweepingInAVisit) return;
+    }
+    if (!is_last) continue;
+    held.erase(held.upper_bound(*twin.swept_to), held.end());
+    twin.swept_to.reset();
+  }
+}
+
+// It keeps the note even of one that it never had, since the others may lose theirs.
+void Twins::follow_deletion(const RecordingNote& theirs) {
+  const RecordingNote own = library_->note_of(theirs.lecture);
+  if (theirs.life < own.life || (theirs.life == own.life && own.is_deleted && !own.has_expired)) return;
+  if (own.bytes > 0) {
+    log_event(LogLevel::kInfo, "recording deleted",
+              {{"lecture", format_lecture_id(theirs.lecture)}, {"cause", "another recorder has deleted it"}});
+  }
+  library_->open(theirs)->erase(theirs.life);
 }
 
 void Twins::compare(Twin& twin, RecordingNote theirs, bool is_taped) {
-  const std::string id = format_lecture_id(theirs.lecture);
-  std::shared_ptr<Recording> recording = library_->find(theirs.lecture);
-  const RecordingNote own = recording ? recording->note() : RecordingNote{};
-  // Only an operator's deletion spreads, and it is for good.
-  if (theirs.has_expired || (own.is_deleted && !own.has_expired) || (theirs.is_deleted && !recording)) return;
-  if (theirs.is_deleted) {
-    log_event(LogLevel::kInfo, "recording deleted",
-              {{"lecture", id}, {"cause", "another recorder has deleted it"}});
-    return recording->erase();
-  }
-  if ((!recording || own.has_expired) &&
-      (theirs.is_older_than(settings_.keep_days) || own.is_older_than(settings_.keep_days)))
+  // Only an operator's deletion spreads, and only a restore undoes it.
+  if (theirs.has_expired) return;
+  if (theirs.is_deleted) return follow_deletion(theirs);
+  const RecordingNote own = library_->note_of(theirs.lecture);
+  const bool is_restored = theirs.life > own.life;
+  if (own.is_deleted && !own.has_expired && !is_restored) return;
+  if ((own.lecture == LectureId{} || own.is_deleted) &&
+      (theirs.is_older_than(settings_.keep_days) || (!is_restored && own.is_older_than(settings_.keep_days))))
     return;
-  if (own.has_expired) {
-    recording->revive();
-    twin.exhausted.erase(theirs.lecture);
-  }
+  const std::shared_ptr<Recording> recording = library_->open(theirs);
+  recording->revive(theirs);
   const bool is_final = std::exchange(theirs.has_ended, false);
-  recording = library_->adopt(theirs);
+  recording->learn(theirs);
+  const auto digests = [&] { return std::pair(theirs.digest, recording->note().digest); };
   const auto exhausted = twin.exhausted.find(theirs.lecture);
-  if (theirs.digest != recording->note().digest &&
-      (exhausted == twin.exhausted.end() || exhausted->second != theirs.digest)) {
-    std::size_t filled = 0;
-    for (std::string& request : recording->requests(call(twin, "/archives/summary?lecture=" + id))) {
-      const std::string entries = call(twin, "/archives/entries?lecture=" + id, std::move(request));
-      filled += recording->fill({reinterpret_cast<const std::uint8_t*>(entries.data()), entries.size()});
-    }
-    filled_ += filled;
-    if (filled > 0)
-      return log_event(LogLevel::kInfo, "archive filled", {{"lecture", id}, {"entries", filled}});
-    if (is_final) twin.exhausted[theirs.lecture] = theirs.digest;
+  if (!knows_all_of(own.pauses, theirs.pauses) ||
+      (digests().first != digests().second &&
+       (exhausted == twin.exhausted.end() || exhausted->second != digests()))) {
+    if (fetch_entries(twin, theirs, *recording)) return;
+    if (is_final) twin.exhausted[theirs.lecture] = digests();
   }
   theirs.has_ended = is_final && !is_taped;
-  recording->learn(theirs);
+  if (theirs.has_ended && !own.has_ended) recording->learn(theirs);
+}
+
+bool Twins::fetch_entries(const Twin& twin, const RecordingNote& theirs, Recording& recording) {
+  const std::string id = format_lecture_id(theirs.lecture);
+  const std::string summary = call(twin, "/archives/summary?lecture=" + id);
+  recording.learn_pauses(theirs.pauses, summary);
+  // It has yet to blank what it took in a pause.
+  if (!knows_all_of(theirs.pauses, recording.note().pauses)) return true;
+  std::size_t filled = 0;
+  for (std::string& request : recording.requests(summary)) {
+    const std::string entries = call(twin, "/archives/entries?lecture=" + id, std::move(request));
+    filled +=
+        recording.fill({reinterpret_cast<const std::uint8_t*>(entries.data()), entries.size()}, summary);
+  }
+  filled_ += filled;
+  if (filled > 0) log_event(LogLevel::kInfo, "archive filled", {{"lecture", id}, {"entries", filled}});
+  return filled > 0;
 }
 
 }  // namespace holdfast::inline service

@@ -2,41 +2,52 @@
 
 #include "service/fetch/admin_call.h"
 #include "service/recorder/librarian.h"
-#include "transport/http/message.h"
+#include "service/recorder/second_copies.h"
 
 namespace holdfast::inline service {
 
-// Completes this recorder's archives from the other recorders that were given the same lectures, and follows
-// their deletions. It waits for them and the disk, and belongs to one thread.
+// Completes this recorder's archives from the other recorders that have the same lectures, and follows their
+// deletions and restores. It waits for them and the disk, and belongs to one thread.
 class Twins {
  public:
+  struct Report {
+    std::size_t filled = 0;  // entries that it got
+    std::uint32_t lone_recordings = 0;
+  };
+
   Twins(std::shared_ptr<Library> library, RecorderSettings settings)
       : library_(std::move(library)), settings_(std::move(settings)) {}
 
-  // Gives the number of entries that it got.
-  std::size_t visit_all(const std::function<RecorderNews()>& news);
+  Report visit_all(const std::function<RecorderNews()>& news);
 
  private:
   struct Twin {
     AdminPort port;
+    Holdings holdings;
     bool has_failed = false;
-    Instant swept_at = kLongAgo;                   // when it last compared the old recordings too
-    std::map<LectureId, std::uint64_t> exhausted;  // its digest, when it had no more to give
+    // Old recordings are compared in sweeps, a part at each visit, so that a lecture which is on never waits.
+    Instant sweep_at = kLongAgo;
+    std::optional<LectureId> swept_to;
+    // Its digest and this recorder's, when it had no more to give.
+    std::map<LectureId, std::pair<std::uint64_t, std::uint64_t>> exhausted;
   };
 
   std::string call(const Twin& twin, const std::string& path, std::string body = "");
+  std::vector<RecordingNote> list(Twin& twin, const std::string& query);
   void visit(Twin& twin, const std::function<RecorderNews()>& news);
+  void sweep(Twin& twin, const std::function<void(const RecordingNote&)>& take);
   void compare(Twin& twin, RecordingNote theirs, bool is_taped);
+  void follow_deletion(const RecordingNote& theirs);
+  // True if there may be more to get. Asking makes it lively there, so the next visit meets it again.
+  bool fetch_entries(const Twin& twin, const RecordingNote& theirs, Recording& recording);
 
   std::shared_ptr<Library> library_;
   RecorderSettings settings_;
+  SecondCopies second_copies_{library_, settings_.id.value()};
   HttpClient client_;
   std::map<std::string, Twin> twins_;  // by address
   std::size_t filled_ = 0;
+  std::uint64_t losses_ = 0;
 };
-
-// The routes under /archives, for other recorders and `holdfast recording`.
-HttpResponse answer_for_archives(Library& library, const std::string& fleet_secret, const RecorderNews& news,
-                                 const HttpRequest& request);
 
 }  // namespace holdfast::inline service

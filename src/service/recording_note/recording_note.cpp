@@ -5,8 +5,24 @@
 #include "core/wire/lecture_id.h"
 
 namespace holdfast::inline service {
+namespace {
 
 using nlohmann::json;
+
+Pauses read_pauses(const json& list) {
+  const auto time = [](const json& number) {
+    constexpr std::uint64_t kLatest = std::uint64_t{1} << 60;  // so that sums do not overflow
+    return Pause::Time(Duration(std::min(number.get_ref<const std::uint64_t&>(), kLatest)));
+  };
+  Pauses pauses;
+  for (const json& each : list) {
+    pauses[each.at("revision").get_ref<const std::uint64_t&>()] = {
+        time(each.at("from")), each.contains("until") ? time(each["until"]) : Pause::kOpen};
+  }
+  return pauses;
+}
+
+}  // namespace
 
 std::string write_notes(const std::vector<RecordingNote>& notes) {
   json list = json::array();
@@ -25,13 +41,23 @@ std::string write_notes(const std::vector<RecordingNote>& notes) {
                     {"copy", note.copy},
                     {"copy_state", note.copy_state},
                     {"seconds", note.seconds},
-                    {"age", note.age / 1s}});
+                    {"age", note.age / 1s},
+                    {"live_until", note.live_until.time_since_epoch().count()},
+                    {"life", note.life},
+                    {"format", note.format}});
+    if (note.sound_digest != 0) list.back()["sound_digest"] = note.sound_digest;
+    if (note.sound_bytes != 0) list.back()["sound_bytes"] = note.sound_bytes;
+    for (const auto& [revision, pause] : note.pauses) {
+      json& written = list.back()["pauses"].emplace_back(
+          json{{"revision", revision}, {"from", pause.from.time_since_epoch().count()}});
+      if (pause.until != Pause::kOpen) written["until"] = pause.until.time_since_epoch().count();
+    }
   }
   return list.dump(-1, ' ', false, json::error_handler_t::replace);
 }
 
 std::vector<RecordingNote> read_notes(std::string_view text) try {
-  const json list = json::parse(text, [](int depth, auto /*event*/, auto& /*value*/) { return depth < 4; });
+  const json list = json::parse(text, [](int depth, auto /*event*/, auto& /*value*/) { return depth < 5; });
   std::vector<RecordingNote> notes;
   for (const json& each : list.get_ref<const json::array_t&>()) {
     const auto number = [&](const char* name) {
@@ -53,16 +79,42 @@ std::vector<RecordingNote> read_notes(std::string_view text) try {
                        .copy = static_cast<std::uint32_t>(number("copy")),
                        .copy_state = static_cast<RecordingNote::Copy>(number("copy_state")),
                        .seconds = each.value("seconds", 0.0),
-                       .age = time("age").time_since_epoch()};
+                       .age = time("age").time_since_epoch(),
+                       .live_until = time("live_until"),
+                       .life = number("life"),
+                       .pauses = read_pauses(each.value("pauses", json::array())),
+                       .sound_digest = number("sound_digest"),
+                       .sound_bytes = number("sound_bytes"),
+                       .format = number("format")};
     for (const json& recorder : each.value("recorders", json::array()))
       note.recorders.insert(static_cast<std::uint32_t>(recorder.get_ref<const std::uint64_t&>()));
-    if (!are_of_one_stream(note.lecture, first_lecture_of(note.stream)))
+    if (!note.stream.empty() && !are_of_one_stream(note.lecture, first_lecture_of(note.stream)))
       throw std::invalid_argument("a lecture is not of its stream");
     notes.push_back(std::move(note));
   }
   return notes;
 } catch (const json::exception&) {
   throw std::invalid_argument("it is not a list of recordings");
+}
+
+std::string page_query(LectureId after) {
+  return "after=" + format_lecture_id(after);
+}
+
+// A recorder of release 0.6.0 gives all that it has, whatever it is asked for.
+bool is_last_page(const std::vector<RecordingNote>& page, LectureId after) {
+  return page.size() != kNotesInAPage || page.back().lecture <= after;
+}
+
+std::vector<RecordingNote> read_pages(
+    const std::function<std::vector<RecordingNote>(const std::string&)>& ask) {
+  std::vector<RecordingNote> notes;
+  for (LectureId after{};; after = notes.back().lecture) {
+    const std::vector<RecordingNote> page = ask(page_query(after));
+    std::ranges::copy_if(page, std::back_inserter(notes),
+                         [&](const RecordingNote& note) { return note.lecture > after; });
+    if (is_last_page(page, after)) return notes;
+  }
 }
 
 }  // namespace holdfast::inline service

@@ -1,12 +1,14 @@
 #pragma once
 
 #include <chrono>
+#include <functional>
 #include <set>
 #include <string>
 #include <vector>
 
 #include "core/base/ids.h"
 #include "core/base/time.h"
+#include "service/recording_note/pauses.h"
 
 namespace holdfast::inline service {
 
@@ -14,12 +16,13 @@ namespace holdfast::inline service {
 // recorders and the operator.
 struct RecordingNote {
   enum class Copy : std::uint8_t { kUnfinished, kWhole, kImpossible };
+  static constexpr std::uint64_t kFormat = 1;
 
   LectureId lecture{};
-  std::string stream;
+  std::string stream;  // empty if it has been lost
   std::string title;
   std::set<std::uint32_t> recorders;  // all that have been given the lecture
-  // Of its first entry and its last.
+  // Of its first frame or sound, and its last.
   std::chrono::sys_seconds from;
   std::chrono::sys_seconds until;
   bool has_ended = false;
@@ -34,9 +37,18 @@ struct RecordingNote {
   // For how long a recorder has run since its end. No date goes into that, since any clock may have been
   // wrong.
   Duration age{};
+  std::chrono::sys_seconds live_until;  // when its source was last live, if that is known
+  // Each deletion and each restore raises it, so that the later of them holds at every recorder.
+  std::uint64_t life = 0;
+  Pauses pauses;
+  // What the archive had, for as long as it lacks some of that.
+  std::uint64_t sound_digest = 0;
+  std::uint64_t sound_bytes = 0;
+  std::uint64_t format = kFormat;
 
   friend bool operator==(const RecordingNote&, const RecordingNote&) = default;
 
+  [[nodiscard]] bool is_damaged() const { return sound_bytes > 0; }
   // Zero days are for good.
   [[nodiscard]] bool is_older_than(double days) const {
     return has_ended && days > 0 && age > days * std::chrono::days(1);
@@ -47,5 +59,13 @@ struct RecordingNote {
 std::string write_notes(const std::vector<RecordingNote>& notes);
 // Throws std::invalid_argument.
 std::vector<RecordingNote> read_notes(std::string_view text);
+
+// A recorder lists its notes in pages, by id.
+inline constexpr std::size_t kNotesInAPage = 2000;
+std::string page_query(LectureId after);
+bool is_last_page(const std::vector<RecordingNote>& page, LectureId after);
+// `ask` gives the page for a query.
+std::vector<RecordingNote> read_pages(
+    const std::function<std::vector<RecordingNote>(const std::string&)>& ask);
 
 }  // namespace holdfast::inline service

@@ -20,6 +20,7 @@ HttpResponse name_recorders(const HttpRequest& request, const Bulletin* bulletin
     const bool is_named = is_on && format_lecture_id(open->first) == request.query("lecture");
     body["recording"] = is_on;
     for (const auto& [id, host] : bulletin->hosts) {
+      if (id.kind == HostKind::kRecorder && !request.query("lecture").empty()) body["may_change"] = true;
       if (id.kind == HostKind::kRecorder &&
           (!is_named || std::ranges::count(open->second.recorders, id.number) > 0))
         body["recorders"].push_back(host.offer.contact);

@@ -35,7 +35,10 @@ struct HttpResponse {
   std::string_view file;  // follows the body; it is not copied, so it must outlive the server
   // If set, nothing is sent yet, and this is called a moment later for the response. It must not throw.
   std::function<HttpResponse()> later;
-  std::shared_ptr<const void> file_owner;  // if set, `file` need only last as long as this
+  // So many more bytes follow `file`. Each call gives the next of them, which last until the call after. It
+  // must not throw. If it gives none, the connection is closed.
+  std::size_t rest_size = 0;
+  std::function<std::string_view()> read_rest;
 };
 
 // Runs on the server's threads, for one request at a time. An exception becomes status 500.

@@ -64,7 +64,7 @@ std::string serialize_head(const HttpResponse& response, bool keep_alive) {
   }
   message.keep_alive(keep_alive);
   if (may_have_body(response)) {
-    message.content_length(response.body.size() + response.file.size());
+    message.content_length(response.body.size() + response.file.size() + response.rest_size);
   }
   std::ostringstream text;
   text << message.base();
@@ -174,9 +174,17 @@ class Session final : public HttpSession, public std::enable_shared_from_this<Se
     if (with_body && may_have_body(response)) {
       link_->write(response.body);
       link_->write_file(response.file);
+      return send_rest(response.rest_size, response.read_rest, keep_alive);
     }
-    link_->when_drained([self = shared_from_this(), keep_alive, owner = response.file_owner] {
-      keep_alive ? self->read_request() : self->end();
+    send_rest(0, nullptr, keep_alive);
+  }
+
+  void send_rest(std::size_t size, const std::function<std::string_view()>& read, bool keep_alive) {
+    link_->when_drained([self = shared_from_this(), size, read, keep_alive] {
+      const std::string_view piece = size > 0 ? read().substr(0, size) : "";
+      if (piece.empty()) return keep_alive && size == 0 ? self->read_request() : self->end();
+      self->link_->write_file(piece);
+      self->send_rest(size - piece.size(), read, keep_alive);
     });
   }
 

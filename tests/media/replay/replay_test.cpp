@@ -157,6 +157,36 @@ TEST_F(Replay, ASegmentIsListedAsSoonAsItsTimeIsOverThoughNoFrameComes) {
   EXPECT_THAT(text_of(copy / "index.m3u8"), testing::EndsWith("#EXTINF:3.000,\n0.m4s\n"));
 }
 
+TEST_F(Replay, TheTimeOfATestPictureIsCutOut) {
+  for (const Duration at : {0s, 60s, 120s}) {
+    const Frame frame = Frame::seal({.epoch = Epoch{at == 0s ? 7U : 9U},
+                                     .id = frame_id(Term{1}, 1 + (at / 1s)),
+                                     .captured = at,
+                                     .kind = FrameKind::kSharedKey},
+                                    {});
+    ArchiveWriter(archive, LectureId{1})
+        .write(std::vector<ArchiveEntry>{{EntryKind::kFrame, static_cast<std::uint32_t>(frame.header().epoch),
+                                          at, ArchiveWallTime{at},
+                                          Bytes(frame.sealed().begin(), frame.sealed().end())}});
+  }
+  export_mp4({archive}, root / "real.mp4");
+  EXPECT_THAT(flashes("real.mp4"), ElementsAre(about(2), about(7), about(10)));
+  EXPECT_THAT(text_of(root / "said"), HasSubstr("Duration: 00:00:12."));
+}
+
+TEST_F(Replay, AnExportSaysWhyItMayNotBeTheWholeLecture) {
+  EXPECT_THAT(export_mp4({archive}, root / "early.mp4"), ElementsAre(HasSubstr("stop early")));
+  mark_archive_ended(archive);
+  std::fstream(archive / "1.hfa").seekp(3000) << "decay";
+  EXPECT_THAT(export_mp4({archive}, root / "damaged.mp4"), ElementsAre(HasSubstr("damaged")));
+}
+
+TEST(Cues, ThatCameTogetherEachStayUntilTheyAreRead) {
+  TimedTexts lines;
+  for (int n = 0; n < 3; ++n) lines.emplace(1h, std::string(100, 'x'));
+  for (const Cue& cue : cues_of(lines)) EXPECT_GE(cue.until - cue.from, 5s);
+}
+
 TEST(Cues, ThatCameTogetherTakeTurnsAndNeverOverlap) {
   TimedTexts lines;
   for (int n = 0; n < 30; ++n) lines.emplace(1h, "line");

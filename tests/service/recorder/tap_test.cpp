@@ -124,5 +124,22 @@ TEST_P(Tapped, GoesOnFromACheckpointWhenItsDiskHasLostFrames) {
   EXPECT_THAT(missed_since(mended + 2s), IsEmpty());
 }
 
+TEST_P(Tapped, TakesNothingFromAPauseNorAnyChangeOfItsPicturesThoughItStartsAgain) {
+  run(20s);
+  const Instant resumed = fleet.now();
+  const ArchiveWallTime date(1000h);
+  const FrameId last_private = fleet.events(EventKind::kDisplayed).back().event.frame;
+  for (int life = 0; life < 2; ++life) {
+    start();
+    tap->set_times(Timekeeper(resumed, date, {.pauses = {{1, {.until = date}}}}));
+    run(6s);
+  }
+  for (const ArchiveEntry& entry : entries) {
+    const FrameHeader header = Frame::verify(entry.body).value().header();
+    EXPECT_GT(is_key(header.kind) ? header.id : header.reference, last_private);
+  }
+  EXPECT_THAT(missed_since(resumed + 1s), IsEmpty());
+}
+
 }  // namespace
 }  // namespace holdfast

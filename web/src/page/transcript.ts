@@ -22,12 +22,29 @@ function lineOf(tag: "li" | "button", time: string, text: string): HTMLElement {
   return line;
 }
 
-/** A search minds neither case nor accents. */
+/** A search minds neither case, accents, the shape of quotes nor the number of spaces. */
 function plain(text: string): string {
   return text
     .normalize("NFKD")
     .replace(/\p{Diacritic}/gu, "")
+    .replace(/[‘’]/g, "'")
+    .replace(/[“”„]/g, '"')
+    .replace(/\s+/g, " ")
+    .trim()
     .toLowerCase();
+}
+
+/** A phrase may run on from one row into the next. */
+function rowsWith(wanted: string, rows: HTMLElement[]): HTMLElement[] {
+  const texts = rows.map((row) => plain(row.querySelector("span")?.textContent ?? ""));
+  const whole = texts.join(" ");
+  let start = 0;
+  return rows.filter((_, index) => {
+    const end = start + (texts[index]?.length ?? 0);
+    const around = whole.slice(Math.max(start - wanted.length + 1, 0), end + wanted.length - 1);
+    start = end + 1;
+    return around.includes(wanted);
+  });
 }
 
 export class Transcript {
@@ -38,6 +55,7 @@ export class Transcript {
   private readonly search = element("transcript-search", HTMLInputElement);
   private recorded: { cue: Cue; row: HTMLElement }[] = [];
   private showsLive = true;
+  private hasLiveLines = false;
   private frame: number | undefined;
   onSeek: ((toS: number) => void) | undefined;
 
@@ -59,6 +77,7 @@ export class Transcript {
   /** With no lines it says only that there is a transcript. */
   add(lines: Said[]): void {
     this.toggle.hidden = false;
+    this.hasLiveLines = true;
     for (const said of lines)
       if (!this.entries.has(said.id)) this.entries.set(said.id, { said, at: Date.now() - said.ageMs });
     if (lines.length > 0) this.frame ??= requestAnimationFrame(this.render.bind(this));
@@ -67,7 +86,7 @@ export class Transcript {
   /** A recording's lines can be clicked. With `showsLive`, the live ones that it lacks follow them. */
   setRecorded(cues: Cue[], showsLive: boolean): void {
     this.showsLive = showsLive;
-    this.toggle.hidden &&= cues.length === 0;
+    this.toggle.hidden &&= cues.length === 0 && !(showsLive && this.hasLiveLines);
     this.recorded = cues.map((cue, index) => {
       const known = this.recorded[index];
       if (known?.cue.fromS === cue.fromS && known.cue.text === cue.text) return known;
@@ -79,6 +98,13 @@ export class Transcript {
       return { cue, row };
     });
     this.render();
+  }
+
+  /** For when no more lines will come. */
+  closeIfEmpty(): void {
+    if (this.rows().length > 0) return;
+    if (this.isOpen()) this.toggle.click();
+    this.toggle.hidden = !(this.showsLive && this.hasLiveLines);
   }
 
   /** By time, which is only as exact as a hop is quick, and so each also after the line that it follows. */
@@ -113,12 +139,8 @@ export class Transcript {
     this.frame = undefined;
     if (!this.isOpen()) return;
     const { scrollTop, scrollHeight, clientHeight } = this.panel;
-    const wanted = plain(this.search.value.trim());
-    const rows = new Set<Element>(
-      this.rows().filter(
-        (row) => wanted === "" || plain(row.querySelector("span")?.textContent ?? "").includes(wanted),
-      ),
-    );
+    const wanted = plain(this.search.value);
+    const rows = new Set<Element>(wanted === "" ? this.rows() : rowsWith(wanted, this.rows()));
     setText(element("transcript-found", HTMLElement), wanted === "" ? "" : `${rows.size} found`);
     for (const row of Array.from(this.list.children)) if (!rows.has(row)) row.remove();
     let next = this.list.firstChild;

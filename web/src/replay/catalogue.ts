@@ -15,8 +15,15 @@ export interface Recording {
   url: string;
 }
 
-export interface Catalogue {
+/** What a relay says. */
+export interface Recorders {
   isRecording: boolean;
+  /** Recording may be turned on or off while the lecture runs. */
+  mayChange: boolean;
+  recorders: string[];
+}
+
+export interface Catalogue extends Recorders {
   /** Some recorder gave no answer. */
   isPartial: boolean;
   /** The newest lecture first, and of each the longest copy first. */
@@ -47,27 +54,36 @@ async function copiesAt(recorder: string, lecture?: string): Promise<Recording[]
     .map((each) => ({ ...each, url: recorder + each.url, listedAt: performance.now() }));
 }
 
-async function catalogueAt(relay: string, lecture?: string): Promise<Catalogue> {
-  const { recording, recorders = [] } = await get<{ recording: boolean; recorders: string[] }>(
-    relay,
-    lecture,
-  );
-  // Students spread over copies that are as good as each other.
-  if (Math.random() < 0.5) recorders.reverse();
-  const lists = await Promise.all(recorders.map((each) => copiesAt(each, lecture).catch(() => undefined)));
-  const copies = lists.flatMap((list) => list ?? []);
-  copies.sort((a, b) => (a.lecture === b.lecture ? b.seconds - a.seconds : b.started - a.started));
-  return { isRecording: recording === true, isPartial: lists.includes(undefined), copies };
-}
-
-/** Of that lecture, or of all. Gives nothing if no relay answers. */
-export async function findRecordings(contacts: string[], lecture?: string): Promise<Catalogue | undefined> {
+/** Gives nothing if no relay answers. */
+export async function findRecorders(contacts: string[], lecture?: string): Promise<Recorders | undefined> {
   for (const relay of [
     "recorders",
     ...contacts.slice(0, mostRelays).map((each) => urlAt(each, "recorders")),
   ]) {
-    const catalogue = await catalogueAt(relay, lecture).catch(() => undefined);
-    if (catalogue) return catalogue;
+    const said = await get<{ recording: boolean; may_change: boolean; recorders: string[] }>(
+      relay,
+      lecture,
+    ).catch(() => undefined);
+    if (said)
+      return {
+        isRecording: said.recording === true,
+        mayChange: said.may_change === true,
+        recorders: said.recorders ?? [],
+      };
   }
   return undefined;
+}
+
+/** Of that lecture, or of all. Gives nothing if no relay answers. */
+export async function findRecordings(contacts: string[], lecture?: string): Promise<Catalogue | undefined> {
+  const found = await findRecorders(contacts, lecture);
+  if (!found) return undefined;
+  // Students spread over copies that are as good as each other.
+  if (Math.random() < 0.5) found.recorders.reverse();
+  const lists = await Promise.all(
+    found.recorders.map((each) => copiesAt(each, lecture).catch(() => undefined)),
+  );
+  const copies = lists.flatMap((list) => list ?? []);
+  copies.sort((a, b) => (a.lecture === b.lecture ? b.seconds - a.seconds : b.started - a.started));
+  return { ...found, isPartial: lists.includes(undefined), copies };
 }

@@ -72,7 +72,11 @@ export class Replay implements Moves {
   prepare(): void {
     if (!this.recording()) return;
     loadLibrary().catch(console.warn);
-    this.readCues().catch(console.warn);
+    this.readCues().catch(() => {
+      // Its recorder may be gone, or may have made the copy again.
+      if (this.reel.url === undefined) this.shelf.askAgain();
+      else this.reel.hasFailed = true;
+    });
   }
 
   seek(toS: number): void {
@@ -117,7 +121,9 @@ export class Replay implements Moves {
   }
 
   private recording(): Recording | undefined {
-    return this.watched ?? this.shelf.current();
+    const current = this.shelf.current();
+    const isHeld = this.reel.url === undefined && this.watched?.lecture === current?.lecture;
+    return isHeld ? current : (this.watched ?? current);
   }
 
   private hasLive(): boolean {
@@ -130,6 +136,7 @@ export class Replay implements Moves {
     const copyS = this.reel.lengthS();
     const liveS = seconds + copyLagS + (performance.now() - listedAt) / 1000;
     if (!this.hasLive()) return copyS ?? (ended ? seconds : liveS);
+    if (!this.shelf.isRecording()) return (copyS ?? seconds) + nearestS;
     // A recorder that is short of CPU falls behind.
     return copyS === undefined ? liveS : Math.max(Math.min(liveS, copyS + nearestS), copyS);
   }
@@ -185,6 +192,7 @@ export class Replay implements Moves {
     if (cues !== this.cues) return;
     Object.assign(cues, { lines, untilS });
     this.page.transcript.setRecorded(lines, this.hasLive());
+    if (!this.hasLive()) this.page.transcript.closeIfEmpty();
     this.timeline.setSlides(slides.map((slide) => ({ ...slide, text: url + slide.text })));
   }
 
@@ -193,6 +201,7 @@ export class Replay implements Moves {
     if (lecture !== this.cues.lecture) {
       this.cues = { lecture, askedAt: -Infinity, untilS: 0, lines: [] };
       this.page.transcript.setRecorded([], this.hasLive());
+      if (lecture === "") this.page.transcript.closeIfEmpty();
       this.timeline.setSlides([]);
     }
     const { untilS, lines } = this.cues;

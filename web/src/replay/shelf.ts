@@ -3,13 +3,21 @@ import { element, spread } from "../page/dom";
 import { isPlaying } from "../page/notice";
 import type { PlayerState } from "../page/notice";
 import type { Invitation } from "../terms";
-import { findRecordings } from "./catalogue";
+import { findRecorders, findRecordings } from "./catalogue";
 import type { Catalogue, Recording } from "./catalogue";
 
 const retryMs = 3000;
 const slowestRetryMs = 60_000;
+// A relay keeps an idle connection for 10 s, so this needs no new one.
+const signLastsMs = 6000;
 const statesBetweenLectures: PlayerState[] = ["ended", "notStarted", "ticketEarly", "ticketExpired"];
-const noRecordings: Catalogue = { isRecording: false, isPartial: false, copies: [] };
+const noRecordings: Catalogue = {
+  isRecording: false,
+  mayChange: false,
+  recorders: [],
+  isPartial: false,
+  copies: [],
+};
 const calendar = new Intl.DateTimeFormat(undefined, { dateStyle: "medium", timeStyle: "short" });
 
 export class Shelf {
@@ -20,6 +28,7 @@ export class Shelf {
   private phase: "during" | "between" | undefined;
   private askAt = Infinity;
   private waitMs = retryMs;
+  private checkSignAt = 0;
 
   constructor(private readonly onChosen: (recording: Recording) => void) {}
 
@@ -38,8 +47,19 @@ export class Shelf {
     if (state === "ticketRevoked") this.catalogue = noRecordings;
     if (phase !== this.phase) Object.assign(this, { phase, askAt: 0, waitMs: retryMs });
     if (performance.now() >= this.askAt) void this.ask();
+    else if (phase === "during" && this.catalogue.mayChange && performance.now() >= this.checkSignAt)
+      void this.checkSign();
     this.sign.hidden = !this.catalogue.isRecording || phase !== "during";
     this.list.hidden = !statesBetweenLectures.includes(state) || !this.list.hasChildNodes();
+  }
+
+  isRecording(): boolean {
+    return this.catalogue.isRecording;
+  }
+
+  /** The copy that it knows may be gone. */
+  askAgain(): void {
+    this.askAt = Math.min(this.askAt, performance.now() + spread(this.waitMs));
   }
 
   /** As they are now. */
@@ -48,9 +68,18 @@ export class Shelf {
     return catalogue?.copies.filter((each) => each.lecture === lecture) ?? [];
   }
 
+  private async checkSign(): Promise<void> {
+    this.checkSignAt = performance.now() + spread(signLastsMs);
+    const found = await findRecorders(this.invitation?.contacts ?? [], this.invitation?.lecture);
+    if (!found || found.isRecording === this.catalogue.isRecording) return;
+    // The sign does not wait for the recorders.
+    Object.assign(this, { catalogue: { ...this.catalogue, ...found }, askAt: 0, waitMs: retryMs });
+  }
+
   private async ask(): Promise<void> {
     const { phase, invitation } = this;
     this.askAt = Infinity;
+    this.checkSignAt = performance.now() + spread(signLastsMs);
     const found = await findRecordings(
       invitation?.contacts ?? [],
       phase === "during" ? invitation?.lecture : undefined,

@@ -1,0 +1,64 @@
+#include "service/recorder/archive_routes.h"
+
+#include "core/wire/lecture_id.h"
+#include "service/access/secrets.h"
+#include "service/admin/answers.h"
+#include "service/server/log.h"
+
+namespace holdfast::inline service {
+namespace {
+
+constexpr const char* kBinary = "application/octet-stream";
+
+// One that has expired is of no use to anyone who asks.
+HttpResponse list(const Library& library, const HttpRequest& request) {
+  const auto asker = static_cast<std::uint32_t>(std::strtoul(request.query("for").c_str(), nullptr, 10));
+  const bool is_paged = !request.query("after").empty();
+  const std::size_t most = is_paged ? kNotesInAPage : SIZE_MAX;
+  const LectureId after{parse_hex_id(request.query("after")).value_or(0)};
+  std::vector<RecordingNote> notes;
+  const auto add = [&](const Library::Recordings& recordings) {
+    for (const std::shared_ptr<Recording>& recording : recordings) {
+      RecordingNote note = recording->note();
+      if (notes.size() < most && note.lecture > after && !note.has_expired &&
+          (is_paged || !note.stream.empty()) &&
+          (asker == 0 || note.is_deleted || note.recorders.contains(asker)))
+        notes.push_back(std::move(note));
+    }
+  };
+  if (request.query("recent").empty()) {
+    LectureId cursor = after;
+    add(library.next_in_turn(cursor, kNotesInAPage));
+    while (cursor != LectureId{} && notes.size() < most) add(library.next_in_turn(cursor, kNotesInAPage));
+  } else {
+    add(library.lively());
+  }
+  return answer(kJson, write_notes(notes));
+}
+
+}  // namespace
+
+HttpResponse answer_for_archives(Library& library, const std::string& fleet_secret, const RecorderNews& news,
+                                 const HttpRequest& request) {
+  // The admin token only reads figures, since every scraper holds it.
+  if (!same_secret(request.header("x-holdfast-command"), archive_proof(fleet_secret)))
+    return answer(403, "This needs the recorder's fleet.secret.");
+  if (request.path() == "/archives") return list(library, request);
+  const LectureId id{parse_hex_id(request.query("lecture")).value_or(0)};
+  const std::shared_ptr<Recording> recording = library.find(id);
+  if (!recording) return answer(404, "It has no recording of that lecture.");
+  if (request.path() == "/archives/summary") return answer(kBinary, recording->summary());
+  if (request.path() == "/archives/entries") {
+    const Bytes entries = recording->answer(request.body);
+    return answer(kBinary, std::string(entries.begin(), entries.end()));
+  }
+  if (request.path() != "/archives/delete") return answer(404, "not found");
+  if (!recording->note().has_ended && !news.has_ended(id))
+    return answer(409, "That lecture is being recorded. End it first.");
+  log_event(LogLevel::kInfo, "recording deleted",
+            {{"lecture", format_lecture_id(id)}, {"cause", "an operator"}});
+  recording->erase(life_after(recording->note().life));
+  return answer(200, "deleted");
+}
+
+}  // namespace holdfast::inline service

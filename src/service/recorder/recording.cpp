@@ -1,0 +1,364 @@
+#include "service/recorder/recording.h"
+
+#include "control/plan/durable_file.h"
+#include "core/wire/lecture_id.h"
+#include "media/archive/archive_reader.h"
+#include "service/recorder/copy_files.h"
+#include "service/server/log.h"
+
+namespace holdfast::inline service {
+namespace {
+
+namespace fs = std::filesystem;
+using std::chrono::floor;
+using std::chrono::seconds;
+using Copy = RecordingNote::Copy;
+
+constexpr Duration kWrittenWithin = 3s;
+constexpr Duration kRestAfter = 1min;
+// A fifth of a second of sound or inner frames is not worth coding a lecture again.
+constexpr std::size_t kTrifle = 10;
+
+// Each recorder asks for checkpoints of its own, and a copy has no need of the other's.
+std::size_t weight_of(const ArchiveEntry& entry) {
+  if (entry.kind != EntryKind::kFrame) return entry.kind == EntryKind::kCaption ? kTrifle : 1;
+  const std::optional<Frame> frame = Frame::verify(entry.body);
+  if (!frame || is_copy(frame->header().kind)) return 0;
+  return frame->header().on_spine() ? kTrifle : 1;
+}
+
+// While the source is live the disk's note has no such time, so that it need not be written each second.
+RecordingNote as_stored(RecordingNote note) {
+  if (!note.has_ended && note.live_until + kWrittenWithin >= note.until) note.live_until = {};
+  return note;
+}
+
+// The figures of a lecture that goes on are found again at a start, so they alone cause no write.
+std::size_t hash_of(RecordingNote note) {
+  if (!note.has_ended) {
+    note.until = {};
+    note.digest = note.bytes = 0;
+    note.seconds = 0;
+  }
+  note.age = {};  // the library stores that
+  return std::hash<std::string>()(write_notes({note}));
+}
+
+}  // namespace
+
+// The date orders what two recorders did without knowing of each other.
+std::uint64_t life_after(std::uint64_t life) {
+  return std::max(life + 1, static_cast<std::uint64_t>(archive_wall_now().time_since_epoch() / 1ms));
+}
+
+Recording::Recording(fs::path folder, const RecordingNote& note, bool is_stored,
+                     std::shared_ptr<LibraryCommons> commons)
+    : folder_(std::move(folder)),
+      commons_(std::move(commons)),
+      note_(note),
+      last_copy_(note.copy),
+      was_live_(is_stored && !note.has_ended && note.live_until == std::chrono::sys_seconds{}) {
+  set_age(std::exchange(note_.age, {}));
+  note_.format = RecordingNote::kFormat;
+  if (!note.has_ended) note_.seconds = seconds_of_copy(copy_folder(note.copy));
+  published_.publish(note_);
+  if (!is_stored || !note.has_ended) commons_->lively.add(note.lecture);
+  if (!is_stored) return;
+  stored_ = hash_of(as_stored(note_));
+  marked_ = {note.life, note.is_deleted, note.stream};
+}
+
+RecordingNote Recording::note() const {
+  RecordingNote note = published_.get();
+  if (note.has_ended) note.age = commons_->uptime.load() - ended_at_.load();
+  return note;
+}
+
+fs::path Recording::copy_folder(std::uint32_t number) const {
+  return folder_ / ("copy-" + std::to_string(number));
+}
+
+void Recording::doubt_copy(std::uint32_t number) {
+  const RecordingNote shown = note();
+  if (number != shown.copy) return;
+  doubted_copy_ = number;
+  commons_->lively.add(shown.lecture);
+}
+
+void Recording::show() {
+  if (published_.get() == note_) return;
+  published_.publish(note_);
+  commons_->lively.add(note_.lecture);
+}
+
+void Recording::publish() {
+  show();
+  const RecordingNote wanted = as_stored(note());
+  const std::size_t hash = hash_of(wanted);
+  if (stored_ == hash) return;
+  commons_->lively.add(note_.lecture);
+  const auto mark = [this, mark = Ledger::Mark{note_.life, note_.is_deleted, note_.stream}] {
+    if (marked_ != mark) commons_->ledger.add(note_.lecture, mark);
+    marked_ = mark;
+  };
+  // In this order a crash leaves nothing that looks like a restore.
+  if (!note_.is_deleted) mark();
+  if (note_.has_ended && !note_.is_deleted) mark_archive_ended(folder_);
+  const std::string text = write_notes({wanted});
+  replace_file(folder_ / kNoteFile, Bytes(text.begin(), text.end()));
+  mark();
+  stored_ = hash;
+}
+
+Inventory& Recording::inventory() {
+  used_at_ = monotonic_now();
+  commons_->lively.add(note_.lecture);
+  if (!inventory_) {
+    auto fresh = std::make_unique<Inventory>(folder_);
+    compare_with_note(fresh->refresh());
+    inventory_ = std::move(fresh);
+  }
+  const Inventory::Totals& totals = inventory_->refresh();
+  if (note_.is_deleted) return *inventory_;
+  blank_pauses();
+  note_.digest = totals.digest;
+  note_.bytes = totals.bytes;
+  if (note_.digest == note_.sound_digest || note_.bytes >= note_.sound_bytes)
+    note_.sound_digest = note_.sound_bytes = 0;
+  if (totals.first <= totals.last) {
+    note_.from = floor<seconds>(totals.first);
+    note_.until = floor<seconds>(totals.last);
+  }
+  if (std::exchange(was_live_, false)) note_.live_until = std::max(note_.live_until, note_.until);
+  show();
+  return *inventory_;
+}
+
+void Recording::compare_with_note(const Inventory::Totals& totals) {
+  if (!note_.has_ended || note_.is_deleted || totals.digest == note_.digest) return;
+  if (totals.bytes >= note_.bytes) return outdate_copy();
+  // Its copy may be all that is left of that part, so that stays.
+  log_event(LogLevel::kError, "archive damaged",
+            {{"lecture", format_lecture_id(note_.lecture)}, {"lost_bytes", note_.bytes - totals.bytes}});
+  if (!note_.is_damaged())
+    std::tie(note_.sound_digest, note_.sound_bytes) = std::tie(note_.digest, note_.bytes);
+  ++commons_->losses;
+}
+
+void Recording::blank_pauses() {
+  const std::optional<ArchiveWallTime> earliest = inventory_->earliest_in(note_.pauses);
+  if (!earliest) return;
+  // A copy that follows the archive has yet to reach its last seconds.
+  const auto withdraw_if_copied = [&] {
+    if (!note_.has_ended && clock_ && clock_->at(monotonic_now()) < *earliest + ArchiveReader::kSettledAfter)
+      return;
+    outdate_copy();
+    fit_from_ = repairs_.load();
+    note_.copy = 0;
+    note_.seconds = 0;
+    publish();
+  };
+  withdraw_if_copied();  // before a crash can make it forget why
+  inventory_->blank(note_.pauses);
+  withdraw_if_copied();  // the disk may have been slow, or a copy begun meanwhile
+}
+
+void Recording::outdate_copy() {
+  note_.copy_state = Copy::kUnfinished;
+  ++repairs_;
+}
+
+void Recording::learn(const RecordingNote& other) {
+  const std::scoped_lock lock(mutex_);
+  if (note_.is_deleted) return;
+  note_.recorders.insert(other.recorders.begin(), other.recorders.end());
+  note_.live_until = std::max(note_.live_until, other.live_until);
+  if (note_.stream.empty()) note_.stream = other.stream;
+  if (note_.title.empty() || (!note_.has_ended && !other.title.empty())) note_.title = other.title;
+  const Duration age = note().age;
+  if (!note_.has_ended) {
+    if (fs::exists(folder_)) inventory();
+    note_.has_ended = other.has_ended;
+  }
+  set_age(other.life == note_.life ? std::max(age, other.age) : age);
+  publish();
+}
+
+void Recording::learn_pauses(const Pauses& pauses, const RecordingClock& clock) {
+  const std::scoped_lock lock(mutex_);
+  clock_ = clock;
+  if (note_.is_deleted || knows_all_of(note_.pauses, pauses)) return;
+  merge_pauses(note_.pauses, pauses);
+  inventory();
+  publish();
+}
+
+void Recording::learn_pauses(const Pauses& pauses, std::string_view summary) {
+  const std::scoped_lock lock(mutex_);
+  if (note_.is_deleted) return;
+  merge_pauses(note_.pauses, pauses, inventory().lead_over(summary));
+  inventory();
+  publish();
+}
+
+void Recording::review() {
+  const std::scoped_lock lock(mutex_);
+  if (const std::uint32_t doubted = doubted_copy_.exchange(0);
+      doubted != 0 && doubted == note_.copy && (doubted == last_copy_ || note_.copy_state == Copy::kWhole)) {
+    log_event(LogLevel::kError, "copy damaged",
+              {{"lecture", format_lecture_id(note_.lecture)}, {"copy", doubted}});
+    outdate_copy();
+  }
+  if (!note_.has_ended) {
+    inventory();
+  } else if (monotonic_now() - used_at_ > kRestAfter) {
+    inventory_.reset();
+    filler_.reset();
+  }
+  publish();
+}
+
+void Recording::read_again() {
+  const std::scoped_lock lock(mutex_);
+  inventory_.reset();
+  filler_.reset();
+  if (fs::create_directory(folder_)) stored_ = 0;
+  inventory();
+  publish();
+}
+
+std::uint32_t Recording::number_next_copy() {
+  const std::scoped_lock lock(mutex_);
+  // A backup may lack the mark, and the copy would then wait for more.
+  if (note_.has_ended && !note_.is_deleted) mark_archive_ended(folder_);
+  return ++last_copy_;
+}
+
+void Recording::serve_copy(std::uint32_t number, Copy state, std::uint32_t repairs_at_start) {
+  const std::scoped_lock lock(mutex_);
+  if (note_.is_deleted || !may_serve(repairs_at_start)) return;
+  note_.seconds = seconds_of_copy(copy_folder(number));
+  note_.copy = note_.seconds > 0 ? number : 0;
+  note_.copy_state = repairs_at_start == repairs_ ? state : Copy::kUnfinished;
+  publish();
+}
+
+void Recording::erase(std::uint64_t life) {
+  const std::scoped_lock lock(mutex_);
+  if (life >= note_.life) bury(life, /*has_expired=*/false);
+}
+
+void Recording::expire() {
+  const std::scoped_lock lock(mutex_);
+  if (!note_.is_deleted) bury(note_.life, /*has_expired=*/true);
+}
+
+void Recording::bury(std::uint64_t life, bool has_expired) {
+  // Otherwise the folder may hold a backup that waits for the restart.
+  const bool had_archive = !note_.is_deleted;
+  set_age(note().age);
+  note_ = {.lecture = note_.lecture,
+           .stream = note_.stream,
+           .recorders = note_.recorders,
+           .from = note_.from,
+           .until = note_.until,
+           .has_ended = true,
+           .is_deleted = true,
+           .has_expired = has_expired,
+           .live_until = note_.live_until,
+           .life = life};
+  fit_from_ = ++repairs_;
+  show();
+  inventory_.reset();
+  filler_.reset();
+  // First, since on a full disk the note could not be written.
+  if (had_archive) remove_archive();
+  publish();
+}
+
+void Recording::remove_archive() {
+  std::error_code absent;
+  for (const fs::directory_entry& each : fs::directory_iterator(folder_, absent)) {
+    if (each.is_regular_file() && each.path().filename() != kNoteFile) fs::remove(each.path());
+  }
+}
+
+// No writer adds the mark of the end, so files that have it are a backup.
+void Recording::clear() {
+  const std::scoped_lock lock(mutex_);
+  if (!note_.is_deleted || has_archive_ended(folder_)) return;
+  remove_archive();
+  remove_copies_but({});
+}
+
+void Recording::remove_copies_but(const std::set<fs::path>& used) const {
+  std::error_code absent;
+  for (const fs::directory_entry& each : fs::directory_iterator(folder_, absent)) {
+    if (each.path().filename().string().starts_with("copy-") && !used.contains(each.path()))
+      fs::remove_all(each.path());
+  }
+}
+
+void Recording::revive(const RecordingNote& other) {
+  const std::scoped_lock lock(mutex_);
+  if (other.life > note_.life) {
+    note_.life = other.life;
+    set_age(other.age);
+  } else if (!note_.has_expired) {
+    return;
+  }
+  note_.is_deleted = note_.has_expired = false;
+  publish();
+}
+
+std::string Recording::summary() {
+  const std::scoped_lock lock(mutex_);
+  return inventory().summary();
+}
+
+std::vector<std::string> Recording::requests(std::string_view summary) {
+  const std::scoped_lock lock(mutex_);
+  return inventory().requests(summary);
+}
+
+Bytes Recording::answer(std::string_view request) {
+  const std::scoped_lock lock(mutex_);
+  const ArchiveWallTime now = clock_ ? clock_->at(monotonic_now()) : archive_wall_now();
+  return inventory().answer(request, note_.has_ended ? ArchiveWallTime::max() : now - kWrittenWithin);
+}
+
+std::size_t Recording::fill(ByteView answer, std::string_view summary) {
+  const std::scoped_lock lock(mutex_);
+  if (answer.empty() || note_.is_deleted) return 0;
+  const Duration lead = inventory().lead_over(summary);
+  std::vector<ArchiveEntry> entries;
+  for (ParsedEntry parsed; (parsed = parse_entry(answer, note_.lecture)).entry;
+       answer = answer.subspan(parsed.size)) {
+    parsed.entry->received = std::max(parsed.entry->received + lead, ArchiveWallTime{});
+    if (!is_off_the_record(note_.pauses, parsed.entry->received)) entries.push_back(*std::move(parsed.entry));
+  }
+  if (entries.empty()) return 0;
+  for (const ArchiveEntry& entry : entries) {
+    // A copy that follows the archive has yet to reach its last seconds.
+    if (note_.has_ended || entry.received < note_.until) filled_in_ += weight_of(entry);
+  }
+  const bool is_repair = filled_in_ >= kTrifle || note_.is_damaged() || note_.copy_state == Copy::kImpossible;
+  if (is_repair) note_.copy_state = Copy::kUnfinished;
+  publish();
+  try {
+    if (!filler_) filler_ = std::make_unique<ArchiveWriter>(folder_, note_.lecture);
+    filler_->write(entries);
+    filler_->sync();
+  } catch (const std::system_error&) {
+    filler_.reset();
+    throw;
+  }
+  if (is_repair) {
+    filled_in_ = 0;
+    ++repairs_;
+  }
+  inventory();
+  return entries.size();
+}
+
+}  // namespace holdfast::inline service

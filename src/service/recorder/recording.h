@@ -1,0 +1,95 @@
+#pragma once
+
+#include <memory>
+
+#include "media/archive/archive_writer.h"
+#include "service/recorder/inventory.h"
+#include "service/recorder/library_commons.h"
+#include "service/recorder/recording_clock.h"
+#include "service/recording_note/recording_note.h"
+#include "service/server/snapshot.h"
+
+namespace holdfast::inline service {
+
+inline constexpr const char* kNoteFile = "recording.json";
+
+// For a deletion or a restore that is made now.
+std::uint64_t life_after(std::uint64_t life);
+
+// One lecture's folder. Thread-safe. The calls from learn() on wait for the disk, and throw
+// std::runtime_error if that fails.
+class Recording {
+ public:
+  Recording(std::filesystem::path folder, const RecordingNote& note, bool is_stored,
+            std::shared_ptr<LibraryCommons> commons);
+
+  [[nodiscard]] RecordingNote note() const;
+  // Rises whenever a hole is filled, which a copy that was begun before then still has.
+  [[nodiscard]] std::uint32_t repairs() const { return repairs_; }
+  // False for a copy that was begun then, if it may show what is off the record.
+  [[nodiscard]] bool may_serve(std::uint32_t repairs_at_start) const { return repairs_at_start >= fit_from_; }
+  [[nodiscard]] const std::filesystem::path& folder() const { return folder_; }
+  [[nodiscard]] std::filesystem::path copy_folder(std::uint32_t number) const;
+  // A file of it cannot be read, so it is made again.
+  void doubt_copy(std::uint32_t number);
+
+  // Takes over who records it, its names, its end and its age.
+  void learn(const RecordingNote& other);
+  // Both blank what it has from those times. The second takes another recorder's, with that one's summary.
+  void learn_pauses(const Pauses& pauses, const RecordingClock& clock);
+  void learn_pauses(const Pauses& pauses, std::string_view summary);
+  // Brings the note up to date with the archive.
+  void review();
+  // The same, when the files are no longer what they were.
+  void read_again();
+  std::uint32_t number_next_copy();
+  void remove_copies_but(const std::set<std::filesystem::path>& used) const;
+  void serve_copy(std::uint32_t number, RecordingNote::Copy state, std::uint32_t repairs_at_start);
+
+  // Only the note stays, so that no other recorder gives it back. A recording of a later life is left alone.
+  void erase(std::uint64_t life);
+  void expire();
+  // Of one that is deleted, it removes what a writer has added since.
+  void clear();
+  // Joins the life of another recorder's recording, if that is later, or this one has only expired.
+  void revive(const RecordingNote& other);
+
+  // As Inventory's.
+  std::string summary();
+  std::vector<std::string> requests(std::string_view summary);
+  Bytes answer(std::string_view request);
+  // Appends an answer's entries, and gives their number. `summary` is that of the one who answered.
+  std::size_t fill(ByteView answer, std::string_view summary = {});
+
+ private:
+  Inventory& inventory();
+  void compare_with_note(const Inventory::Totals& totals);
+  void blank_pauses();
+  void outdate_copy();
+  void bury(std::uint64_t life, bool has_expired);
+  void remove_archive();
+  void set_age(Duration age) { ended_at_ = commons_->uptime.load() - age; }
+  void show();
+  void publish();
+
+  const std::filesystem::path folder_;
+  const std::shared_ptr<LibraryCommons> commons_;
+  Snapshot<RecordingNote> published_;
+  std::atomic<Duration> ended_at_;  // by the library's uptime
+  std::atomic<std::uint32_t> repairs_ = 0;
+  std::atomic<std::uint32_t> fit_from_ = 0;
+  std::atomic<std::uint32_t> doubted_copy_ = 0;
+  std::mutex mutex_;
+  RecordingNote note_;      // but for its age
+  std::size_t stored_ = 0;  // a hash of what matters in the note on the disk
+  std::optional<Ledger::Mark> marked_;
+  std::unique_ptr<Inventory> inventory_;  // only while it is in use
+  std::unique_ptr<ArchiveWriter> filler_;
+  std::optional<RecordingClock> clock_;
+  Instant used_at_;
+  std::size_t filled_in_ = 0;  // since the last repair
+  std::uint32_t last_copy_;
+  bool was_live_;  // when this recorder last stopped
+};
+
+}  // namespace holdfast::inline service

@@ -1,0 +1,61 @@
+#include "service/recorder/scrubber.h"
+
+#include "service/recorder/copy_files.h"
+
+namespace holdfast::inline service {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr int kFoldersInAStep = 20;
+constexpr Duration kReadingPeriod = 7 * 24h;
+// A tenth of what a spinning disk gives, and 1.4 TB a day.
+constexpr std::uint64_t kBytesInAMicrosecond = 16;
+
+// A copy's folder has a new time when it loses a file.
+std::uint64_t mark_of_files(const fs::path& folder) {
+  std::uint64_t mark = 0;
+  std::error_code gone;
+  for (const fs::directory_entry& each : fs::directory_iterator(folder, gone)) {
+    mark += each.file_size(gone) +
+            static_cast<std::uint64_t>(each.last_write_time(gone).time_since_epoch().count());
+  }
+  return mark;
+}
+
+}  // namespace
+
+std::string Scrubber::step(Instant now) {
+  for (int count = 0; count < kFoldersInAStep && now >= rested_at_; ++count) {
+    const Library::Recordings next = library_->next_in_turn(cursor_, 1);
+    if (next.empty()) break;
+    faults_.erase(cursor_);
+    try {
+      examine(now, *next[0]);
+    } catch (const std::runtime_error& error) {
+      if (!next[0]->note().is_deleted)
+        faults_[cursor_] = std::string("It cannot read a recording: ") + error.what() + '.';
+    }
+  }
+  return faults_.empty() ? "" : faults_.begin()->second;
+}
+
+void Scrubber::examine(Instant now, Recording& recording) {
+  const RecordingNote note = recording.note();
+  if (!note.has_ended || note.is_deleted) {
+    readings_.erase(note.lecture);
+    return;
+  }
+  const std::uint64_t files = mark_of_files(recording.folder());
+  Reading& last = readings_[note.lecture];
+  if (last.files == files && now < last.due_at) return;
+  // Small ones share a step.
+  rested_at_ = std::max(rested_at_, now - 1s) + Duration(note.bytes / kBytesInAMicrosecond);
+  if (!fs::exists(recording.folder()) || Inventory(recording.folder()).refresh().digest != note.digest)
+    recording.read_again();
+  if (note.copy_state == RecordingNote::Copy::kWhole && !is_copy_whole(recording.copy_folder(note.copy)))
+    recording.doubt_copy(note.copy);
+  last = {files, now + (recording.note().is_damaged() ? 1h : kReadingPeriod)};
+}
+
+}  // namespace holdfast::inline service

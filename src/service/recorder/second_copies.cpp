@@ -1,0 +1,79 @@
+#include "service/recorder/second_copies.h"
+
+#include "core/base/random.h"
+#include "core/wire/lecture_id.h"
+#include "service/server/log.h"
+
+namespace holdfast::inline service {
+namespace {
+
+constexpr std::size_t kOldRecordingsInATurn = 20'000;
+// Two recorders agree within this after a lecture's end.
+constexpr Duration kSettling = 8s;
+// A restart or a short repair must not have a whole library copied to a third recorder.
+constexpr Duration kPatience = 10min;
+
+bool is_as_whole(const Holdings::Held& held, const RecordingNote& note) {
+  // Recorders may differ by a moment on where a pause lies.
+  return held.digest == note.digest || (!note.pauses.empty() && held.length + 3s >= note.until - note.from);
+}
+
+}  // namespace
+
+std::uint32_t SecondCopies::review(Instant now, bool is_retired, std::span<const Holdings* const> others) {
+  for (const auto& some : {library_->lively(), library_->next_in_turn(cursor_, kOldRecordingsInATurn)}) {
+    for (const std::shared_ptr<Recording>& recording : some) {
+      try {
+        review(now, is_retired, others, *recording);
+      } catch (const std::runtime_error&) {
+        continue;  // the name holds, and the librarian reports that it is not stored
+      }
+    }
+  }
+  return static_cast<std::uint32_t>(
+      std::ranges::count_if(lacks_, [](const auto& each) { return each.second.is_counted; }));
+}
+
+void SecondCopies::review(Instant now, bool is_retired, std::span<const Holdings* const> others,
+                          Recording& recording) {
+  RecordingNote note = recording.note();
+  const LectureId id = note.lecture;
+  bool is_safe = !note.has_ended || note.is_deleted || note.bytes == 0;
+  bool has_most = true;
+  std::optional<Instant> awaited_since;  // of those that are named already
+  std::vector<const Holdings*> free;
+  for (const Holdings* other : others) {
+    if (other->is_retired) continue;
+    if (const auto held = other->ended.find(id); other->answers && held != other->ended.end()) {
+      is_safe = is_safe || is_as_whole(held->second, note);
+      has_most = has_most && held->second.bytes <= note.bytes;
+    }
+    if (note.recorders.contains(other->recorder)) {
+      awaited_since = std::max(awaited_since.value_or(kLongAgo), other->gained_at);
+    } else if (other->answers) {
+      free.push_back(other);
+    }
+  }
+  if (is_safe) {
+    lacks_.erase(id);
+    return;
+  }
+  Lack& lack = lacks_.try_emplace(id, Lack{now, now}).first->second;
+  const bool is_settled = is_retired || now >= lack.since + kSettling;
+  lack.is_counted = is_retired || (has_most && is_settled);
+  const std::size_t named = note.recorders.size();
+  note.recorders.insert(self_);
+  if (is_settled && !free.empty() &&
+      (!awaited_since || now >= std::max(*awaited_since, lack.named_at) + kPatience)) {
+    const Holdings* chosen = std::ranges::min(free, {}, [&](const Holdings* other) {
+      return std::pair(other->shares_host, Random(raw(id) ^ Random(other->recorder).next()).next());
+    });
+    log_event(LogLevel::kInfo, "second copy asked for",
+              {{"lecture", format_lecture_id(id)}, {"recorder", chosen->recorder}});
+    note.recorders.insert(chosen->recorder);
+    lack.named_at = now;
+  }
+  if (note.recorders.size() > named) recording.learn(note);
+}
+
+}  // namespace holdfast::inline service

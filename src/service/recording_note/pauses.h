@@ -1,0 +1,52 @@
+#pragma once
+
+#include <algorithm>
+#include <chrono>
+#include <map>
+
+#include "core/base/time.h"
+
+namespace holdfast::inline service {
+
+// A time for which recording was off, on the clock that dates one recorder's entries.
+struct Pause {
+  using Time = std::chrono::sys_time<Duration>;
+  static constexpr Time kOpen = Time::max();
+
+  Time from;  // zero if the lecture began so
+  Time until = kOpen;
+
+  friend bool operator==(const Pause&, const Pause&) = default;
+};
+
+// By the revision of the bulletin that began each.
+using Pauses = std::map<std::uint64_t, Pause>;
+
+// The one rule for pictures, sound and captions, wherever they come from.
+inline bool is_off_the_record(const Pauses& pauses, Pause::Time from, Pause::Time until) {
+  return std::ranges::any_of(
+      pauses, [&](const auto& each) { return each.second.from <= until && from < each.second.until; });
+}
+
+inline bool is_off_the_record(const Pauses& pauses, Pause::Time at) {
+  return is_off_the_record(pauses, at, at);
+}
+
+// Takes the beginnings and ends that `own` lacks. `shift` leads from their clock to its own.
+inline void merge_pauses(Pauses& own, const Pauses& others, Duration shift = {}) {
+  const auto shifted = [&](Pause::Time at) {
+    return at == Pause::Time{} || at == Pause::kOpen ? at : std::max(at + shift, Pause::Time{});
+  };
+  for (const auto& [revision, other] : others) {
+    Pause& pause = own.try_emplace(revision, Pause{shifted(other.from)}).first->second;
+    if (pause.until == Pause::kOpen) pause.until = shifted(other.until);
+  }
+}
+
+inline bool knows_all_of(const Pauses& own, const Pauses& others) {
+  Pauses merged = own;
+  merge_pauses(merged, others);
+  return merged == own;
+}
+
+}  // namespace holdfast::inline service

@@ -1,0 +1,35 @@
+#include "control/steering/recording_pauses.h"
+
+#include <gmock/gmock.h>
+
+namespace holdfast {
+namespace {
+
+TEST(RecordingPauses, AreListedFromTheOpeningAndForSomeDaysAfterTheEnd) {
+  constexpr LectureId kLecture{5};
+  constexpr sys_seconds kNoon{1'800'000'000s};
+  Bulletin bulletin;
+  const auto turn = [&](std::chrono::seconds at, std::optional<bool> record) {
+    Bulletin next = bulletin;
+    ++next.revision;
+    next.lectures.clear();
+    if (record) next.lectures[kLecture].booking.record = *record;
+    note_pauses(kNoon + at, bulletin, next);
+    bulletin = next;
+  };
+  turn(0s, false);
+  EXPECT_TRUE(bulletin.pauses.empty());
+  turn(10s, true);
+  turn(20s, false);
+  turn(30s, true);
+  turn(40s, false);
+  turn(24h, std::nullopt);
+  EXPECT_EQ(
+      read_bulletin(write_bulletin(bulletin)).pauses.at(kLecture),
+      (std::vector<RecordingPause>{{2, {}, kNoon + 11s}, {3, kNoon + 20s, kNoon + 31s}, {5, kNoon + 40s}}));
+  turn(5 * 24h, std::nullopt);
+  EXPECT_TRUE(bulletin.pauses.empty());
+}
+
+}  // namespace
+}  // namespace holdfast

@@ -1,0 +1,87 @@
+#include "library_rig.h"
+
+namespace holdfast {
+namespace {
+
+using testing::AllOf;
+using testing::HasSubstr;
+using testing::Not;
+
+using OffTheRecord = OneLibrary;
+
+TEST_F(OffTheRecord, WhatWasTakenBeforeAPauseWasKnownLeavesTheDiskAndTheCopy) {
+  const ArchiveEntry caption{EntryKind::kCaption, 1, 11s, date(11s), caption_body(1, "<private>")};
+  const ArchiveEntry sound{EntryKind::kSound, 1, 12s, date(12s), {'<', 'o', 'p', 'u', 's', '>'}};
+  const auto recording = record(*library, {frame_at(1), frame_at(10), caption, sound, frame_at(10),
+                                           frame_at(20, {}, /*over=*/10), frame_at(21)});
+  serve_whole_copy();
+  const std::uint32_t repairs = recording->repairs();
+  recording->learn_pauses({{7, {date(5s), date(15s)}}}, RecordingClock());
+  EXPECT_THAT(bytes_on_disk(), AllOf(HasSubstr("<picture 1>"), HasSubstr("<picture 21>")));
+  for (const char* gone : {"<picture 10>", "<picture 20>", "<private>", "<opus>"})
+    EXPECT_THAT(bytes_on_disk(), Not(HasSubstr(gone)));
+  recording->serve_copy(1, RecordingNote::Copy::kWhole, repairs);
+  EXPECT_EQ(note().copy, 0U);
+  const std::uint64_t digest = note().digest;
+  recording->read_again();
+  EXPECT_EQ(note().digest, digest);
+  EXPECT_FALSE(note().is_damaged());
+}
+
+TEST_F(OffTheRecord, IsNotFetchedFromATwinWhateverItsClock) {
+  const auto giver = record(twin, {frame_at(1, -2min), frame_at(10, -2min), frame_at(20, -2min)});
+  const auto taker = record(*library, {frame_at(1)});
+  taker->learn_pauses({{7, {date(5s), date(15s)}}}, RecordingClock());
+  EXPECT_EQ(fetch(*taker, *giver), 1U);
+  EXPECT_THAT(bytes_on_disk(), AllOf(Not(HasSubstr("<picture 10>")), HasSubstr("<picture 20>")));
+  EXPECT_EQ(note().until - note().from, 19s);
+  giver->learn_pauses(note().pauses, taker->summary());
+  EXPECT_EQ(giver->note().digest, note().digest);
+}
+
+TEST_F(OffTheRecord, PausesOutliveARestart) {
+  const Pauses pauses{{7, {date(5s), date(15s)}}, {9, {date(25s)}}};
+  record()->learn_pauses(pauses, RecordingClock());
+  restart();
+  EXPECT_EQ(note().pauses, pauses);
+}
+
+constexpr LectureId kLecture{5};
+constexpr Instant kStart{100h};
+constexpr sys_seconds kNoon{1'800'000'000s};
+
+TEST(Timekeeper, PlacesAPauseThatItHearsOfAtOnceThoughItsClockIsWrong) {
+  for (const Duration error : {-2min, 0min, 2min}) {
+    Timekeeper times(kStart, kNoon + error, {});
+    Bulletin bulletin{.pauses = {{kLecture, {{7, kNoon + 10s}}}}};
+    times.follow(kStart + 10s, kNoon + 10s + error, kStart + 9500ms, bulletin, kLecture);
+    bulletin.pauses[kLecture][0].until = kNoon + 41s;
+    times.follow(kStart + 41s, kNoon + 41s + error, kStart + 40s, bulletin, kLecture);
+    for (const auto& [at, is_off] : {std::pair{9s, false}, {10s, true}, {39s, true}, {41s, false}})
+      EXPECT_EQ(is_off_the_record(times.pauses(), times.clock().at(kStart + at)), is_off);
+  }
+}
+
+TEST(Timekeeper, PlacesAPauseThatItHasMissedByItsDates) {
+  Timekeeper times(kStart, kNoon + 60s, {});
+  times.follow(kStart, kNoon + 60s, kLongAgo, {.pauses = {{kLecture, {{7, kNoon + 10s, kNoon + 41s}}}}},
+               kLecture);
+  EXPECT_EQ(times.pauses(), (Pauses{{7, {kNoon + 10s, kNoon + 41s}}}));
+}
+
+TEST(Timekeeper, EndsAPauseThatControlHasForgotten) {
+  Timekeeper times(kStart, kNoon, {.pauses = {{7, {kNoon - 10s}}}});
+  times.follow(kStart, kNoon, kStart, {.revision = 8, .lectures = {{kLecture, {{.record = true}}}}},
+               kLecture);
+  EXPECT_FALSE(is_off_the_record(times.pauses(), kNoon));
+}
+
+TEST(Timekeeper, NeverRunsBackWithinARecording) {
+  Timekeeper times(kStart, kNoon, {});
+  times.follow_wall(kStart + 1s, kNoon - 2min, /*has_entries=*/true);
+  EXPECT_EQ(times.clock().at(kStart + 1s), kNoon + 1s);
+  EXPECT_GE(Timekeeper(kStart, kNoon - 2min, {.until = kNoon}).clock().at(kStart), kNoon);
+}
+
+}  // namespace
+}  // namespace holdfast

@@ -1,0 +1,86 @@
+#include "library_rig.h"
+
+namespace holdfast {
+namespace {
+
+namespace fs = std::filesystem;
+
+class Restore : public OneLibrary {
+ protected:
+  Restore() {
+    record();
+    fs::copy(folder, root / "backup");
+  }
+
+  std::uint64_t erase() {
+    library->find(id)->erase(life_after(note().life));
+    return note().life;
+  }
+  void put_back(fs::copy_options options = fs::copy_options::overwrite_existing) {
+    fs::copy(root / "backup", folder, options | fs::copy_options::recursive);
+    tidy();
+    restart();
+  }
+  void expect_it_outlives(std::uint64_t deletion) {
+    library->find(id)->erase(deletion);
+    tidy(7);
+    EXPECT_FALSE(note().is_deleted);
+    EXPECT_THAT(bytes_on_disk(), testing::HasSubstr("<picture 3>"));
+  }
+};
+
+TEST_F(Restore, BeatsAnEarlierDeletionAndNotALaterOne) {
+  const std::uint64_t deletion = erase();
+  put_back();
+  expect_it_outlives(deletion);
+  erase();
+  restart();
+  EXPECT_TRUE(note().is_deleted);
+  EXPECT_EQ(bytes_on_disk(), "");
+}
+
+TEST_F(Restore, ByAToolThatOverwritesNothingHoldsToo) {
+  const std::uint64_t deletion = erase();
+  put_back(fs::copy_options::skip_existing);
+  expect_it_outlives(deletion);
+}
+
+TEST_F(Restore, ToANewDiskHoldsToo) {
+  const std::uint64_t deletion = erase() - 1000;
+  fs::remove_all(library->folder());
+  restart();
+  put_back();
+  expect_it_outlives(deletion);
+}
+
+TEST_F(Restore, OfOneThatHadExpiredGivesItItsTimeAgain) {
+  library->grow_older(8 * 24h);
+  tidy(7);
+  EXPECT_TRUE(note().has_expired);
+  put_back();
+  expect_it_outlives(0);
+}
+
+TEST_F(Restore, IsNotWhatARecorderThatMissedADeletionDoes) {
+  restart();
+  library->find(id)->erase(1);
+  EXPECT_TRUE(note().is_deleted);
+}
+
+TEST_F(Restore, AfterAWrongKeepDaysBringsTheTitleBack) {
+  const RecordingNote theirs = note();
+  library->find(id)->expire();
+  library->find(id)->revive(theirs);
+  EXPECT_EQ(library->adopt(theirs)->note().title, "Torts");
+}
+
+TEST_F(Restore, IsNotWhatAWriterAddsAfterADeletion) {
+  erase();
+  ArchiveWriter(folder, id).write(std::vector{frame_at(4)});
+  restart();
+  tidy();
+  EXPECT_EQ(bytes_on_disk(), "");
+}
+
+}  // namespace
+}  // namespace holdfast
