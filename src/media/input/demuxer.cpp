@@ -10,6 +10,7 @@
 
 #include "media/input/jpeg_feed.h"
 #include "media/input/mp4_file.h"
+#include "media/input/plain_streams.h"
 #include "media/input/rtp_feed.h"
 #include "transport/net/clock.h"
 
@@ -295,6 +296,7 @@ int Demuxer::open_context(const AVInputFormat* format, AVDictionary** options) {
     return open_context(context->iformat, nullptr);
   }
   if (result >= 0 && !is_transport_stream()) gate_.open_wide();
+  if (result >= 0 && is_transport_stream()) name_plain_sound(*context);
   if (result >= 0 && !feed_ && is_web_camera() &&
       parts_state_no_length({connection_->buf_ptr, connection_->buf_end})) {
     context->flags |= AVFMT_FLAG_CUSTOM_IO;

@@ -8,6 +8,7 @@
 #include <algorithm>
 #include <filesystem>
 
+#include "transport/net/keep_alive.h"
 #include "transport/net/socket_address.h"
 
 namespace holdfast::inline media {
@@ -22,10 +23,6 @@ std::map<std::string, int> open_sockets() {
     if (name.starts_with("socket:")) sockets[name] = std::stoi(entry.path().filename());
   }
   return sockets;
-}
-
-bool set_option(int socket, int level, int option, int value) {
-  return setsockopt(socket, level, option, &value, sizeof value) == 0;
 }
 
 }  // namespace
@@ -62,14 +59,8 @@ std::int64_t OpenedSockets::last_datagram() const {
 }
 
 bool OpenedSockets::keep_alive(Duration limit) const {
-  constexpr int kProbeSeconds = 1;
   bool is_set = false;
-  for (const int socket : with_protocol(IPPROTO_TCP)) {
-    is_set |= set_option(socket, IPPROTO_TCP, TCP_KEEPIDLE, kProbeSeconds) &&
-              set_option(socket, IPPROTO_TCP, TCP_KEEPINTVL, kProbeSeconds) &&
-              set_option(socket, IPPROTO_TCP, TCP_USER_TIMEOUT, static_cast<int>(limit / 1ms)) &&
-              set_option(socket, SOL_SOCKET, SO_KEEPALIVE, 1);
-  }
+  for (const int socket : with_protocol(IPPROTO_TCP)) is_set |= keep_tcp_alive(socket, limit);
   return is_set;
 }
 

@@ -12,6 +12,9 @@ namespace {
 
 constexpr Duration kLookPeriod = 200ms;
 constexpr Duration kRestartPause = 5s;
+// MediaMTX gives a new reader no picture before the next IDR, and asks for one every 2 s.
+constexpr Duration kLongestWaitForAKey = 15s;
+constexpr std::array<std::uint8_t, 4> kStartOfAPicture{0, 0, 1, 0xe0};
 
 }  // namespace
 
@@ -40,29 +43,28 @@ void GatewayEntrance::restart(const std::stop_token& stop) try {
 
 bool GatewayEntrance::allows(const GatewayRequest& request) {
   if (request.action != "publish") return same_secret(request.credential, password_);
-  const std::optional<CalledName> called = parse_called_name(request.path);
-  if (!called || !same_secret(request.credential, reception_.key_of(called->lecture)) ||
-      reception_.screen(called->lecture))
-    return false;
-  const std::scoped_lock lock(mutex_);
-  last_callers_[request.path] = request.caller;
-  return true;
+  const auto called = reception_.admit(request.path, request.credential);
+  // A program may first ask with no key.
+  if (!called && !request.credential.empty()) log_refused_call(request.caller, "WHIP", called.error());
+  return called.has_value();
 }
 
 bool GatewayEntrance::serve(const std::stop_token& stop, const MediaMtx::Publisher& publisher,
                             const SrtUrl& url) {
   const auto [lecture, kind] = parse_called_name(publisher.path).value_or(CalledName{});
-  std::unique_lock lock(mutex_);
-  const Address caller = last_callers_[publisher.path];
-  last_callers_.erase(publisher.path);
-  lock.unlock();
-  log_call(lecture, "comes from " + format_ip(caller) + ", as " + publisher.kind);
-  if (!publisher.has_picture) {
-    log_call(lecture, "is hung up on: its picture must be H.264 or H.265");
+  log_call(lecture, "comes from " + format_ip(publisher.caller) + ", by WHIP");
+  if (!publisher.fault.empty()) {
+    log_call(lecture, "is hung up on: " + publisher.fault);
     return false;
   }
   const auto call = SrtCall::dial(url, std::bind_front(log_call, lecture), stop);
-  return !call || LectureFeed(reception_, lecture, caller, kind).pass_on_all(stop, **call);
+  if (!call) return true;
+  LectureFeed feed(reception_, lecture, publisher.caller, kind);
+  Instant picture_due = monotonic_now() + kLongestWaitForAKey;
+  return feed.pass_on_all(stop, **call, [&](ByteView packets) {
+    if (!std::ranges::search(packets, kStartOfAPicture).empty()) picture_due = kNever;
+    if (monotonic_now() > picture_due) feed.end_for("it sends no IDR picture, though it is asked for one");
+  });
 }
 
 void GatewayEntrance::run(const std::stop_token& stop) {

@@ -8,7 +8,7 @@
 
 namespace holdfast::inline service {
 
-// RTMP, RTMPS and WHIP, by way of MediaMTX. A presenter publishes to the path that is the lecture's id, and
+// WHIP, by way of MediaMTX. A presenter publishes to the path that is the lecture's id, and
 // only this process may read any.
 class GatewayEntrance {
  public:
@@ -26,8 +26,6 @@ class GatewayEntrance {
   IngestSettings settings_;
   Reception& reception_;
   std::string password_;
-  std::mutex mutex_;
-  std::map<std::string, Address> last_callers_;  // by path
   HttpServer warden_;
   std::optional<MediaMtx> gateway_;
   std::jthread thread_;

@@ -14,6 +14,12 @@ HostPort page_listen(const IngestSettings& settings) {
   return parse_host_port(settings.page_listen.empty() ? settings.listen : settings.page_listen).value();
 }
 
+Address resolve(const std::string& key, const HostPort& listen) {
+  const auto address = resolve_address(listen);
+  if (!address) throw std::runtime_error("ingest." + key + ": " + address.error());
+  return *address;
+}
+
 // No key may cross a network in the clear.
 bool takes_pages(const IngestSettings& settings) {
   return !settings.certificate.empty() || is_loopback(page_listen(settings));
@@ -55,29 +61,32 @@ IngestServer::IngestServer(const IngestSettings& settings, ServerClock& clock)
       calls_(basics_.loop(), settings.server.state_dir + '/' + format_host_id(offer_.id) + ".calls"),
       srt_(parse_host_port(settings.listen).value(), informed_reception(), calls_.kept()) {
   route_srt_log(log_input);
-  if (settings.needs_gateway()) gateway_.emplace(settings, reception_);
+  const HttpsIdentity identity = watch_certificate(settings);
+  if (!settings.rtmp_listen.empty())
+    rtmp_.emplace(resolve("rtmp_listen", parse_host_port(settings.rtmp_listen).value()), nullptr, reception_);
+  if (!settings.rtmps_listen.empty()) {
+    rtmps_.emplace(resolve("rtmps_listen", parse_host_port(settings.rtmps_listen).value()), identity,
+                   reception_);
+  }
+  if (!settings.whip_listen.empty()) gateway_.emplace(settings, reception_);
   if (takes_pages(settings)) {
-    open_page_entrance(settings);
+    page_.emplace(resolve("page_listen", page_listen(settings)), identity, settings.server, reception_);
   } else {
     log_event(LogLevel::kInfo, "presenter's page not taken", {{"cure", "set ingest.certificate"}});
   }
 }
 
-void IngestServer::open_page_entrance(const IngestSettings& settings) {
-  const auto listen = resolve_address(page_listen(settings));
-  if (!listen) throw std::runtime_error("ingest.page_listen: " + listen.error());
-  std::optional<CertificateFiles> files;
-  if (!settings.certificate.empty())
-    files.emplace(settings.certificate, settings.private_key, std::vector{advertised_place(settings).host});
-  page_.emplace(*listen, files ? files->current().https : nullptr, settings.server, reception_);
-  if (!files) return;
-  certificate_ = files->current().certificate;
+HttpsIdentity IngestServer::watch_certificate(const IngestSettings& settings) {
+  if (settings.certificate.empty()) return nullptr;
+  CertificateFiles files(settings.certificate, settings.private_key, {advertised_place(settings).host});
+  certificate_ = files.current().certificate;
   certificate_watch_.emplace(basics_.loop(), kCertificatePeriod,
-                             [this, own = *files](bool /*is_asked*/) mutable -> SideThread::Sequel {
+                             [this, own = files](bool /*is_asked*/) mutable -> SideThread::Sequel {
                                try {
                                  if (own.refresh(/*reread=*/false)) {
                                    return [this, next = own.current()] {
                                      page_->set_identity(next.https);
+                                     if (rtmps_) rtmps_->set_identity(next.https);
                                      certificate_ = next.certificate;
                                    };
                                  }
@@ -87,6 +96,7 @@ void IngestServer::open_page_entrance(const IngestSettings& settings) {
                                }
                                return {};
                              });
+  return files.current().https;
 }
 
 Reception& IngestServer::informed_reception() {

@@ -3,6 +3,7 @@
 #include "service/control_link/control_link.h"
 #include "service/ingest/gateway_entrance.h"
 #include "service/ingest/page_entrance.h"
+#include "service/ingest/rtmp_entrance.h"
 #include "service/ingest/srt_entrance.h"
 #include "service/server/call_file.h"
 #include "service/server/server_basics.h"
@@ -22,7 +23,8 @@ class IngestServer {
 
  private:
   Reception& informed_reception();
-  void open_page_entrance(const IngestSettings& settings);
+  // Null if it has no certificate.
+  HttpsIdentity watch_certificate(const IngestSettings& settings);
 
   HostOffer offer_;
   Certificate certificate_;  // that it serves
@@ -31,6 +33,8 @@ class IngestServer {
   ControlLink control_;
   CallFile calls_;
   SrtEntrance srt_;
+  std::optional<RtmpEntrance> rtmp_;
+  std::optional<RtmpEntrance> rtmps_;
   std::optional<GatewayEntrance> gateway_;
   std::optional<PageEntrance> page_;
   std::optional<SideThread> certificate_watch_;

@@ -38,6 +38,10 @@ void log_call(LectureId lecture, const std::string& notice) {
   log_event(LogLevel::kInfo, "call", {{"lecture", format_lecture_id(lecture)}, {"notice", notice}});
 }
 
+void log_refused_call(const Address& caller, const std::string& way, const std::string& cause) {
+  log_event(LogLevel::kInfo, "call refused", {{"from", format_ip(caller)}, {"by", way}, {"cause", cause}});
+}
+
 std::string_view Reception::explain(Refusal refusal) {
   constexpr std::array kCauses{"the lecture has ended", "the lecture is booked with an input of its own",
                                "there are too many calls", "the lecture has another presenter"};
@@ -63,6 +67,16 @@ std::optional<Reception::Refusal> Reception::screen(LectureId lecture) const {
   return is_full(calls_, lecture) ? kTooManyCalls : refusal_by(*bulletin_, lecture);
 }
 
+tl::expected<CalledName, std::string> Reception::admit(std::string_view name, const std::string& key) const {
+  const std::optional<CalledName> called = parse_called_name(name);
+  if (!called) return tl::unexpected<std::string>("its path is no lecture's id");
+  if (!same_secret(key, key_of(called->lecture)))
+    return tl::unexpected("it lacks the key of the lecture " + format_lecture_id(called->lecture));
+  if (const std::optional<Refusal> refusal = screen(called->lecture))
+    return tl::unexpected(std::string(explain(*refusal)));
+  return *called;
+}
+
 std::vector<LectureId> Reception::lectures_with_a_call() const {
   const std::scoped_lock lock(mutex_);
   std::vector<LectureId> lectures;
@@ -82,8 +96,8 @@ LectureFeed::LectureFeed(Reception& reception, LectureId lecture, const Address&
 }
 
 LectureFeed::~LectureFeed() {
-  log_call(lecture_,
-           refusal_ ? "is hung up on: " + std::string(Reception::explain(*refusal_)) : "has dropped");
+  if (refusal_) cause_ = Reception::explain(*refusal_);
+  log_call(lecture_, cause_.empty() ? "has dropped" : "is hung up on: " + cause_);
   const std::scoped_lock lock(reception_.mutex_);
   reception_.calls_.extract(lecture_);
 }
@@ -99,12 +113,14 @@ std::optional<Reception::Refusal> LectureFeed::pass_on(ByteView bytes) {
   return refusal_;
 }
 
-bool LectureFeed::pass_on_all(const std::stop_token& stop, SrtCall& call) {
+bool LectureFeed::pass_on_all(const std::stop_token& stop, SrtCall& call,
+                              const std::function<void(ByteView)>& watch) {
   std::array<std::uint8_t, kLargestSrtMessage> message{};
   for (std::optional<std::size_t> bytes = 0; bytes && !stop.stop_requested(); bytes = call.read(message)) {
-    if (pass_on(ByteView(message).first(*bytes))) break;
+    if (watch) watch(ByteView(message).first(*bytes));
+    if (pass_on(ByteView(message).first(*bytes)) || !cause_.empty()) return false;
   }
-  return !refusal_;
+  return true;
 }
 
 void LectureFeed::aim(const Bulletin& bulletin) {

@@ -7,6 +7,13 @@
 
 namespace holdfast::inline service {
 
+// What a hall calls: a lecture's id, to which its second output adds "-backup".
+struct CalledName {
+  LectureId lecture{};
+  CallKind kind;
+};
+std::optional<CalledName> parse_called_name(std::string_view name);
+
 // What all the entrances of an ingest host share, whatever their protocols. Thread-safe.
 class Reception {
  public:
@@ -27,6 +34,9 @@ class Reception {
   [[nodiscard]] std::string key_of(LectureId lecture) const;
   // Why a new call would be in vain, even with that key.
   [[nodiscard]] std::optional<Refusal> screen(LectureId lecture) const;
+  // Or why a hall that calls that name with that key is refused.
+  [[nodiscard]] tl::expected<CalledName, std::string> admit(std::string_view name,
+                                                            const std::string& key) const;
   [[nodiscard]] std::vector<LectureId> lectures_with_a_call() const;
 
  private:
@@ -51,8 +61,11 @@ class LectureFeed {
   // Takes at most 1,456 bytes. Call it with none while the caller is silent. Gives why the call must end.
   std::optional<Reception::Refusal> pass_on(ByteView bytes);
   std::vector<Bytes> take_replies() { return copies_.take_replies(); }
-  // Until the call ends, or must. False if it must.
-  bool pass_on_all(const std::stop_token& stop, SrtCall& call);
+  // Until the call ends, or must. False if it must. `watch` sees what is passed on, and may end it.
+  bool pass_on_all(const std::stop_token& stop, SrtCall& call,
+                   const std::function<void(ByteView)>& watch = {});
+  // Its entrance is about to hang up.
+  void end_for(std::string cause) { cause_ = std::move(cause); }
 
  private:
   void aim(const Bulletin& bulletin);
@@ -62,16 +75,11 @@ class LectureFeed {
   std::string key_;
   CallCopies copies_;
   std::optional<Reception::Refusal> refusal_;
+  std::string cause_;
   Instant next_look_at_ = kLongAgo;
 };
 
-// What a hall calls: a lecture's id, to which its second output adds "-backup".
-struct CalledName {
-  LectureId lecture{};
-  CallKind kind;
-};
-std::optional<CalledName> parse_called_name(std::string_view name);
-
 void log_call(LectureId lecture, const std::string& notice);
+void log_refused_call(const Address& caller, const std::string& way, const std::string& cause);
 
 }  // namespace holdfast::inline service

@@ -35,15 +35,8 @@ json config_for(const IngestSettings& settings, const Address& warden, const Add
               {"srtAddress", format_address(srt)},
               {"rtsp", false},
               {"hls", false},
-              {"rtmp", !settings.rtmp_listen.empty() || !settings.rtmps_listen.empty()},
-              {"rtmpEncryption", settings.rtmps_listen.empty()  ? "no"
-                                 : settings.rtmp_listen.empty() ? "strict"
-                                                                : "optional"},
-              {"rtmpAddress", settings.rtmp_listen},
-              {"rtmpsAddress", settings.rtmps_listen},
-              {"rtmpServerCert", settings.certificate},
-              {"rtmpServerKey", settings.private_key},
-              {"webrtc", !settings.whip_listen.empty()},
+              {"rtmp", false},
+              {"webrtc", true},
               {"webrtcAddress", settings.whip_listen},
               {"webrtcLocalUDPAddress", settings.whip_listen},
               {"webrtcEncryption", !settings.certificate.empty()},
@@ -54,6 +47,13 @@ json config_for(const IngestSettings& settings, const Address& warden, const Add
   config["webrtcAdditionalHosts"] = json::array({parse_advertised(named, 1).value().host});
   config["paths"]["all_others"]["overridePublisher"] = false;
   return config;
+}
+
+// Its MPEG-TS leaves any other track out.
+std::string find_fault(const json& codecs) {
+  const auto has = [&](const char* codec) { return std::ranges::count(codecs, json(codec)) > 0; };
+  if (!has("H264") && !has("H265")) return "its picture must be H.264 or H.265";
+  return codecs.size() > 1 && !has("Opus") ? "its sound must be Opus" : "";
 }
 
 }  // namespace
@@ -118,25 +118,27 @@ tl::expected<Reply, std::string> MediaMtx::ask(const std::string& path, bool is_
 
 std::optional<std::vector<MediaMtx::Publisher>> MediaMtx::publishers() try {
   const auto reply = ask("paths/list?itemsPerPage=100000", /*is_post=*/false);
-  if (!reply) return std::nullopt;
+  const auto listed = ask("webrtcsessions/list?itemsPerPage=100000", /*is_post=*/false);
+  if (!reply || !listed) return std::nullopt;
   std::vector<Publisher> publishers;
   const json paths = json::parse(reply->body);
+  const json sessions = json::parse(listed->body);
   for (const json& path : paths.at("items")) {
     if (!path.at("ready").get<bool>()) continue;
-    const auto fits = [](const json& codec) { return codec == "H264" || codec == "H265"; };
-    publishers.push_back({path.at("name"), path.at("source").at("type"), path.at("source").at("id"),
-                          std::ranges::any_of(path.at("tracks"), fits)});
+    for (const json& session : sessions.at("items")) {
+      if (session.at("id") != path.at("source").at("id")) continue;
+      const auto caller = parse_address(session.at("remoteAddr").get<std::string>());
+      publishers.push_back(
+          {path.at("name"), session.at("id"), caller.value_or(Address{}), find_fault(path.at("tracks"))});
+    }
   }
   return publishers;
 } catch (const json::exception&) {
   return std::nullopt;
 }
 
-// One of the kind "rtmpConn" is listed under "rtmpconns".
 void MediaMtx::hang_up_on(const Publisher& publisher) {
-  std::string list = publisher.kind + 's';
-  for (char& letter : list) letter = static_cast<char>(std::tolower(letter));
-  std::ignore = ask(list + "/kick/" + publisher.id, /*is_post=*/true);
+  std::ignore = ask("webrtcsessions/kick/" + publisher.id, /*is_post=*/true);
 }
 
 SrtUrl MediaMtx::url_to_read(const Publisher& publisher) const {

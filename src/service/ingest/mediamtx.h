@@ -23,9 +23,9 @@ class MediaMtx {
  public:
   struct Publisher {
     std::string path;
-    std::string kind;  // of its connection
     std::string id;
-    bool has_picture = false;  // in a codec that MPEG-TS can carry
+    Address caller;
+    std::string fault;  // empty unless its codecs cannot be read back
   };
 
   // It puts every request to the HTTP server at `warden`, and this object's own come with `password`. Returns

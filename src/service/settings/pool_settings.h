@@ -20,10 +20,6 @@ struct AgentSettings {
 };
 
 struct IngestSettings {
-  [[nodiscard]] bool needs_gateway() const {
-    return !rtmp_listen.empty() || !rtmps_listen.empty() || !whip_listen.empty();
-  }
-
   ServerSettings server;
   std::optional<std::uint32_t> id;
   std::string listen = "127.0.0.1:9000";
