@@ -21,9 +21,18 @@ std::optional<HostId> parse_host_id(std::string_view text) {
   return format_host_id(id) == text && id.number != UINT32_MAX ? std::optional(id) : std::nullopt;
 }
 
-// A lecture that is booked for this very moment may just have missed the bulletin.
+// One that release 0.6.0 has stored lists only the last ends.
+sys_seconds Bulletin::horizon() const {
+  return ends_listed_from == sys_seconds{} ? made_at - 1min : ends_listed_from;
+}
+
 bool Bulletin::has_ended(LectureId id) const {
-  return !lectures.contains(id) && (ended.contains(id) || start_by_id(id) + 1min < made_at);
+  return !lectures.contains(id) && (ended.contains(id) || closed.contains(id) || start_by_id(id) < horizon());
+}
+
+void Bulletin::end(sys_seconds now, LectureId id) {
+  lectures.erase(id);
+  ended.try_emplace(id, std::max<sys_seconds>(start_by_id(id) + kEndListedFor, now + 1h));
 }
 
 void Bulletin::set_recalled(bool is_recalled) {

@@ -10,6 +10,9 @@
 namespace holdfast::inline control {
 
 inline constexpr std::size_t kMaxOpenLectures = 2000;
+inline constexpr std::size_t kMaxClosedLectures = 1000;
+// So long after a lecture's start, Bulletin::has_ended() can tell from the id.
+inline constexpr std::chrono::hours kEndListedFor = kLongestLecture + 1h;
 inline constexpr std::size_t kMaxBulletinBytes = std::size_t{8} << 20;
 
 // A lecture from shortly before its hour until its end.
@@ -59,8 +62,11 @@ struct Bulletin {
   sys_seconds made_at;
   std::map<HostId, ListedHost> hosts;
   std::map<LectureId, OpenLecture> lectures;  // at most one of a stream
-  // Each until a while after its booked end, so that an old copy of the catalogue brings none back.
+  // Those that were open, each until that time, so that an old copy of the catalogue brings none back.
   std::map<LectureId, sys_seconds> ended;
+  // Those that are over before their booked end, or without having opened. Of too many, the nearest.
+  std::map<LectureId, BookedLecture> closed;
+  sys_seconds ends_listed_from;  // see horizon()
   Revocations revocations;
   bool takes_attendance = false;
   // Also for a while after the end, for a recorder that was cut off and went on.
@@ -68,8 +74,13 @@ struct Bulletin {
 
   friend bool operator==(const Bulletin&, const Bulletin&) = default;
 
+  // A lecture whose id is of an earlier time is open or over. The end of any other is listed.
+  [[nodiscard]] sys_seconds horizon() const;
   // False for one that is open, or is yet to be.
   [[nodiscard]] bool has_ended(LectureId id) const;
+  // It is over, and never opened.
+  [[nodiscard]] bool was_cancelled(LectureId id) const { return closed.contains(id) && !ended.contains(id); }
+  void end(sys_seconds now, LectureId id);
   [[nodiscard]] std::size_t lectures_on(HostId host) const;
   // A host marks what it reads from its disk, which may be an old one, until control has answered it.
   void set_recalled(bool is_recalled);

@@ -58,6 +58,8 @@ struct HostOffer {
   std::uint32_t ports = 0;     // each encoder takes kPortsOfAnEncoder, also while it waits for its hour
   // Of an ingest host:
   Entrances entrances;
+  // ControlLink sets this. Hosts of one machine share a clock and a network.
+  std::string machine;
 
   friend bool operator==(const HostOffer&, const HostOffer&) = default;
 };
@@ -100,11 +102,12 @@ struct HostReport {
   std::chrono::sys_seconds certificate_expires;
   // ControlLink sets these.
   std::string version;
-  std::uint64_t life = 0;      // drawn at each start
-  std::uint64_t revision = 0;  // of its newest bulletin
-  std::uint64_t kept = 0;      // of the newest that it both follows and has on its disk
-  std::uint64_t revoked = 0;   // the newest stamp among the revocations of its newest
-  std::uint64_t clock_ms = 0;  // since 1970
+  std::uint64_t life = 0;            // drawn at each start
+  std::uint64_t revision = 0;        // of its newest bulletin
+  std::uint64_t kept = 0;            // of the newest that it both follows and has on its disk
+  std::uint64_t revoked = 0;         // the newest stamp among the revocations of its newest
+  std::chrono::sys_seconds made_at;  // of its newest
+  std::uint64_t clock_ms = 0;        // since 1970
 
   friend bool operator==(const HostReport&, const HostReport&) = default;
 };

@@ -36,6 +36,7 @@ void fields(auto io, Is<HostOffer> auto& self) {
   io("encoders", self.encoders);
   io("ports", self.ports);
   io("entrances", self.entrances);
+  io("machine", self.machine);
 }
 
 void fields(auto io, Is<EncoderReport> auto& self) {
@@ -71,6 +72,7 @@ void fields(auto io, Is<HostReport> auto& self) {
   io("revision", self.revision);
   io("kept", self.kept);
   io("revoked", self.revoked);
+  io("made_at", self.made_at);
   io("clock_ms", self.clock_ms);
 }
 
@@ -84,6 +86,7 @@ void fields(auto io, Is<BookedLecture> auto& self) {
   io("site", self.site);
   io("input", self.input);
   io("record", self.record);
+  io("state", self.state);
 }
 
 void fields(auto io, Is<EncoderSlot> auto& self) {
@@ -132,6 +135,8 @@ void fields(auto io, Is<Bulletin> auto& self) {
   io("hosts", self.hosts);
   io("lectures", self.lectures);
   io("ended", self.ended);
+  io("closed", self.closed);
+  io("ends_listed_from", self.ends_listed_from);
   io("revocations", self.revocations);
   io("attendance", self.takes_attendance);
   io("pauses", self.pauses);
@@ -238,8 +243,9 @@ void check(const HostOffer& offer) {
     require(url.size() <= kMaxContactBytes, "a host's entrance is too long");
   };
   fields(check_url, offer.entrances);
-  require(offer.site.size() <= kMaxNameBytes && offer.contact.size() <= kMaxContactBytes,
-          "a host's site or contact is too long");
+  require(offer.site.size() <= kMaxNameBytes &&
+              std::max(offer.contact.size(), offer.machine.size()) <= kMaxContactBytes,
+          "a host's site, machine or contact is too long");
   require(offer.egress_mbps >= 0 && offer.egress_mbps <= 1e6 && offer.threads <= 1024 &&
               offer.ports <= 65'536U - offer.address.port,
           "a host offers more than any has");
@@ -295,6 +301,7 @@ Bulletin read_bulletin(std::string_view json) {
     check(host.offer);
   }
   for (auto& [id, lecture] : bulletin.lectures) complete(bulletin, id, lecture);
+  for (auto& [id, booking] : bulletin.closed) booking.id = id;
   return bulletin;
 }
 

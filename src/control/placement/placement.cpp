@@ -4,6 +4,7 @@
 #include <map>
 #include <numeric>
 
+#include "control/placement/seats.h"
 #include "core/base/load.h"
 #include "core/fleet/voters.h"
 
@@ -58,6 +59,13 @@ class Placer {
   }
 
  private:
+  [[nodiscard]] bool has_room(std::size_t at, const Booking& booking) const {
+    const double seats = seats_for(relays_[at], booking);
+    if (relays_[at].is_draining || seats < 1) return false;
+    const double part = std::min((booking.seats + 1) / seats / kFewestRelaysOfALecture, kLargestPartOfARelay);
+    return (peak_during(shares_[at], booking) + part) * kSeatsPerStudent <= 1;
+  }
+
   [[nodiscard]] std::vector<std::size_t> choose(const Booking& booking) const {
     std::vector<double> booked;
     std::map<std::string, std::size_t> by_site;
@@ -69,20 +77,24 @@ class Placer {
     const auto lacks_site = [&] {
       return chosen.size() + 1 >= kFewestRelaysOfALecture && by_site.size() == 1;
     };
+    const auto is_owed = [&](std::size_t at) {
+      const std::string& site = relays_[at].site;
+      return booking.sites.contains(site) && !by_site.contains(site) && has_room(at, booking);
+    };
     const auto rank = [&](std::size_t at) {
       const RelayOffer& relay = relays_[at];
       const auto site = by_site.find(relay.site);
       const std::size_t there = site == by_site.end() ? 0 : site->second;
-      return std::tuple(seats_for(relay, booking) < 1, relay.is_draining, lacks_site() && there > 0,
-                        std::max(booked[at], kEasyPartOfARelay), !booking.sites.contains(relay.site), there,
-                        booked[at]);
+      return std::tuple(!is_owed(at), seats_for(relay, booking) < 1, relay.is_draining,
+                        lacks_site() && there > 0, std::max(booked[at], kEasyPartOfARelay),
+                        !booking.sites.contains(relay.site), there, booked[at]);
     };
     while (!left.empty()) {
       auto best =
           std::ranges::find_if(left, [&](std::size_t at) { return booking.kept.contains(relays_[at].id); });
       if (best == left.end()) {
         if (chosen.size() >= std::max(kFewestRelaysOfALecture, booking.sites.size()) &&
-            booking.seats <= (seats - largest) * kLargestPartOfARelay)
+            booking.seats <= (seats - largest) * kLargestPartOfARelay && std::ranges::none_of(left, is_owed))
           break;
         while (booked.size() < shares_.size()) booked.push_back(peak_during(shares_[booked.size()], booking));
         best = std::ranges::min_element(left, {}, rank);
@@ -107,8 +119,17 @@ std::vector<Placement> place_lectures(const std::vector<RelayOffer>& relays,
                                       const std::vector<Booking>& bookings) {
   std::vector<std::size_t> order(bookings.size());
   std::iota(order.begin(), order.end(), 0);
+  // One that lacks its site may gain a relay, so it must see what the others have booked there.
+  std::vector<bool> has_its_site;
+  for (const Booking& booking : bookings) {
+    has_its_site.push_back(booking.sites.empty() || booking.kept.empty() ||
+                           std::ranges::any_of(relays, [&](const RelayOffer& relay) {
+                             return booking.kept.contains(relay.id) && booking.sites.contains(relay.site);
+                           }));
+  }
   std::ranges::stable_sort(order, std::greater{}, [&](std::size_t at) {
-    return std::pair(!bookings[at].kept.empty(), bookings[at].seats);
+    return std::tuple<bool, bool, std::uint32_t>(!bookings[at].kept.empty(), has_its_site[at],
+                                                 bookings[at].seats);
   });
   Placer placer(relays);
   std::vector<Placement> placements(bookings.size());

@@ -6,12 +6,34 @@
 #include "core/wire/lecture_id.h"
 
 namespace holdfast::inline control {
+namespace {
 
 using enum BookedLecture::State;
 
-BookingDesk::BookingDesk(sys_seconds now, const HeardHosts& hosts, std::span<const BookedLecture> known,
-                         std::span<const std::string> streams)
-    : now_(now), room_(hosts, known) {
+auto starting(const std::multimap<sys_seconds, BookedLecture>& by_start, sys_seconds from,
+              sys_seconds until) {
+  return std::ranges::subrange(by_start.lower_bound(from), by_start.lower_bound(until));
+}
+
+std::string in_the_way(const BookedLecture& other, std::string_view why) {
+  return fmt::format("{} has lecture {} from {} until {}{}", other.stream, format_lecture_id(other.id),
+                     format_time(other.from), format_time(other.until), why);
+}
+
+// The lowest id from `id` on that is above all of its stream in `by_id`.
+LectureId above(const auto& by_id, LectureId id) {
+  for (auto each = by_id.lower_bound(id); each != by_id.end() && are_of_one_stream(each->first, id); ++each)
+    id = next_lecture(each->first);
+  return id;
+}
+
+constexpr const char* kHasEnded = "the lecture of that start has ended";
+
+}  // namespace
+
+BookingDesk::BookingDesk(sys_seconds now, const HeardHosts& hosts, const Bulletin& bulletin,
+                         std::span<const BookedLecture> known, std::span<const std::string> streams)
+    : now_(now), hosts_(hosts), bulletin_(bulletin), room_(hosts, known, bulletin) {
   for (const std::string& stream : streams) courses_[first_lecture_of(stream)].name = stream;
   for (const BookedLecture& booking : known) {
     courses_[first_of_its_stream(booking.id)].by_start.emplace(booking.from, booking);
@@ -20,25 +42,57 @@ BookingDesk::BookingDesk(sys_seconds now, const HeardHosts& hosts, std::span<con
 }
 
 std::string BookingDesk::fit_into(const Course& course, BookedLecture& booking) const {
-  const auto starting = [&](sys_seconds from, sys_seconds until) {
-    return std::ranges::subrange(course.by_start.lower_bound(from), course.by_start.lower_bound(until));
-  };
-  const auto in_the_way = [](const BookedLecture& other, std::string_view why) {
-    return fmt::format("{} has lecture {} from {} until {}{}", other.stream, format_lecture_id(other.id),
-                       format_time(other.from), format_time(other.until), why);
-  };
   if (booking.until <= now_) return "that time has passed";
-  for (const auto& [from, other] : starting(booking.from - kLongestLecture, booking.until)) {
+  for (const auto& [from, other] : starting(course.by_start, booking.from - kLongestLecture, booking.until)) {
     if (other.id != booking.id && !other.is_over(std::max(booking.from, now_))) return in_the_way(other, "");
   }
-  if (booking.id != LectureId{}) return "";
-  // A stream's ids rise in the order in which its lectures open.
-  booking.id = lecture_id_at(booking.stream, std::max(booking.from, now_));
-  for (const auto& [from, other] : starting(now_ - kLongestLecture - 1h, now_ + kChangeOfLectures + 1min)) {
-    if (!other.is_over(now_) && from > booking.from) return in_the_way(other, ", which has opened already");
-    booking.id = std::max(booking.id, next_lecture(other.id));
+  return booking.id == LectureId{} ? give_id(course, booking) : "";
+}
+
+// A stream's ids rise in the order in which its lectures open. As far as that allows, an id follows from the
+// start alone, so that a booking which a restore has lost gets its links and keys back.
+std::string BookingDesk::give_id(const Course& course, BookedLecture& booking) const {
+  const auto unused = [this](LectureId id) {
+    while (ids_.contains(id)) id = next_lecture(id);
+    return id;
+  };
+  LectureId id =
+      unused(lecture_id_at(booking.stream, std::max(booking.from, std::min(bulletin_.horizon(), now_))));
+  if (bulletin_.ended.contains(id)) return kHasEnded;
+  const auto near = starting(course.by_start, booking.from - kLongestLecture - 1h, booking.until + 1h);
+  for (const auto& [from, other] : near) {
+    if (other.is_over(now_) ? from <= now_ : from < booking.from) id = std::max(id, next_lecture(other.id));
   }
-  while (ids_.contains(booking.id)) booking.id = next_lecture(booking.id);
+  id = unused(above(bulletin_.ended, above(bulletin_.lectures, id)));
+  for (const auto& [from, other] : near) {
+    if (other.is_over(now_) || from < booking.from || other.id > id) continue;
+    return in_the_way(other, bulletin_.lectures.contains(other.id) ? ", which has opened already"
+                                                                   : ", which is the next to open");
+  }
+  booking.id = id;
+  return "";
+}
+
+std::string BookingDesk::refusal_of_change(const BookedLecture& old, const BookedLecture& changed) const {
+  if (old.is_over(now_) || bulletin_.ended.contains(old.id)) return kHasEnded;
+  const auto open = bulletin_.lectures.find(old.id);
+  if (open == bulletin_.lectures.end()) return "";
+  const std::uint32_t cap = open->second.plan.max_kbps;
+  if (changed.max_kbps != old.max_kbps && changed.max_kbps != cap)
+    return fmt::format("max_mbps: the lecture has opened, so its cap stays {:g} Mbit/s", cap / 1000.0);
+  if (changed.input == old.input) return "";
+  // The test picture has a codec of its own, and a recording can have only one.
+  if (changed.input == kTestInput || old.input == kTestInput)
+    return "input: an open lecture cannot change to or from the test picture; remove it and add it again";
+  for (const std::uint32_t agent : open->second.agents) {
+    const HostId host{HostKind::kAgent, agent};
+    if (agent != kNoAgent && heard_of(hosts_, host).is_lost()) {
+      return fmt::format(
+          "input: {} is lost, and its encoder may go on with the old one; remove the lecture and add it "
+          "again",
+          format_host_id(host));
+    }
+  }
   return "";
 }
 
@@ -47,14 +101,18 @@ BookingOutcome BookingDesk::book(BookedLecture booking, const OmittedFields& omi
   if (!course.name.empty() && course.name != booking.stream)
     return {booking, "that stream's name has the same hash as " + course.name + "; choose another"};
   const auto [first, last] = course.by_start.equal_range(booking.from);
-  const auto same = std::find_if(first, last, [](const auto& each) { return each.second.state != kRemoved; });
+  auto same = last;
+  for (auto each = first; each != last; ++each) {
+    if (each->second.state != kRemoved && (same == last || each->second.id > same->second.id)) same = each;
+  }
   const bool is_new = same == last;
   booking.id = is_new ? LectureId{} : same->second.id;
   if (!is_new) {
     booking.state = same->second.state;
     keep_omitted(omitted, same->second, booking);
     if (booking == same->second) return {booking};
-    if (same->second.is_over(now_)) return {booking, "the lecture of that start has ended"};
+    if (const std::string refusal = refusal_of_change(same->second, booking); !refusal.empty())
+      return {booking, refusal};
     room_.remove(same->second);
   }
   std::string refusal = fit_into(course, booking);

@@ -16,9 +16,10 @@ struct BookingOutcome {
 class BookingDesk {
  public:
   // `known` has every booking, removed or not, from now until the end of the last new one, and at least for
-  // the next hour. `streams` has every name that was ever booked.
-  BookingDesk(sys_seconds now, const HeardHosts& hosts, std::span<const BookedLecture> known,
-              std::span<const std::string> streams);
+  // the next hour. `streams` has every name that was ever booked. It keeps `hosts` and `bulletin` by
+  // reference.
+  BookingDesk(sys_seconds now, const HeardHosts& hosts, const Bulletin& bulletin,
+              std::span<const BookedLecture> known, std::span<const std::string> streams);
 
   // If its stream has a booking with that very start, that one is changed and keeps its id and the omitted
   // fields. So a timetable can be read again, and a lecture that overruns can be made longer.
@@ -32,8 +33,13 @@ class BookingDesk {
 
   // Why its stream cannot have it. It gives a new one its id.
   [[nodiscard]] std::string fit_into(const Course& course, BookedLecture& booking) const;
+  [[nodiscard]] std::string give_id(const Course& course, BookedLecture& booking) const;
+  // Why the change would not take effect.
+  [[nodiscard]] std::string refusal_of_change(const BookedLecture& old, const BookedLecture& changed) const;
 
   sys_seconds now_;
+  const HeardHosts& hosts_;
+  const Bulletin& bulletin_;
   Room room_;
   std::map<LectureId, Course> courses_;  // by their first lectures
   std::set<LectureId> ids_;

@@ -4,16 +4,11 @@
 
 namespace holdfast::inline control {
 
-// The time to steer by. An end cannot be taken back, so a control host whose clock is ahead of every other
-// host's goes by the latest of theirs.
-inline sys_seconds campus_time(std::chrono::sys_time<Duration> own, const HeardHosts& hosts) {
-  std::vector<std::chrono::sys_time<Duration>> clocks;
-  for (const auto& [id, host] : hosts) {
-    if (host.report.clock_ms != 0 && !host.is_lost())
-      clocks.emplace_back(std::chrono::milliseconds(host.report.clock_ms) + host.silence);
-  }
-  if (clocks.size() > 1) own = std::min(own, std::ranges::max(clocks));
-  return std::chrono::floor<std::chrono::seconds>(own);
-}
+// The time by which control decides everything: that on which most machines agree, however many processes
+// each runs. If they do not, it is the earlier of their median and its own, since an end cannot be taken
+// back.
+// For that reason too, clocks that it has seen leap forward take it no further than its own.
+sys_seconds campus_time(std::chrono::sys_time<Duration> own, const HeardHosts& hosts,
+                        const std::string& own_machine = "");
 
 }  // namespace holdfast::inline control

@@ -13,6 +13,10 @@ constexpr Duration kPastAKey = 2 * kConsentLife + kKeySpacing;
 // It may have restarted since it was last heard, and clocks drift.
 constexpr Duration kPastTrust = kVoterTrustedFor + kPastAKey + kDeafAfter;
 
+bool is_relay_or_agent(HostId id) {
+  return id.kind == HostKind::kRelay || id.kind == HostKind::kAgent;
+}
+
 }  // namespace
 
 std::string HeardHost::fault() const {
@@ -49,8 +53,9 @@ bool HostRoll::hear(Instant now, HostReport report) {
     const auto is_gone = [&](const auto& each) { return now - each.second.heard_at > 1min; };
     if (std::erase_if(entries_, is_gone) == 0) return false;
   }
-  if (last_heard_at_ <= now - kDeafAfter) listening_since_ = now;
-  last_heard_at_ = now;
+  to_any_.hear(now);
+  if (is_relay_or_agent(report.offer.id)) to_relays_and_agents_.hear(now);
+  if (is_elsewhere(report.offer)) to_other_machines_.hear(now);
   Entry& entry = entries_[report.offer.id];
   if (report.life != entry.report.life) {
     // The older of two is passed over while the other is heard, or the bulletin would change with each
@@ -65,6 +70,11 @@ bool HostRoll::hear(Instant now, HostReport report) {
   if (entry.kept_since.empty() || report.kept != entry.report.kept) entry.kept_since[now] = report.kept;
   if (const auto later = entry.kept_since.upper_bound(now - kPastTrust); later != entry.kept_since.begin())
     entry.kept_since.erase(entry.kept_since.begin(), std::prev(later));
+  if (entry.report.clock_ms != 0) {
+    const Duration leap =
+        static_cast<std::int64_t>(report.clock_ms - entry.report.clock_ms) * 1ms - (now - entry.heard_at);
+    if (abs(leap) > kDeafAfter) entry.leapt += leap;
+  }
   entry.note_progress(now, report, posted_);
   entry.report = std::move(report);
   entry.heard_at = now;
@@ -98,6 +108,7 @@ HeardHosts HostRoll::hosts(Instant now, const Bulletin& bulletin) const {
             entry.kept_for(now, kPastAKey),
             entry.kept_for(now, kPastTrust),
             entry.behind_since <= entry.heard_at - kHostLostAfter};
+    host.leapt = entry.leapt;
     for (const LectureId lecture : entry.report.unwritten) {
       if (live.contains(lecture) && bulletin.lectures.contains(lecture)) host.unrecorded.insert(lecture);
     }
@@ -105,15 +116,34 @@ HeardHosts HostRoll::hosts(Instant now, const Bulletin& bulletin) const {
   return hosts;
 }
 
+void HostRoll::Listening::hear(Instant now) {
+  if (last_heard_at <= now - kDeafAfter) since = now;
+  last_heard_at = now;
+}
+
+// One other machine may well be down. An ingest host or a recorder often shares this one's.
+const HostRoll::Listening& HostRoll::listening_for(const Bulletin& bulletin) const {
+  std::set<std::string_view> others;
+  bool has_relay_or_agent = false;
+  for (const auto& [id, host] : bulletin.hosts) {
+    if (host.is_retired) continue;
+    if (is_elsewhere(host.offer)) others.insert(host.offer.machine);
+    has_relay_or_agent = has_relay_or_agent || is_relay_or_agent(id);
+  }
+  if (others.size() > 1) return to_other_machines_;
+  return has_relay_or_agent ? to_relays_and_agents_ : to_any_;
+}
+
 bool HostRoll::knows_enough(Instant now, const Bulletin& bulletin) const {
-  if (last_heard_at_ <= now - kDeafAfter) return false;
-  if (now - listening_since_ >= kHostLostAfter) return true;
+  const Listening& listening = listening_for(bulletin);
+  if (listening.last_heard_at <= now - kDeafAfter) return false;
+  if (now - listening.since >= kHostLostAfter) return true;
   const auto is_heard = [&](const auto& listed) {
     const auto entry = entries_.find(listed.first);
-    return entry != entries_.end() && entry->second.heard_at >= listening_since_;
+    return entry != entries_.end() && entry->second.heard_at >= listening.since;
   };
   const auto is_ahead = [&](const auto& each) { return each.second.report.revision > bulletin.revision; };
-  return now - listening_since_ >= 2 * kHostReportPeriod && std::ranges::all_of(bulletin.hosts, is_heard) &&
+  return now - listening.since >= 2 * kHostReportPeriod && std::ranges::all_of(bulletin.hosts, is_heard) &&
          std::ranges::none_of(entries_, is_ahead);
 }
 

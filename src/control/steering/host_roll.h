@@ -22,6 +22,7 @@ struct HeardHost {
   bool takes_no_plan = false;  // it reports, and has kept to an old bulletin for kHostLostAfter
   // The lectures of which a recorder writes nothing, though their encoders have had a source for as long.
   std::set<LectureId> unrecorded;
+  Duration leapt{};  // by how much its clock has been seen to be set forward
 
   [[nodiscard]] bool is_lost() const { return silence >= kHostLostAfter; }
   // Why it gets no new work while another host can take that, in a sentence. Empty if it is well.
@@ -35,7 +36,8 @@ const HeardHost& heard_of(const HeardHosts& hosts, HostId id);
 // What one control host has heard from the others. It does no I/O.
 class HostRoll {
  public:
-  explicit HostRoll(Instant now) : started_at_(now) {}
+  explicit HostRoll(Instant now, std::string own_machine = "")
+      : started_at_(now), own_machine_(std::move(own_machine)) {}
 
   // False if it would be one host too many.
   bool hear(Instant now, HostReport report);
@@ -54,6 +56,7 @@ class HostRoll {
     std::uint64_t former_life = 0;
     Instant twin_heard_at = kLongAgo;
     std::map<Instant, std::uint64_t> kept_since;
+    Duration leapt{};
     Instant behind_since = kNever;
     std::map<LectureId, Instant> live_since;  // of an agent's encoders
 
@@ -63,10 +66,25 @@ class HostRoll {
 
   [[nodiscard]] std::set<LectureId> long_live(Instant now) const;
 
+  struct Listening {
+    Instant last_heard_at = kLongAgo;
+    Instant since = kNever;
+
+    void hear(Instant now);
+  };
+
+  // To the hosts whose reports show that this one is not cut off.
+  [[nodiscard]] const Listening& listening_for(const Bulletin& bulletin) const;
+  [[nodiscard]] bool is_elsewhere(const HostOffer& offer) const {
+    return !offer.machine.empty() && offer.machine != own_machine_;
+  }
+
   Instant started_at_;
+  std::string own_machine_;
   std::uint64_t posted_ = 0;
-  Instant last_heard_at_ = kLongAgo;
-  Instant listening_since_ = kNever;
+  Listening to_any_;
+  Listening to_relays_and_agents_;
+  Listening to_other_machines_;
   std::map<HostId, Entry> entries_;
 };
 

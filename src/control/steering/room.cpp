@@ -35,14 +35,18 @@ std::vector<PoolHost> pool_of(const HeardHosts& hosts) {
   return pool;
 }
 
-Room::Room(const HeardHosts& hosts, std::span<const BookedLecture> bookings)
-    : most_lectures_(std::min(lectures_that_fit(pool_of(hosts)), kMaxLecturesAtOnce)) {
+Room::Room(const HeardHosts& hosts, std::span<const BookedLecture> bookings, const Bulletin& bulletin) {
+  std::vector<PoolHost> pool;
   for (const auto& [id, host] : hosts) {
     const HostOffer& offer = host.report.offer;
-    if (id.kind != HostKind::kRelay || host.is_retired) continue;
+    if (host.is_retired || (bulletin.hosts.contains(id) && bulletin.hosts.at(id).is_retired)) continue;
+    if (id.kind == HostKind::kAgent) pool.push_back({{offer}});
+    if (id.kind != HostKind::kRelay) continue;
     sites_.insert(offer.site);
     relays_.push_back({offer.max_viewers, offer.egress_mbps, offer.threads});
   }
+  most_lectures_ = std::min(lectures_that_fit(pool), kMaxLecturesAtOnce);
+  for (const auto& [id, lecture] : bulletin.lectures) fixed_caps_[id] = lecture.plan.max_kbps;
   for (const BookedLecture& booking : bookings) add(booking);
 }
 
@@ -53,11 +57,16 @@ std::ranges::subrange<Room::Steps::iterator> Room::steps(sys_seconds from, sys_s
   return {split(std::min(from, until)), split(until)};
 }
 
+std::uint32_t Room::cap_of(const BookedLecture& booking) const {
+  const auto fixed = fixed_caps_.find(booking.id);
+  return fixed == fixed_caps_.end() ? booking.max_kbps : fixed->second;
+}
+
 void Room::change(const BookedLecture& booking, std::int64_t count) {
   if (booking.state != BookedLecture::State::kPlanned) return;
   for (auto& [at, use] : steps(booking.from, booking.until)) {
     use.lectures += count;
-    use.seats[booking.max_kbps] += count * (booking.class_size + servers_seats(booking));
+    use.seats[cap_of(booking)] += count * (booking.class_size + servers_seats(booking));
   }
 }
 
@@ -82,7 +91,7 @@ std::string Room::refusal(sys_seconds now, const BookedLecture& booking) {
   if (most_lectures_ == 0) return "the campus has no room for an encoder; start the agents first";
   if (!sites_.contains(booking.site)) return fmt::format("no relay has the site \"{}\"", booking.site);
   const std::uint32_t least_kbps = to_kbps(kLeastDefaultMbps);
-  const std::uint32_t kbps = booking.max_kbps == 0 ? least_kbps : booking.max_kbps;
+  const std::uint32_t kbps = cap_of(booking) == 0 ? least_kbps : cap_of(booking);
   for (const auto& [at, use] : steps(std::max(booking.from, now), booking.until)) {
     if (std::cmp_greater_equal(use.lectures, most_lectures_)) {
       return fmt::format("at {} the encoder pool is full: it runs {} at once; add an agent", format_time(at),

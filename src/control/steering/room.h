@@ -12,10 +12,10 @@ inline constexpr std::size_t kMaxLecturesAtOnce = kMaxOpenLectures / 2;
 std::vector<PoolHost> pool_of(const HeardHosts& hosts);
 
 // What the bookings take of the relays and the encoder pool, from moment to moment. Hosts that are down
-// count, since they will be back, and retired ones do not.
+// count, since they will be back, and retired ones do not. An open lecture counts with the cap of its plan.
 class Room {
  public:
-  Room(const HeardHosts& hosts, std::span<const BookedLecture> bookings);
+  Room(const HeardHosts& hosts, std::span<const BookedLecture> bookings, const Bulletin& bulletin = {});
 
   void add(const BookedLecture& booking) { change(booking, 1); }
   void remove(const BookedLecture& booking) { change(booking, -1); }
@@ -40,6 +40,7 @@ class Room {
   };
   using Steps = std::map<sys_seconds, Use>;  // each lasts until the next
 
+  [[nodiscard]] std::uint32_t cap_of(const BookedLecture& booking) const;
   void change(const BookedLecture& booking, std::int64_t count);
   std::ranges::subrange<Steps::iterator> steps(sys_seconds from, sys_seconds until);
   bool leaves_spare(const BookedLecture& booking, double mbps);
@@ -48,7 +49,8 @@ class Room {
 
   std::vector<RelayLimits> relays_;
   std::set<std::string> sites_{""};
-  std::size_t most_lectures_;
+  std::size_t most_lectures_ = 0;
+  std::map<LectureId, std::uint32_t> fixed_caps_;
   std::map<std::uint32_t, double> seats_;  // as worked out so far
   Steps steps_{{sys_seconds::min(), {}}};
 };

@@ -12,20 +12,32 @@
 namespace holdfast::inline control {
 namespace {
 
-// By then Bulletin::has_ended() can tell from the id.
-constexpr std::chrono::minutes kEndListedFor{2};
-
 void end_lectures(sys_seconds now, Bulletin& next, std::span<const BookedLecture> bookings) {
   for (const BookedLecture& booking : bookings) {
     if (const auto open = next.lectures.find(booking.id); open != next.lectures.end())
       open->second.booking = booking;
   }
   std::erase_if(next.ended, [&](const auto& each) { return each.second <= now; });
-  for (const auto& [id, lecture] : next.lectures) {
-    if (lecture.booking.is_over(now))
-      next.ended[id] = std::max({lecture.booking.until, start_by_id(id), now}) + kEndListedFor;
+  for (auto each = next.lectures.begin(); each != next.lectures.end();) {
+    const auto& [id, lecture] = *each++;
+    if (lecture.booking.is_over(now)) next.end(now, id);
   }
-  std::erase_if(next.lectures, [&](const auto& each) { return next.ended.contains(each.first); });
+}
+
+void list_closed(sys_seconds now, Bulletin& next, std::span<const BookedLecture> bookings) {
+  std::vector<const BookedLecture*> closed;
+  for (const BookedLecture& booking : bookings) {
+    if (booking.is_over(now) && now < booking.until + (next.ended.contains(booking.id) ? 0h : kEndListedFor))
+      closed.push_back(&booking);
+  }
+  if (closed.size() > kMaxClosedLectures) {
+    std::ranges::sort(closed, {}, [now](const BookedLecture* each) {
+      return std::tuple(each->until <= now, each->from, each->id);
+    });
+    closed.resize(kMaxClosedLectures);
+  }
+  next.closed.clear();
+  for (const BookedLecture* booking : closed) next.closed[booking->id] = *booking;
 }
 
 // A relay takes any lecture as the end of those of its stream that have a lower id.
@@ -40,16 +52,6 @@ bool may_open(sys_seconds now, const Bulletin& next, const BookedLecture& bookin
          !has_one_from(next.ended, booking.id);
 }
 
-Room room_beside(const Bulletin& bulletin, const HeardHosts& hosts, std::span<const BookedLecture> bookings) {
-  Room room(hosts, {});
-  for (BookedLecture booking : bookings) {
-    const auto open = bulletin.lectures.find(booking.id);
-    if (open != bulletin.lectures.end()) booking.max_kbps = open->second.plan.max_kbps;
-    room.add(booking);
-  }
-  return room;
-}
-
 void open_lectures(sys_seconds now, Bulletin& next, const HeardHosts& hosts,
                    std::span<const BookedLecture> bookings) {
   std::map<LectureId, const BookedLecture*> due;
@@ -57,7 +59,7 @@ void open_lectures(sys_seconds now, Bulletin& next, const HeardHosts& hosts,
     if (may_open(now, next, booking)) due[booking.id] = &booking;
   }
   if (due.empty()) return;
-  Room room = room_beside(next, hosts, bookings);
+  Room room(hosts, bookings, next);
   for (const auto& [id, booking] : due) {
     if (!may_open(now, next, *booking)) continue;
     BookedLecture capped = *booking;
@@ -71,6 +73,13 @@ void open_lectures(sys_seconds now, Bulletin& next, const HeardHosts& hosts,
   }
 }
 
+bool lacks_its_site(const HeardHosts& hosts, const OpenLecture& lecture) {
+  return !lecture.booking.site.empty() &&
+         std::ranges::none_of(lecture.plan.relays, [&](const PlannedRelay& relay) {
+           return heard_of(hosts, host_of(relay.id)).report.offer.site == lecture.booking.site;
+         });
+}
+
 }  // namespace
 
 Steered steer(sys_seconds now, const Bulletin& last, const HeardHosts& hosts,
@@ -80,13 +89,16 @@ Steered steer(sys_seconds now, const Bulletin& last, const HeardHosts& hosts,
   const std::uint64_t revision = last.revision + 1;
   for (const auto& [id, host] : hosts) next.hosts[id].offer = host.report.offer;
   end_lectures(now, next, bookings);
+  list_closed(now, next, bookings);
   open_lectures(now, next, hosts, bookings);
   steer_relays(revision, hosts, next.lectures);
   note_pauses(now, last, next);
   steer_recorders(hosts, next.lectures);
   steered.faults = place_encoders(now, pool_of(hosts), next.lectures);
-  keep_seats(now, room_beside(next, hosts, bookings), bookings, next);
+  keep_seats(now, Room(hosts, bookings, next), bookings, next);
   for (auto& [id, lecture] : next.lectures) {
+    if (lacks_its_site(hosts, lecture))
+      steered.faults.try_emplace(id, "No relay of its site is in service and has room for it.");
     if (lecture.plan.relays.empty()) steered.faults[id] = "The campus has no relay for it.";
     const auto before = last.lectures.find(id);
     note_agents(hosts, before == last.lectures.end() ? lecture : before->second, lecture);
@@ -95,9 +107,11 @@ Steered steer(sys_seconds now, const Bulletin& last, const HeardHosts& hosts,
   for (const auto& [id, host] : hosts) {
     if (host.is_retired && host.silence >= kHostGoneAfter && next.lectures_on(id) == 0) next.hosts.erase(id);
   }
-  if (next != last) {
+  // One that was made while every clock was ahead calls lectures ended that are yet to come.
+  if (next != last || last.horizon() > now) {
     next.revision = revision;
     next.made_at = now;
+    next.ends_listed_from = std::clamp<sys_seconds>(last.horizon(), now - kLongestLecture, now);
   }
   return steered;
 }

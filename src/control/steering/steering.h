@@ -15,7 +15,8 @@ struct Steered {
   std::map<LectureId, std::string> faults;  // a sentence for each open lecture that lacks a host
 };
 
-// `bookings` has at least those of the open lectures, and all that overlap one which may open now.
+// `bookings` has at least those of the open lectures, all that overlap one which may open now, and all that
+// the bulletin should list as closed.
 Steered steer(sys_seconds now, const Bulletin& last, const HeardHosts& hosts,
               std::span<const BookedLecture> bookings);
 

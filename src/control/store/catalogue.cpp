@@ -4,6 +4,7 @@
 #include <stdexcept>
 #include <utility>
 
+#include "control/bulletin/merging.h"
 #include "core/wire/lecture_id.h"
 
 namespace holdfast::inline control {
@@ -23,6 +24,9 @@ constexpr std::array kSchema{
     "starts_at BIGINT NOT NULL, ends_at BIGINT NOT NULL, state SMALLINT NOT NULL, class_size INTEGER NOT "
     "NULL, "
     "max_kbps INTEGER NOT NULL, site TEXT NOT NULL, input TEXT NOT NULL)",
+    "CREATE TABLE IF NOT EXISTS requests (name TEXT PRIMARY KEY, made_at BIGINT NOT NULL, answer TEXT NOT "
+    "NULL)",
+    "CREATE INDEX IF NOT EXISTS requests_by_time ON requests (made_at)",
     "CREATE INDEX IF NOT EXISTS bookings_by_start ON bookings (starts_at, id)"};
 constexpr std::string_view kFormat = "2";
 constexpr const char* kColumns =
@@ -128,7 +132,8 @@ std::vector<BookingOutcome> Catalogue::book(sys_seconds now, const HeardHosts& h
     std::ranges::move(during(first, last), std::back_inserter(known));
     std::vector<std::string> streams;
     for (const Database::Row& row : database_->run("SELECT name FROM streams", {})) streams.push_back(row[0]);
-    BookingDesk desk(now, hosts, known, streams);
+    const Bulletin stored = bulletin();
+    BookingDesk desk(now, hosts, stored, known, streams);
     std::map<LectureId, std::size_t> last_change;
     for (const std::size_t at : order) {
       outcomes[at] = desk.book(bookings[at], omitted);
@@ -176,11 +181,36 @@ std::vector<BookedLecture> Catalogue::during(sys_seconds from, sys_seconds until
                 {text_of(from - kLongestLecture), text_of(until), text_of(from)});
 }
 
+std::vector<BookedLecture> Catalogue::to_steer(sys_seconds now) {
+  const sys_seconds last = now + kChangeOfLectures + kLongestLecture;
+  std::vector<BookedLecture> bookings = during(now - kEndListedFor, last);
+  std::ranges::move(select("starts_at >= $1 AND state > 0 ORDER BY starts_at, id LIMIT $2",
+                           {text_of(last), to_string(kMaxClosedLectures)}),
+                    std::back_inserter(bookings));
+  return bookings;
+}
+
+std::string Catalogue::once(sys_seconds now, const std::string& request,
+                            const std::function<std::string()>& change) {
+  std::string answer;
+  transact([&] {
+    const auto known = database_->run("SELECT answer FROM requests WHERE name = $1", {request});
+    answer = known.empty() ? change() : known[0][0];
+    if (!known.empty()) return;
+    database_->run("DELETE FROM requests WHERE made_at < $1", {text_of(now - 1h)});
+    database_->run("INSERT INTO requests VALUES ($1, $2, $3)", {request, text_of(now), answer});
+  });
+  return answer;
+}
+
 Catalogue::Revisions Catalogue::revisions() {
   std::map<std::string, std::uint64_t> stored;
-  for (const Database::Row& row : database_->run("SELECT name, revision FROM revisions", {}))
+  for (const Database::Row& row :
+       database_->run("SELECT name, CAST(revision AS TEXT) FROM revisions UNION ALL SELECT 'hears', content "
+                      "FROM revisions WHERE name = 'helm'",
+                      {}))
     stored[row[0]] = std::strtoull(row[1].c_str(), nullptr, 10);
-  return {stored["bookings"], stored["bulletin"], stored["helm"], stored["revocations"]};
+  return {stored["bookings"], stored["bulletin"], stored["helm"], stored["revocations"], stored["hears"]};
 }
 
 Bulletin Catalogue::bulletin() try {
@@ -198,27 +228,72 @@ bool Catalogue::replace(const std::string& name, std::uint64_t seen, std::uint64
   return !changed.empty();
 }
 
-bool Catalogue::publish(std::uint64_t seen, const Bulletin& bulletin) {
-  return replace("bulletin", seen, bulletin.revision, write_bulletin(bulletin));
+bool Catalogue::publish(std::uint64_t seen, const Bulletin& next) {
+  bool is_stored = false;
+  transact([&] {
+    const Bulletin last = bulletin();
+    is_stored = replace("bulletin", seen, next.revision, write_bulletin(next));
+    std::set<LectureId> ended;
+    for (const auto& [id, listed_until] : next.ended) {
+      if (!last.ended.contains(id)) ended.insert(id);
+    }
+    for (const auto& [id, lecture] : last.lectures) {
+      if (!next.lectures.contains(id)) ended.insert(id);
+    }
+    if (!is_stored || ended.empty()) return;
+    change_bookings([&] {
+      for (const LectureId id : ended) raise_state(id, BookedLecture::State::kEnded);
+    });
+  });
+  return is_stored;
 }
 
-bool Catalogue::raise_helm(std::uint64_t seen) {
-  return replace("helm", seen, seen + 1, "");
+bool Catalogue::raise_helm(std::uint64_t seen, std::size_t hosts_heard) {
+  return replace("helm", seen, seen + 1, to_string(hosts_heard));
 }
 
-bool Catalogue::catch_up(const Bulletin& bulletin) {
-  revocations().take_back(bulletin.revocations);
+bool Catalogue::catch_up(const Bulletin& theirs) {
+  revocations().take_back(theirs.revocations);
   bool is_taken = false;
   change_bookings([&] {
-    const std::uint64_t own = revisions().bulletin;
-    is_taken = bulletin.revision > own && publish(own, bulletin);
+    const Bulletin own = bulletin();
+    const Bulletin next = merged(own, theirs);
+    is_taken = next.revision != own.revision;
     if (!is_taken) return;
-    std::vector<BookedLecture> open;
-    for (const auto& [id, lecture] : bulletin.lectures) open.push_back(lecture.booking);
-    store(open);
-    for (const auto& [id, listed_until] : bulletin.ended) raise_state(id, BookedLecture::State::kEnded);
+    // Any other row may have a change that is newer than either bulletin.
+    std::vector<BookedLecture> news;
+    for (const auto& [id, lecture] : next.lectures) {
+      if (!own.lectures.contains(id) || own.lectures.at(id).booking != lecture.booking)
+        news.push_back(lecture.booking);
+    }
+    for (const auto& [id, booking] : next.closed) {
+      if (!own.closed.contains(id)) news.push_back(booking);
+    }
+    store(news);
+    for (const BookedLecture& booking : news) {
+      raise_state(booking.id, booking.state);
+      // Only a removal makes way for another lecture of the same start.
+      for (const BookedLecture& other :
+           select("starts_at = $1 AND stream = $2", {text_of(booking.from), booking.stream})) {
+        if (other.id < booking.id) raise_state(other.id, BookedLecture::State::kRemoved);
+      }
+    }
+    publish(own.revision, next);
   });
   return is_taken;
+}
+
+sys_seconds Catalogue::creep_toward(sys_seconds now, std::chrono::seconds step) {
+  const auto rows = database_->run("SELECT revision FROM revisions WHERE name = 'time'", {});
+  sys_seconds time = rows.empty()
+                         ? bulletin().made_at
+                         : sys_seconds(std::chrono::seconds(std::strtoll(rows[0][0].c_str(), nullptr, 10)));
+  time = time == sys_seconds{} ? now : std::clamp(now, time, time + step);
+  database_->run(
+      "INSERT INTO revisions VALUES ('time', $1, '') ON CONFLICT (name) DO UPDATE SET revision = "
+      "excluded.revision",
+      {text_of(time)});
+  return std::min(time, now);
 }
 
 }  // namespace holdfast::inline control

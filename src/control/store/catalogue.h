@@ -17,6 +17,7 @@ class Catalogue {
     std::uint64_t bulletin = 0;
     std::uint64_t helm = 0;  // the control host that steers keeps raising it
     std::uint64_t revocations = 0;
+    std::size_t helm_hears = 0;  // so many hosts, when it was last raised
   };
 
   // By their starts, and then their ids.
@@ -43,15 +44,24 @@ class Catalogue {
   [[nodiscard]] std::vector<BookedLecture> list(const Selection& selection);
   // All that overlap that time, in no order.
   [[nodiscard]] std::vector<BookedLecture> during(sys_seconds from, sys_seconds until);
+  // All that steer() needs.
+  [[nodiscard]] std::vector<BookedLecture> to_steer(sys_seconds now);
 
+  // Nothing else changes the catalogue meanwhile, and all of the changes are stored or none.
+  void transact(const std::function<void()>& changes) { database_->transact(changes); }
+  // Gives the answer of `change`, or the same again if a request of that name has made it within an hour.
+  std::string once(sys_seconds now, const std::string& request, const std::function<std::string()>& change);
   [[nodiscard]] Revisions revisions();
   [[nodiscard]] Bulletin bulletin();
-  // These two are false, and change nothing, if the stored revision is no longer `seen`.
-  bool publish(std::uint64_t seen, const Bulletin& bulletin);
-  bool raise_helm(std::uint64_t seen);
-  // Takes a bulletin that is newer than its own, as after a restore, with all that it says of bookings.
-  // Of an older one it takes only the revocations.
-  bool catch_up(const Bulletin& bulletin);
+  // These two are false, and change nothing, if the stored revision is no longer `seen`. The bookings of the
+  // lectures that a bulletin ends are ended with it.
+  bool publish(std::uint64_t seen, const Bulletin& next);
+  bool raise_helm(std::uint64_t seen, std::size_t hosts_heard);
+  // Takes all that a host's bulletin knows and it does not, as after a restore. False if that is at most
+  // revocations.
+  bool catch_up(const Bulletin& theirs);
+  // A time that follows `now`, but by at most `step` with each call. It begins at the bulletin's.
+  sys_seconds creep_toward(sys_seconds now, std::chrono::seconds step);
 
   [[nodiscard]] RevocationTable revocations() { return RevocationTable(*database_); }
   [[nodiscard]] StudentTables students() { return StudentTables(*database_); }

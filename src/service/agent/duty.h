@@ -45,10 +45,11 @@ struct Pulse {
   }
 };
 
-// Why the encoder cannot start.
+// Why the encoder cannot start, or go on.
 struct LastWords {
   static constexpr std::uint8_t kType = 'L';
   static constexpr std::size_t kMaxBytes = 200;
+  static constexpr std::string_view kHasNewSettings = "its input or a secret has changed";
   std::string cause;
 
   static void fields(auto& io, auto& self) { io.text(self.cause, kMaxBytes); }

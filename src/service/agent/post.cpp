@@ -43,6 +43,10 @@ void Post::keep(Instant now, sys_seconds wall, const Bulletin& bulletin, Lecture
   planned_ = EncoderReport{.lecture = lecture, .slot = slot, .generation = place.generation};
   planned_->port = place.address.port;
   needless_for_ = {};
+  if (process_ && process_->has_ended() && process_->last_words() == LastWords::kHasNewSettings) {
+    log(LogLevel::kInfo, "encoder stopped for new settings");
+    process_.reset();
+  }
   if (process_ && process_->has_ended()) {
     log(LogLevel::kError, "encoder died");
     fault_ = process_->last_words();

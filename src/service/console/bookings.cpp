@@ -117,8 +117,8 @@ bool close_booking(const Sources& sources, const std::string& verb, const std::s
   ControlClient control(load_settings(sources));
   json lecture = control.post(path + '/' + verb);
   const bool is_over = comes_true(10s, [&] {
-    lecture = control.get(path);
-    return lecture.value("state", "") != "ending";
+    lecture = control.is_confirmed() ? control.get(path) : control.post(path + '/' + verb);
+    return control.is_confirmed() && lecture.value("state", "") != "ending";
   });
   print_lecture(lecture, out);
   if (!is_over) out << "That is stored, but has not reached every relay yet.\n";

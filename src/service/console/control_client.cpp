@@ -5,6 +5,7 @@
 #include <nlohmann/json.hpp>
 #include <thread>
 
+#include "service/access/secrets.h"
 #include "transport/net/clock.h"
 #include "transport/net/server_error.h"
 
@@ -30,25 +31,29 @@ json ControlClient::post(const std::string& path, const std::string& body) {
   return json::parse(call(path, body, kJson, true));
 }
 
-// No request does harm if it is repeated.
 std::string ControlClient::call(const std::string& path, const std::string& body, std::string_view type,
                                 bool is_post) {
+  constexpr std::size_t kLongBody = 64 << 10;
+  const std::string key = make_secret();
   std::string troubles;
   for (std::size_t tried = 0; tried < hosts_.size(); ++tried) {
     const AdminPort& host = hosts_.front();
     Call call = host.call(path, token_, body);
     call.post = is_post;
-    if (path == "/timetable") call.timeout = 60s;
+    if (path == "/timetable" || body.size() > kLongBody) call.timeout = 60s;
+    call.headers.push_back("Idempotency-Key: " + key);
+    call.headers.push_back("X-Holdfast-Timeout: " + std::to_string(call.timeout / 1s));
     const auto reply = client_.fetch(call);
     std::string trouble = host.address();
     if (!reply) {
       trouble += reply.error() == kOtherKey ? " has another fleet.admin_token"
                                             : " does not answer: " + reply.error();
-    } else if (reply->status != 200) {
+    } else if (reply->status != 200 && reply->status != 202) {
       trouble += " says " + first_line_of(*reply);
       if (reply->status != 503) throw ServerError(trouble);
     } else if (type == kJson ? reply->body.starts_with('{') && json::accept(reply->body)
                              : reply->content_type.starts_with(type)) {
+      is_confirmed_ = reply->status == 200;
       return reply->body;
     } else {
       trouble += " is not a Holdfast control service";

@@ -16,6 +16,8 @@ class ControlClient {
   nlohmann::json get(const std::string& path);
   nlohmann::json post(const std::string& path, const std::string& body = "");
   std::string get_csv(const std::string& path) { return call(path, "", "text/csv", false); }
+  // False if the last answer was of an end that no host has heard of yet.
+  [[nodiscard]] bool is_confirmed() const { return is_confirmed_; }
 
  private:
   std::string call(const std::string& path, const std::string& body, std::string_view type, bool is_post);
@@ -23,6 +25,7 @@ class ControlClient {
   std::string token_;
   std::vector<AdminPort> hosts_;  // the last that answered is first
   HttpClient client_;
+  bool is_confirmed_ = false;
 };
 
 std::string percent_encoded(std::string_view text);

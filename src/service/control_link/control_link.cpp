@@ -1,10 +1,12 @@
 #include "service/control_link/control_link.h"
 
+#include <boost/asio/ip/host_name.hpp>
 #include <fstream>
 #include <mutex>
 #include <sstream>
 
 #include "control/bulletin/control_key.h"
+#include "control/bulletin/merging.h"
 #include "control/plan/durable_file.h"
 #include "service/control_link/poster.h"
 #include "service/server/log.h"
@@ -17,6 +19,8 @@ namespace {
 constexpr std::size_t kLongestCause = 400;
 // A host whose loop stands still falls silent, as one does that stands still altogether.
 constexpr Duration kReportLasts = 2s;
+// A control host of release 0.6.0 takes no lecture back from an older bulletin.
+constexpr Duration kLongestHandingBack = 2s;
 constexpr unsigned kUpToDate = 204;
 constexpr unsigned kUnreadable = 400;
 constexpr unsigned kControlIsBehind = 409;
@@ -61,37 +65,57 @@ struct ControlLink::Shared {
     return true;
   }
 
-  // Gives why it could not.
-  [[nodiscard]] std::string store(const std::string& text) const try {
-    if (!file.empty()) replace_file(file, {reinterpret_cast<const std::uint8_t*>(text.data()), text.size()});
-    return "";
-  } catch (const std::runtime_error& error) {
-    return std::string("It cannot store its plans in fleet.state_dir: ") + error.what();
+  // With `disk` locked.
+  void store(const std::string& text, std::uint64_t revision) {
+    std::string fault;
+    try {
+      if (!file.empty())
+        replace_file(file, {reinterpret_cast<const std::uint8_t*>(text.data()), text.size()});
+    } catch (const std::runtime_error& error) {
+      fault = std::string("It cannot store its plans in fleet.state_dir: ") + error.what();
+    }
+    const std::scoped_lock lock(mutex);
+    if (fault.empty()) stored = revision;
+    if (std::exchange(disk_fault, fault).empty() && !fault.empty())
+      log_event(LogLevel::kError, "bulletin not stored", {{"cause", fault}});
   }
 
-  bool would_lose_revocations(const Bulletin& next) {
-    std::unique_lock lock(mutex);
-    const std::shared_ptr<const Bulletin> own = newest;
-    lock.unlock();
-    return next.revision > own->revision && !own->revocations.news_to(next.revocations, next.made_at).empty();
+  void store_again() {
+    if (const std::scoped_lock lock(mutex); disk_fault.empty()) return;
+    const std::scoped_lock disks_turn(disk);
+    store(text(), held()->revision);
+  }
+
+  // Control was restored, and went on before it heard of something. Its next bulletin will have that.
+  bool hands_back(const Bulletin& next, Poster& control) {
+    const std::shared_ptr<const Bulletin> last = held();
+    if (next.revision <= last->revision) return false;
+    const bool loses_revocations = !last->revocations.news_to(next.revocations, next.made_at).empty();
+    if (!loses_revocations && !forgets_lectures(next, *last)) return false;
+    const unsigned status = control.post("/bulletin", text()).status;
+    const std::scoped_lock lock(mutex);
+    if (status == kUpToDate) handed_back_at = std::min(handed_back_at, monotonic_now());
+    return status != kUnreadable &&
+           (loses_revocations || handed_back_at > monotonic_now() - kLongestHandingBack);
   }
 
   // False if it is not newer. One that cannot be stored is still followed.
   bool take(const std::string& text, Poster& control) {
     auto bulletin = std::make_shared<const Bulletin>(open_bulletin(text, settings.control_keys));
-    // Control was restored, and went on before it heard of a revocation. Its next bulletin will have that.
-    if (would_lose_revocations(*bulletin) && control.post("/bulletin", this->text()).status != kUnreadable)
-      return false;
+    if (hands_back(*bulletin, control)) return false;
     const std::scoped_lock disks_turn(disk);
-    if (const std::scoped_lock lock(mutex); bulletin->revision <= newest->revision) return false;
-    const std::string fault = store(text);
+    if (bulletin->revision <= held()->revision) return false;
+    store(text, bulletin->revision);
     const std::scoped_lock lock(mutex);
-    if (fault.empty()) stored = bulletin->revision;
-    if (std::exchange(disk_fault, fault).empty() && !fault.empty())
-      log_event(LogLevel::kError, "bulletin not stored", {{"cause", fault}});
     newest = std::move(bulletin);
     newest_text = text;
+    handed_back_at = kNever;
     return true;
+  }
+
+  std::shared_ptr<const Bulletin> held() {
+    const std::scoped_lock lock(mutex);
+    return newest;
   }
 
   std::optional<HostReport> next_report() {
@@ -100,9 +124,11 @@ struct ControlLink::Shared {
     if (!next || monotonic_now() - reported_at > kReportLasts) return std::nullopt;
     next->version = HOLDFAST_VERSION;
     next->life = life;
+    next->offer.machine = machine;
     next->clock_ms = static_cast<std::uint64_t>(std::chrono::system_clock::now().time_since_epoch() / 1ms);
     next->revision = newest->revision;
     next->revoked = newest->revocations.newest_stamp();
+    next->made_at = newest->made_at;
     next->kept = std::min(stored, followed);
     if (next->fault.empty()) next->fault = disk_fault;
     if (next->fault.empty()) next->fault = certificate_fault(*next);
@@ -111,6 +137,7 @@ struct ControlLink::Shared {
 
   // Whether it has brought a newer bulletin, or the word that the stored one still holds.
   bool call(const std::string& address, Poster& control) try {
+    store_again();
     const std::optional<HostReport> said = next_report();
     if (!said) return false;
     Poster::Answer reply = control.post("/reports", write_report(*said));
@@ -144,6 +171,7 @@ struct ControlLink::Shared {
   const ServerSettings settings;
   const std::filesystem::path file;
   const std::uint64_t life = draw_seed();
+  const std::string machine = boost::asio::ip::host_name();
   std::mutex disk;
   std::mutex mutex;  // guards what follows, and is never held while the disk or the network is waited for
   std::optional<HostReport> report;
@@ -153,6 +181,7 @@ struct ControlLink::Shared {
   std::uint64_t stored = 0;
   std::uint64_t followed = 0;
   std::string disk_fault;
+  Instant handed_back_at = kNever;
   Instant answered_at = monotonic_now();
   std::map<std::string, std::string> troubles;  // by control host
 };

@@ -1,10 +1,14 @@
 #include "service/control_server/board.h"
 
+#include <boost/asio/ip/host_name.hpp>
+
+#include "control/steering/campus_time.h"
 #include "transport/net/clock.h"
 
 namespace holdfast::inline service {
 
-Board::Board(const ControlKey& key) : key_(key), roll_(monotonic_now()) {}
+Board::Board(const ControlKey& key)
+    : key_(key), machine_(boost::asio::ip::host_name()), roll_(monotonic_now(), machine_) {}
 
 std::optional<Board::Posted> Board::hear(HostReport report) {
   const std::scoped_lock lock(mutex_);
@@ -27,6 +31,8 @@ CampusView Board::view() const {
   const std::scoped_lock lock(mutex_);
   CampusView view = view_;
   view.hosts = roll_.hosts(monotonic_now(), *view.bulletin);
+  view.now =
+      campus_time(std::chrono::floor<Duration>(std::chrono::system_clock::now()), view.hosts, machine_);
   return view;
 }
 

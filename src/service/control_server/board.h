@@ -17,6 +17,7 @@ struct CampusView {
   std::string database_fault;
   bool steers = false;  // and no other control host does
   HeardHosts hosts;
+  sys_seconds now;  // the campus's time
 };
 
 // What a control host's threads share. Nothing here waits for the database, so hosts are heard and served
@@ -33,7 +34,7 @@ class Board {
 
   // Nothing if it would be one host too many.
   std::optional<Posted> hear(HostReport report);
-  // All of it but the hosts. From one thread only.
+  // All of it but the hosts and the time. From one thread only.
   void post(CampusView view);
   [[nodiscard]] CampusView view() const;
   // Nothing while it is too soon to act on them.
@@ -41,6 +42,7 @@ class Board {
 
  private:
   const ControlKey key_;
+  const std::string machine_;
   mutable std::mutex mutex_;
   HostRoll roll_;
   CampusView view_;

@@ -45,12 +45,14 @@ std::map<HostId, Taken> take_bookings(sys_seconds now, const CampusView& view) {
   return taken;
 }
 
-Duration clock_error(sys_seconds now, const HeardHost& host) {
+// Against this host's own clock and not the campus's time, so that a wrong one here shows too.
+Duration clock_error(const HeardHost& host) {
+  const auto now = std::chrono::floor<Duration>(std::chrono::system_clock::now());
   if (host.report.clock_ms == 0) return {};
   return abs(std::chrono::milliseconds(host.report.clock_ms) + host.silence - now.time_since_epoch());
 }
 
-RosterHost describe(sys_seconds now, const HeardHost& host, const Taken& taken) {
+RosterHost describe(const HeardHost& host, const Taken& taken) {
   const HostReport& report = host.report;
   const HostOffer& offer = report.offer;
   constexpr std::array kRoles{Role::kRelay, Role::kAgent, Role::kIngest, Role::kRecorder};
@@ -74,7 +76,7 @@ RosterHost describe(sys_seconds now, const HeardHost& host, const Taken& taken) 
           .used = report.used,
           .viewers = report.viewers,
           .presenters = offer.id.kind == HostKind::kIngest ? report.carried.size() : 0,
-          .clock_error = clock_error(now, host),
+          .clock_error = clock_error(host),
           .certificate_starts = report.certificate_starts,
           .certificate_expires = report.certificate_expires};
 }
@@ -127,7 +129,7 @@ Roster roster_of(sys_seconds now, const ControlSettings& settings, const CampusV
   // Of several it does not know which it is.
   if (roster.hosts.size() == 1) roster.hosts.front().silence = 0s;
   std::map<HostId, Taken> taken = take_bookings(now, view);
-  for (const auto& [id, host] : view.hosts) roster.hosts.push_back(describe(now, host, taken[id]));
+  for (const auto& [id, host] : view.hosts) roster.hosts.push_back(describe(host, taken[id]));
 
   std::map<LectureId, RosterLecture> lectures;
   const auto add = [&](const BookedLecture& booking) -> RosterLecture& {

@@ -3,11 +3,16 @@
 #include <atomic>
 #include <boost/asio/post.hpp>
 #include <boost/asio/thread_pool.hpp>
+#include <charconv>
+#include <thread>
 
+#include "core/wire/lecture_id.h"
 #include "service/access/secrets.h"
+#include "service/control_server/requests.h"
 #include "service/control_server/routes.h"
 #include "service/control_server/student_routes.h"
 #include "service/server/once_ready.h"
+#include "transport/net/clock.h"
 
 namespace holdfast::inline service {
 namespace {
@@ -16,9 +21,46 @@ constexpr int kMostWaiting = 64;
 constexpr std::string_view kLectures = "/lectures/";
 constexpr std::size_t kIdDigits = 16;
 
-bool is_from_host(const HttpRequest& request) {
-  return request.path() == "/reports" || request.path() == "/bulletin" || request.path() == "/launches" ||
-         request.path() == "/stays";
+constexpr Duration kLongestCatchingUp = 2s;
+constexpr Duration kLongestWaitForAHost = 10s;
+
+std::string lecture_in(const HttpRequest& request) {
+  return request.target.substr(std::min(request.target.size(), kLectures.size()), kIdDigits);
+}
+
+// No hang-up arrives from a caller who is cut off.
+Duration patience_of(const HttpRequest& request) {
+  const std::string_view text = request.header("x-holdfast-timeout");
+  std::uint16_t seconds = UINT16_MAX;
+  std::from_chars(text.begin(), text.end(), seconds);
+  return seconds * 1s;
+}
+
+// A host may be about to hand back what a restore has lost, and that would undo a change made before.
+bool may_be_behind(const CampusView& view) {
+  return std::ranges::any_of(view.hosts, [&](const auto& each) {
+    const HeardHost& host = each.second;
+    return host.silence < kLongestCatchingUp &&
+           (!host.has_reported || host.report.revision > view.bulletin->revision);
+  });
+}
+
+// An end outlasts the database only once a host keeps it. `revision` is of a bulletin that has it, or 0.
+HttpResponse confirm_end(const Board& board, LectureId id, HttpResponse stored, Instant deadline,
+                         std::uint64_t revision = 0) {
+  if (stored.later) {
+    return {
+        .later = [&board, id, stored, deadline] { return confirm_end(board, id, stored.later(), deadline); }};
+  }
+  if (stored.status != kEndIsStored) return stored;
+  const CampusView view = board.view();
+  if (revision == 0 && view.bulletin->has_ended(id)) revision = view.bulletin->revision;
+  const auto keeps_it = [revision](const auto& each) { return each.second.report.kept >= revision; };
+  if (revision != 0 && std::ranges::any_of(view.hosts, keeps_it)) stored.status = 200;
+  if (stored.status == 200 || monotonic_now() >= deadline) return stored;
+  return {.later = [&board, id, stored, deadline, revision] {
+    return confirm_end(board, id, stored, deadline, revision);
+  }};
 }
 
 }  // namespace
@@ -37,7 +79,9 @@ ControlApi::ControlApi(ControlSettings settings, const std::string& database, Bo
       board_(board),
       on_change_(std::move(on_change)),
       sign_in_(std::move(sign_in)),
-      clerk_(std::make_unique<Clerk>(database)) {}
+      for_questions_(std::make_unique<Clerk>(database)),
+      for_changes_(std::make_unique<Clerk>(database)),
+      for_hosts_(std::make_unique<Clerk>(database)) {}
 
 ControlApi::~ControlApi() = default;
 
@@ -45,7 +89,7 @@ bool ControlApi::may_post(const HttpRequest& request) const {
   const std::string_view shown = request.header("x-holdfast-command");
   if (is_from_host(request)) return same_secret(shown, host_proof(settings_.server.fleet_secret));
   // An ingest host ends a lecture for its presenter's page.
-  const std::string id = request.target.substr(std::min(request.target.size(), kLectures.size()), kIdDigits);
+  const std::string id = lecture_in(request);
   if (request.target == std::string(kLectures) + id + "/end" &&
       same_secret(shown, lecture_proof(settings_.server.fleet_secret, "end", id)))
     return true;
@@ -77,18 +121,34 @@ HttpResponse ControlApi::operator()(const HttpRequest& request) {
   }
   if (request.method == "POST" && request.path() == "/reports") return hear(request);
   if (request.method == "POST" && request.path() == "/launches") return sign_in_(request);
-  if (clerk_->waiting >= kMostWaiting) return plain(503, "64 requests wait for the database already");
-  ++clerk_->waiting;
-  std::packaged_task<HttpResponse()> task([this, request] {
-    --clerk_->waiting;
-    HttpResponse response = route(settings_, clerk_->catalogue, board_.view(), request);
-    if (request.method == "POST") on_change_();
+  return pass_to_clerk(request);
+}
+
+HttpResponse ControlApi::pass_to_clerk(HttpRequest request) {
+  Clerk* clerk = is_change(request) ? for_changes_.get() : for_questions_.get();
+  if (is_from_host(request)) clerk = for_hosts_.get();
+  if (clerk->waiting >= kMostWaiting) return plain(503, "64 requests wait for the database already");
+  ++clerk->waiting;
+  const Instant came_at = monotonic_now();
+  const Duration patience = patience_of(request);
+  const LectureId lecture{parse_hex_id(lecture_in(request)).value_or(0)};
+  request.is_abandoned = [has_hung_up = request.is_abandoned, deadline = came_at + patience] {
+    return monotonic_now() >= deadline || has_hung_up();
+  };
+  std::packaged_task<HttpResponse()> task([this, clerk, came_at, asked = std::move(request)] {
+    --clerk->waiting;
+    if (is_from_host(asked) && asked.is_abandoned()) return plain(503, "its caller has given up");
+    while (is_change(asked) && monotonic_now() < came_at + kLongestCatchingUp && may_be_behind(board_.view()))
+      std::this_thread::sleep_for(10ms);
+    HttpResponse response = route(settings_, clerk->catalogue, board_.view(), asked);
+    if (asked.method == "POST") on_change_();
     return response;
   });
   const std::shared_future<HttpResponse> answer = task.get_future();
-  boost::asio::post(clerk_->thread, [own = std::move(task)]() mutable { own(); });
+  boost::asio::post(clerk->thread, [own = std::move(task)]() mutable { own(); });
   answer.wait_for(2ms);
-  return once_ready(answer);
+  return confirm_end(board_, lecture, once_ready(answer),
+                     came_at + std::min(patience / 2, kLongestWaitForAHost));
 }
 
 }  // namespace holdfast::inline service

@@ -23,12 +23,16 @@ class ControlApi {
   struct Clerk;
 
   HttpResponse hear(const HttpRequest& request);
+  HttpResponse pass_to_clerk(HttpRequest request);
 
   ControlSettings settings_;
   Board& board_;
   std::function<void()> on_change_;
   HttpHandler sign_in_;
-  std::unique_ptr<Clerk> clerk_;
+  // Apart, so that no question waits behind a change, and no operator behind the hosts.
+  std::unique_ptr<Clerk> for_questions_;
+  std::unique_ptr<Clerk> for_changes_;
+  std::unique_ptr<Clerk> for_hosts_;
 };
 
 }  // namespace holdfast::inline service

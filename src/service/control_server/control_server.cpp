@@ -33,8 +33,8 @@ HttpServerConfig listener_config(const ControlSettings& settings, const ControlA
 HttpHandler with_fleet_page(const ControlSettings& settings, const std::shared_ptr<Board>& board,
                             HttpHandler api) {
   const auto roster = [settings, board] {
-    return roster_of(std::chrono::floor<std::chrono::seconds>(std::chrono::system_clock::now()), settings,
-                     board->view());
+    const CampusView view = board->view();
+    return roster_of(view.now, settings, view);
   };
   return campus_admin(settings.server.admin_token, roster, std::move(api));
 }

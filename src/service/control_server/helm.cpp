@@ -2,7 +2,6 @@
 
 #include <utility>
 
-#include "control/steering/campus_time.h"
 #include "control/steering/steering.h"
 #include "core/wire/lecture_id.h"
 #include "service/server/log.h"
@@ -13,6 +12,9 @@ namespace {
 
 constexpr Duration kHelmPeriod = 1s;
 constexpr Duration kHelmFreeAfter = 3s;
+// The helm passes to a host that hears more before its holder takes any for lost.
+constexpr Duration kUnheardAfter = 1500ms;
+constexpr std::chrono::minutes kSweepPeriod{1};
 
 void log_changes(const Bulletin& before, const Bulletin& after) {
   const auto log_lecture = [](std::string_view event, const OpenLecture& lecture) {
@@ -55,32 +57,67 @@ Helm::Helm(const std::string& database, std::shared_ptr<Board> board, std::chron
 void Helm::read(sys_seconds now, const Catalogue::Revisions& stored) {
   // The database has been restored, or has failed over to a replica that was behind.
   if (stored.bulletin < view_.bulletin->revision && catalogue_.catch_up(*view_.bulletin))
-    bookings_read_at_ = kLongAgo;
+    bookings_read_for_ = {};
   if (stored.bulletin != view_.bulletin->revision)
     view_.bulletin = std::make_shared<Bulletin>(catalogue_.bulletin());
-  if (stored.revocations != revocations_revision_ || bookings_read_at_ == kLongAgo) {
+  if (stored.revocations != revocations_revision_ || bookings_read_for_ == sys_seconds{}) {
     revocations_ = catalogue_.revocations().words();
     revocations_revision_ = stored.revocations;
   }
-  if (stored.bookings == bookings_revision_ && bookings_read_at_ > monotonic_now() - 10s) return;
-  view_.bookings = std::make_shared<std::vector<BookedLecture>>(
-      catalogue_.during(now - 1h, now + kChangeOfLectures + kLongestLecture));
+  if (stored.bookings == bookings_revision_ && abs(now - bookings_read_for_) < 10s) return;
+  bookings_ = catalogue_.to_steer(now);
+  const auto shown = std::make_shared<std::vector<BookedLecture>>(bookings_);
+  std::erase_if(*shown, [now](const BookedLecture& each) {
+    return each.until <= now - 1h || each.from >= now + kChangeOfLectures + kLongestLecture;
+  });
+  view_.bookings = shown;
+  bookings_read_for_ = now;
   bookings_revision_ = stored.bookings;
-  bookings_read_at_ = monotonic_now();
+}
+
+Bulletin Helm::decide(sys_seconds now, const HeardHosts& hosts) {
+  Steered steered = steer(now, *view_.bulletin, hosts, bookings_);
+  steer_students(now, hosts, steered.bulletin);
+  view_.faults = std::move(steered.faults);
+  return std::move(steered.bulletin);
+}
+
+void Helm::publish(sys_seconds now, const HeardHosts& hosts, Bulletin next) {
+  const std::uint64_t last = view_.bulletin->revision;
+  bool is_stored = false;
+  catalogue_.transact([&] {
+    const Catalogue::Revisions stored = catalogue_.revisions();
+    if (stored.bulletin != last) return;
+    // A change that has been confirmed meanwhile must hold, such as one that makes a lecture longer.
+    if (stored.bookings != bookings_revision_) {
+      read(now, stored);
+      next = decide(now, hosts);
+    }
+    is_stored = next.revision != last && catalogue_.publish(last, next);
+  });
+  if (!is_stored) return;
+  log_changes(*view_.bulletin, next);
+  view_.bulletin = std::make_shared<Bulletin>(std::move(next));
+}
+
+// What is deleted cannot be had again, so not even a leap of every clock is taken at its word.
+void Helm::sweep_stays(sys_seconds now) {
+  if (stays_swept_at_ > monotonic_now() - kSweepPeriod) return;
+  stays_swept_at_ = monotonic_now();
+  const sys_seconds crept = catalogue_.creep_toward(now, 10 * kSweepPeriod);
+  if (keeps_attendance_.count() > 0) catalogue_.students().forget_stays_before(crept - keeps_attendance_);
 }
 
 void Helm::steer_students(sys_seconds now, const HeardHosts& hosts, Bulletin& next) {
   next.takes_attendance = keeps_attendance_.count() > 0;
-  if (next.takes_attendance && now > stays_swept_at_ + 1min) {
-    stays_swept_at_ = now;
-    catalogue_.students().forget_stays_before(now - keeps_attendance_);
-  }
   next.revocations.merge(revocations_);
   next.revocations.forget_lapsed(now);
   // After a restore, a host may have another bulletin of the same revision.
   const auto differs = [&, newest = next.revocations.newest_stamp()](const auto& host) {
     const HostReport& report = host.second.report;
-    return report.revision == view_.bulletin->revision && report.revoked != newest;
+    return report.revision == view_.bulletin->revision &&
+           (report.revoked != newest ||
+            (report.made_at != sys_seconds{} && report.made_at != view_.bulletin->made_at));
   };
   if (next.takes_attendance == view_.bulletin->takes_attendance &&
       next.revocations == view_.bulletin->revocations && std::ranges::none_of(hosts, differs))
@@ -89,15 +126,20 @@ void Helm::steer_students(sys_seconds now, const HeardHosts& hosts, Bulletin& ne
   next.made_at = now;
 }
 
-bool Helm::take_helm(std::uint64_t stored) {
-  if (!is_shared_) return true;
+bool Helm::take_helm(const Catalogue::Revisions& stored, const HeardHosts& hosts) {
   const Instant now = monotonic_now();
-  if (std::exchange(helm_, stored) != stored) {
+  const auto heard = static_cast<std::size_t>(std::ranges::count_if(hosts, [](const auto& each) {
+    return each.second.has_reported && each.second.silence < kUnheardAfter;
+  }));
+  hears_more_since_ = !view_.steers && heard > stored.helm_hears ? std::min(hears_more_since_, now) : kNever;
+  if (std::exchange(helm_, stored.helm) != stored.helm && is_shared_) {
     helm_raised_at_ = now;
     return false;
   }
-  if (helm_raised_at_ > now - (view_.steers ? kHelmPeriod : kHelmFreeAfter)) return view_.steers;
-  if (!catalogue_.raise_helm(stored)) return false;
+  // A lone host raises it too, since only a write shows that the database takes any.
+  const bool is_due = helm_raised_at_ <= now - (view_.steers && is_shared_ ? kHelmPeriod : kHelmFreeAfter);
+  if (!is_due && hears_more_since_ > now - kUnheardAfter) return view_.steers;
+  if (!catalogue_.raise_helm(stored.helm, heard)) return false;
   ++helm_;
   helm_raised_at_ = now;
   return true;
@@ -108,22 +150,16 @@ void Helm::turn() {
     // The server that comes back may be an empty one, which lacks the tables.
     if (is_shared_ && !view_.database_fault.empty()) catalogue_ = Catalogue(database_);
     const Catalogue::Revisions stored = catalogue_.revisions();
-    const sys_seconds now =
-        campus_time(std::chrono::floor<Duration>(std::chrono::system_clock::now()), board_->view().hosts);
+    const sys_seconds now = board_->view().now;
     read(now, stored);
     if (const std::optional<HeardHosts> hosts = board_->hosts_to_steer(*view_.bulletin)) {
-      view_.steers = take_helm(stored.helm);
-      auto [next, faults] = steer(now, *view_.bulletin, *hosts, *view_.bookings);
-      steer_students(now, *hosts, next);
-      view_.faults = std::move(faults);
-      const std::uint64_t last = view_.bulletin->revision;
-      if (view_.steers && next.revision != last && catalogue_.publish(last, next)) {
-        log_changes(*view_.bulletin, next);
-        view_.bulletin = std::make_shared<Bulletin>(std::move(next));
-      }
+      view_.steers = take_helm(stored, *hosts);
+      Bulletin next = decide(now, *hosts);
+      if (view_.steers) sweep_stays(now);
+      if (view_.steers && next.revision != view_.bulletin->revision) publish(now, *hosts, std::move(next));
     }
     if (!std::exchange(view_.database_fault, "").empty()) log_event(LogLevel::kInfo, "catalogue is back");
-  } catch (const std::runtime_error& error) {
+  } catch (const std::exception& error) {
     if (std::exchange(view_.database_fault, error.what()).empty())
       log_event(LogLevel::kError, "catalogue failed", {{"cause", error.what()}});
   }

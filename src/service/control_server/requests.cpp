@@ -6,6 +6,21 @@ namespace holdfast::inline service {
 
 using nlohmann::ordered_json;
 
+bool is_from_host(const HttpRequest& request) {
+  return request.path() == "/reports" || request.path() == "/bulletin" || request.path() == "/launches" ||
+         request.path() == "/stays";
+}
+
+std::string name_of(const HttpRequest& request) {
+  constexpr std::size_t kLongestKey = 100;
+  const std::string key(request.header("idempotency-key"));
+  if (key.size() > kLongestKey ||
+      std::ranges::any_of(key, [](unsigned char c) { return c < ' ' || c > '~'; }))
+    throw std::invalid_argument("Idempotency-Key: must be at most 100 ASCII characters");
+  return key.empty() ? ""
+                     : key + ' ' + std::to_string(std::hash<std::string>()(request.target + request.body));
+}
+
 HttpResponse api_response(const ordered_json& body) {
   return {.content_type = "application/json",
           .body = body.dump(-1, ' ', false, ordered_json::error_handler_t::replace)};

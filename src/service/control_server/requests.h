@@ -17,6 +17,10 @@ struct ApiRefusal : std::exception {
   std::string line;
 };
 
+bool is_from_host(const HttpRequest& request);
+// What it shares only with its own repeats. Empty if it has no Idempotency-Key.
+std::string name_of(const HttpRequest& request);
+
 HttpResponse api_response(const nlohmann::ordered_json& body);
 
 // These throw std::invalid_argument with the cause. The object has no field but `names`, and nothing deeper

@@ -6,6 +6,7 @@
 #include "control/timetable/times.h"
 #include "control/timetable/timetable_file.h"
 #include "core/wire/lecture_id.h"
+#include "service/access/student_id.h"
 #include "service/access/ticket.h"
 #include "service/control_server/descriptions.h"
 #include "service/control_server/requests.h"
@@ -20,6 +21,24 @@ using nlohmann::ordered_json;
 constexpr std::chrono::hours kListedAfterItsEnd{24};
 constexpr std::size_t kLecturesOnAPage = 5000;
 
+using RefusedLines = std::map<std::size_t, std::string>;
+
+// Of two rows with one stream and start, the second would pass for a change of the first.
+RefusedLines take_out_clashes(std::vector<TimetableRow>& rows) {
+  RefusedLines refusals;
+  std::map<std::pair<std::string_view, sys_seconds>, const TimetableRow*> firsts;
+  for (const TimetableRow& row : rows) {
+    const TimetableRow& first =
+        *firsts.try_emplace({row.booking.stream, row.booking.from}, &row).first->second;
+    if (first.booking != row.booking) {
+      refusals[row.line] =
+          "line " + std::to_string(first.line) + " has the same stream and start; make one row of the two";
+    }
+  }
+  std::erase_if(rows, [&](const TimetableRow& row) { return refusals.contains(row.line); });
+  return refusals;
+}
+
 class Exchange {
  public:
   Exchange(const ControlSettings& settings, Catalogue& catalogue, const CampusView& view,
@@ -27,32 +46,63 @@ class Exchange {
       : settings_(settings), catalogue_(catalogue), view_(view), request_(request) {}
 
   HttpResponse answer() {
+    if (is_about_students(request_)) {
+      if (!is_change(request_)) return route_students(catalogue_, view_, request_);
+      return change_to([this] { return route_students(catalogue_, view_, request_).body; });
+    }
     std::string route = request_.method + ' ' + std::string(request_.path());
     if (const std::size_t slash = route.find('/', route.find('/') + 1); slash != std::string::npos) {
       subject_ = route.substr(slash + 1, route.find('/', slash + 1) - slash - 1);
       route.replace(slash + 1, subject_.size(), "*");
     }
     if (route == "POST /bulletin") return catch_up();
-    return api_response(answer(route));
+    if (route == "POST /lectures") return book();
+    if (route == "POST /timetable") return book_timetable();
+    if (route == "POST /lectures/*/end") return close(BookedLecture::State::kEnded);
+    if (route == "POST /lectures/*/remove") return close(BookedLecture::State::kRemoved);
+    if (route == "POST /hosts/*/retire") return change([this] { return set_retired(true); });
+    if (route == "POST /hosts/*/admit") return change([this] { return set_retired(false); });
+    return api_response(read(route));
   }
 
  private:
-  ordered_json answer(const std::string& route) {
-    using enum BookedLecture::State;
+  ordered_json read(const std::string& route) {
     if (route == "GET /lectures") return list();
-    if (route == "POST /lectures") return book();
-    if (route == "POST /timetable") return book_timetable();
     if (route == "GET /lectures/*") return describe_.lecture(find(subject_));
-    if (route == "POST /lectures/*/end")
-      return describe_.lecture(catalogue_.advance(find(subject_).id, kEnded).value());
-    if (route == "POST /lectures/*/remove")
-      return describe_.lecture(catalogue_.advance(find(subject_).id, kRemoved).value());
     if (route == "POST /lectures/*/keys") return describe_.keys(find(subject_), settings_);
     if (route == "POST /tickets") return ticket();
     if (route == "GET /hosts") return hosts();
-    if (route == "POST /hosts/*/retire") return set_retired(true);
-    if (route == "POST /hosts/*/admit") return set_retired(false);
     throw ApiRefusal(404, "no such page");
+  }
+
+  // A caller who has given up may have had a later change confirmed since, by any control host. One who still
+  // waits while the database is locked cannot have.
+  HttpResponse change_to(const std::function<std::string()>& answer) {
+    const auto require_caller = [this] {
+      if (request_.is_abandoned()) throw std::runtime_error("its caller has given up, so nothing is changed");
+    };
+    const std::string name = name_of(request_);
+    HttpResponse response{.content_type = "application/json"};
+    catalogue_.transact([&] {
+      require_caller();
+      if (catalogue_.revisions().bulletin < view_.bulletin->revision) catalogue_.catch_up(*view_.bulletin);
+      response.body = name.empty() ? answer() : catalogue_.once(now_, name, answer);
+      require_caller();
+    });
+    return response;
+  }
+
+  HttpResponse change(const std::function<ordered_json()>& answer) {
+    return change_to([&] { return api_response(answer()).body; });
+  }
+
+  HttpResponse close(BookedLecture::State state) {
+    HttpResponse response =
+        change([&] { return describe_.lecture(catalogue_.advance(find(subject_).id, state).value()); });
+    const LectureId id = find(subject_).id;
+    const Bulletin bulletin = catalogue_.bulletin();
+    if (bulletin.lectures.contains(id) || bulletin.ended.contains(id)) response.status = kEndIsStored;
+    return response;
   }
 
   BookedLecture find(const std::string& id) {
@@ -78,30 +128,37 @@ class Exchange {
     return body;
   }
 
-  ordered_json book() {
+  HttpResponse book() {
     const BookedLecture booking = read_booking(read_object(request_.body, kBookingFields));
     const ordered_json body = parse_object(request_.body, kBookingFields);
     std::vector<std::string> stated;
     for (const auto& field : body.items()) stated.push_back(field.key());
-    const BookingOutcome outcome =
-        catalogue_.book(now_, view_.hosts, {&booking, 1}, fields_other_than(stated)).front();
-    if (!outcome.refusal.empty()) throw ApiRefusal(409, outcome.refusal);
-    return describe_.lecture(outcome.booking);
+    return change([&] {
+      const BookingOutcome outcome =
+          catalogue_.book(now_, view_.hosts, {&booking, 1}, fields_other_than(stated)).front();
+      if (!outcome.refusal.empty()) throw ApiRefusal(409, outcome.refusal);
+      return describe_.lecture(outcome.booking);
+    });
   }
 
-  ordered_json book_timetable() {
-    const std::vector<TimetableRow> rows = parse_timetable(request_.body);
+  HttpResponse book_timetable() {
+    std::vector<TimetableRow> rows = parse_timetable(request_.body);
+    const OmittedFields omitted = fields_other_than(timetable_columns(request_.body));
+    const std::size_t count = rows.size();
+    RefusedLines refusals = take_out_clashes(rows);
     std::vector<BookedLecture> bookings(rows.size());
     std::ranges::transform(rows, bookings.begin(), &TimetableRow::booking);
-    const std::vector<BookingOutcome> outcomes =
-        catalogue_.book(now_, view_.hosts, bookings, fields_other_than(timetable_columns(request_.body)));
-    ordered_json refused = ordered_json::array();
-    for (std::size_t at = 0; at < rows.size(); ++at) {
-      if (!outcomes[at].refusal.empty())
-        refused.push_back({{"line", rows[at].line}, {"reason", outcomes[at].refusal}});
-    }
-    const auto booked = static_cast<std::size_t>(std::ranges::count_if(outcomes, &BookingOutcome::is_change));
-    return {{"booked", booked}, {"unchanged", rows.size() - booked - refused.size()}, {"refused", refused}};
+    return change([&]() -> ordered_json {
+      const std::vector<BookingOutcome> outcomes = catalogue_.book(now_, view_.hosts, bookings, omitted);
+      for (std::size_t at = 0; at < rows.size(); ++at) {
+        if (!outcomes[at].refusal.empty()) refusals[rows[at].line] = outcomes[at].refusal;
+      }
+      ordered_json refused = ordered_json::array();
+      for (const auto& [line, reason] : refusals) refused.push_back({{"line", line}, {"reason", reason}});
+      const auto booked =
+          static_cast<std::size_t>(std::ranges::count_if(outcomes, &BookingOutcome::is_change));
+      return {{"booked", booked}, {"unchanged", count - booked - refused.size()}, {"refused", refused}};
+    });
   }
 
   ordered_json ticket() {
@@ -119,7 +176,7 @@ class Exchange {
       ticket.stream = booking.stream;
       ticket.expires = booking.from + kLongestLecture;
     }
-    if (ticket.holder.size() > kMaxHolderBytes) throw std::invalid_argument("for: must be at most 255 bytes");
+    if (!ticket.holder.empty()) ticket.holder = require_student_id(ticket.holder);
     if (!cell("from").empty()) ticket.starts = parse_time("from", cell("from"));
     if (!cell("until").empty() || ticket.lecture == LectureId{})
       ticket.expires = parse_time("until", cell("until"));
@@ -141,6 +198,7 @@ class Exchange {
         throw ApiRefusal(404, "the campus has no such host");
       bulletin.hosts[*id].is_retired = is_retired;
       ++bulletin.revision;
+      bulletin.made_at = now_;
     } while (!catalogue_.publish(bulletin.revision - 1, bulletin));
     HeardHost host = view_.hosts.at(*id);
     host.is_retired = is_retired;
@@ -162,22 +220,30 @@ class Exchange {
   Catalogue& catalogue_;
   const CampusView& view_;
   const HttpRequest& request_;
-  sys_seconds now_ = std::chrono::floor<std::chrono::seconds>(std::chrono::system_clock::now());
+  sys_seconds now_ = view_.now;
   Descriptions describe_{now_, view_};
   std::string subject_;  // the id in the path
 };
 
 }  // namespace
 
+bool is_change(const HttpRequest& request) {
+  const std::string_view path = request.path();
+  return request.method == "POST" && !is_from_host(request) && path != "/tickets" && !path.ends_with("/keys");
+}
+
 HttpResponse route(const ControlSettings& settings, Catalogue& catalogue, const CampusView& view,
                    const HttpRequest& request) try {
-  if (is_about_students(request)) return route_students(catalogue, view, request);
   return Exchange(settings, catalogue, view, request).answer();
 } catch (const ApiRefusal& refusal) {
   return plain(refusal.status, refusal.line);
 } catch (const std::invalid_argument& error) {
   return plain(400, error.what());
 } catch (const std::runtime_error& error) {
+  if (request.method == "POST") {
+    log_event(LogLevel::kError, "change not stored",
+              {{"path", std::string(request.path())}, {"cause", error.what()}});
+  }
   return plain(503, error.what());
 }
 

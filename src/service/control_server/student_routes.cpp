@@ -127,7 +127,7 @@ class StudentExchange {
     std::vector<NamedRevocation> wanted = revocations_of(order);
     if (!undoes && !order.stream.empty()) require_stream(order.stream);
     const std::size_t asked = wanted.size();
-    const auto changed = catalogue_.revocations().change(system_clock::now(), std::move(wanted));
+    const auto changed = catalogue_.revocations().change(now_, std::move(wanted));
     log_event(LogLevel::kInfo, undoes ? "revocations undone" : "revoked", {{"count", changed.size()}});
     return {{"changed", describe(changed)},
             {"unchanged", asked - changed.size()},
@@ -175,7 +175,7 @@ class StudentExchange {
   Catalogue& catalogue_;
   const CampusView& view_;
   const HttpRequest& request_;
-  sys_seconds now_ = floor<seconds>(system_clock::now());
+  sys_seconds now_ = view_.now;
 };
 
 }  // namespace

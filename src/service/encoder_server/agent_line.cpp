@@ -16,6 +16,14 @@ int accept_agent() {
   return check_system(accept4(STDIN_FILENO, nullptr, nullptr, SOCK_CLOEXEC), "cannot answer the agent");
 }
 
+// An encoder takes these only at its start.
+bool needs_restart(const Duty& own, const Duty& next) {
+  return own.server.fleet_secret != next.server.fleet_secret ||
+         own.server.admin_token != next.server.admin_token ||
+         (own.lecture().booking.input != next.lecture().booking.input &&
+          next.bulletin.revision >= own.bulletin.revision);
+}
+
 }  // namespace
 
 EncoderSettings settings_for(const Duty& duty) {
@@ -91,6 +99,10 @@ void AgentLine::hear(EncoderServer& server) try {
   const std::string message = agent_->receive();
   if (message.empty()) return hang_up(server.loop());
   Duty duty = read_duty(message);
+  if (needs_restart(duty_, duty)) {
+    say_last_words(LastWords::kHasNewSettings);
+    return server.stop();
+  }
   if (duty.bulletin.revision < duty_.bulletin.revision) return;
   duty_ = std::move(duty);
   server.follow(duty_.lecture().plan, duty_.slot);

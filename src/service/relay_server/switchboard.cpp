@@ -12,13 +12,20 @@ constexpr Duration kLongestHold = 3500ms;
 
 using Router = std::shared_ptr<RequestRouter>;
 
-// Null if its stream has no lecture open. A ticket decides alone, or a platform's token that names no stream
-// would open any. The router verifies it.
+// Null if its stream has no lecture open, or its own is cancelled. A ticket decides alone, or a platform's
+// token that names no stream would open any. The router verifies it.
 Router viewers_router(const Switchboard::Lines& lines, const HttpRequest& request) {
   const std::string ticket = lines.bulletin ? request.query("ticket") : "";
   if (ticket.empty()) return lines.front;
   const auto found = lines.by_stream.find(claimed_stream(ticket).value_or(""));
-  return found == lines.by_stream.end() ? nullptr : found->second;
+  if (found == lines.by_stream.end()) return nullptr;
+  // Most streams have no such lecture, and are spared a second check of the signature.
+  const LectureId first = first_lecture_of(found->first);
+  const auto closed = lines.bulletin->closed.lower_bound(first);
+  if (closed == lines.bulletin->closed.end() || !are_of_one_stream(closed->first, first))
+    return found->second;
+  const LectureId own = lines.front->verifier().come_early(std::chrono::system_clock::now(), ticket).only;
+  return lines.bulletin->was_cancelled(own) ? nullptr : found->second;
 }
 
 Router captioners_router(const Switchboard::Lines& lines, const HttpRequest& request) {

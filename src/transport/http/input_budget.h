@@ -18,7 +18,7 @@ class InputBudget {
   class Claim {
    public:
     Claim(InputBudget& budget, std::function<void()> give_up)
-        : budget_(budget), give_up_(std::move(give_up)) {}
+        : budget_(&budget), give_up_(std::move(give_up)) {}
     ~Claim() { release(); }
     Claim(const Claim&) = delete;
     Claim& operator=(const Claim&) = delete;
@@ -27,9 +27,11 @@ class InputBudget {
     // Keeps its place among the others, unless `bytes` is zero.
     void set(std::size_t bytes);
     void release();
+    // It begins there with nothing.
+    void move_to(InputBudget& budget);
 
    private:
-    InputBudget& budget_;
+    InputBudget* budget_;
     std::function<void()> give_up_;
     std::size_t bytes_ = 0;
     std::optional<std::list<Claim*>::iterator> place_;
@@ -45,12 +47,16 @@ class InputBudget {
 struct InputBudgets {
   // Each of a server's `threads` has its part.
   explicit InputBudgets(std::size_t threads)
-      : hellos((32 << 20) / threads), tls((96 << 20) / threads), requests((4 << 20) / threads) {}
+      : hellos((32 << 20) / threads),
+        tls((96 << 20) / threads),
+        requests((4 << 20) / threads),
+        trusted_bodies((256 << 20) / threads) {}
 
   InputBudget hellos;  // a browser is here only between two packets
   InputBudget tls;     // 1,500 handshakes, each of which lasts a round trip
   // Thousands of usual requests. Parsed, the shortest headers take some twenty times their size.
   InputBudget requests;
+  InputBudget trusted_bodies;  // of up to 8 MiB each
 };
 
 }  // namespace holdfast::inline transport

@@ -37,6 +37,7 @@ class HttpLink : public std::enable_shared_from_this<HttpLink> {
 
   void handshake(bool may_be_plain, std::function<void(Error)> done);
   [[nodiscard]] Address peer() const { return socket_.peer(); }
+  int descriptor() { return socket_.plain().native_handle(); }
   [[nodiscard]] bool is_exposed() const { return socket_.is_exposed(); }
   // Gives up the connection, once it has drained and nothing is being read.
   TlsSocket take_socket() { return std::move(socket_); }
@@ -55,6 +56,10 @@ class HttpLink : public std::enable_shared_from_this<HttpLink> {
   void when_drained(std::function<void()> then);
   // Reads fail with message_size once they have taken this many more bytes.
   void allow_reading(std::size_t bytes) { readable_bytes_ = bytes; }
+  // Whether what it reads from now on is a body whose sender has shown a credential.
+  void set_trusted(bool is_trusted) {
+    claims_->input.move_to(is_trusted ? claims_->all.trusted_bodies : claims_->all.requests);
+  }
   // Its owner has dealt with all that it read, but for this much.
   void keep_input(std::size_t bytes);
   // Drains, stops sending, drops what comes until the peer closes or close() is called, and closes. Closing
@@ -86,8 +91,12 @@ class HttpLink : public std::enable_shared_from_this<HttpLink> {
 
   struct Claims {
     Claims(InputBudgets& budgets, const std::function<void()>& give_up)
-        : input(budgets.requests, give_up), hello(budgets.hellos, give_up), tls(budgets.tls, give_up) {}
+        : all(budgets),
+          input(budgets.requests, give_up),
+          hello(budgets.hellos, give_up),
+          tls(budgets.tls, give_up) {}
 
+    InputBudgets& all;
     InputBudget::Claim input;
     InputBudget::Claim hello;
     InputBudget::Claim tls;

@@ -17,6 +17,8 @@ struct HttpRequest {
   std::string body;
   bool is_exposed = false;  // it came from another host, with no TLS
   Address peer;             // only of a request for a WebSocket
+  // Whether its client has hung up. Any thread may ask, at any time.
+  std::function<bool()> is_abandoned;
 
   [[nodiscard]] std::string_view path() const;
   // Percent-decoded. Empty if absent.
@@ -33,7 +35,7 @@ struct HttpResponse {
   std::string body;
   std::map<std::string, std::string> headers;
   std::string_view file;  // follows the body; it is not copied, so it must outlive the server
-  // If set, nothing is sent yet, and this is called a moment later for the response. It must not throw.
+  // If set, nothing is sent yet, and this is called a moment later for the response.
   std::function<HttpResponse()> later;
   // So many more bytes follow `file`. Each call gives the next of them, which last until the call after. It
   // must not throw. If it gives none, the connection is closed.

@@ -1,5 +1,8 @@
 #include "transport/http/session.h"
 
+#include <poll.h>
+#include <sys/stat.h>
+
 #include <algorithm>
 #include <boost/asio/steady_timer.hpp>
 #include <boost/beast/core/flat_buffer.hpp>
@@ -46,6 +49,20 @@ HttpRequest to_request(const Request& parsed) {
     request.headers.emplace(std::move(name), field.value());
   }
   return request;
+}
+
+ino_t identity_of(int socket) {
+  struct stat status{};
+  return fstat(socket, &status) == 0 ? status.st_ino : 0;
+}
+
+// It asks the kernel, which knows even while this process stands still. The descriptor may be another's by
+// then.
+std::function<bool()> hang_up_test(int socket) {
+  return [socket, identity = identity_of(socket)] {
+    pollfd hang_up{.fd = socket, .events = POLLRDHUP};
+    return poll(&hang_up, 1, 0) > 0 || identity_of(socket) != identity;
+  };
 }
 
 bool may_have_body(const HttpResponse& response) {
@@ -113,6 +130,7 @@ class Session final : public HttpSession, public std::enable_shared_from_this<Se
       parser_->body_limit(kMaxBodyBytes);
       if (parser_->content_length().value_or(0) > kMaxBodyBytes) return refuse(http::error::body_limit);
     }
+    if (may_be_long_) link_->set_trusted(true);
     if (!parser_->is_done() && head.version() >= 11 &&
         beast::iequals(head[http::field::expect], "100-continue")) {
       link_->write("HTTP/1.1 100 Continue\r\n\r\n");
@@ -141,17 +159,16 @@ class Session final : public HttpSession, public std::enable_shared_from_this<Se
 
   void on_request(const Request& parsed) {
     const bool upgrades = commons_.config.websockets != nullptr && beast::websocket::is_upgrade(parsed);
-    HttpResponse response;
-    try {
+    const HttpResponse response = ask_owner([&] {
       HttpRequest request = to_request(parsed);
       request.is_exposed = link_->is_exposed();
-      if (upgrades) request.peer = link_->peer();
-      const std::lock_guard lock(commons_.owners_turn);
-      response =
-          upgrades ? commons_.config.websockets->on_upgrade(id_, request) : commons_.config.handler(request);
-    } catch (const std::exception&) {
-      response = {.status = 500, .body = "internal error\n"};
-    }
+      if (upgrades) {
+        request.peer = link_->peer();
+        return commons_.config.websockets->on_upgrade(id_, request);
+      }
+      request.is_abandoned = hang_up_test(link_->descriptor());
+      return commons_.config.handler(request);
+    });
     if (upgrades && response.status == 200) {
       upgrade();
     } else {
@@ -166,7 +183,7 @@ class Session final : public HttpSession, public std::enable_shared_from_this<Se
       const auto pause = std::make_shared<boost::asio::steady_timer>(link_->get_executor(), kAskAgainAfter);
       pause->async_wait(
           [self = shared_from_this(), pause, later = response.later, keep_alive, with_body](HttpLink::Error) {
-            self->respond(self->ask_again(later), keep_alive, with_body);
+            self->respond(self->ask_owner(later), keep_alive, with_body);
           });
       return;
     }
@@ -188,14 +205,17 @@ class Session final : public HttpSession, public std::enable_shared_from_this<Se
     });
   }
 
-  HttpResponse ask_again(const std::function<HttpResponse()>& later) {
+  HttpResponse ask_owner(const std::function<HttpResponse()>& answer) try {
     const std::lock_guard lock(commons_.owners_turn);
-    return later();
+    return answer();
+  } catch (const std::exception&) {
+    return {.status = 500, .body = "internal error\n"};
   }
 
   void forget_request() {
     parser_.reset();
     buffer_.shrink_to_fit();
+    link_->set_trusted(false);
     link_->keep_input(buffer_.size());
   }
 

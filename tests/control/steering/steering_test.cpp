@@ -37,7 +37,7 @@ class Campus : public testing::Test {
 
   BookingOutcome book(const std::string& stream, minutes from, minutes until, std::uint32_t class_size = 10) {
     BookingOutcome outcome =
-        BookingDesk(now, hosts, bookings, {})
+        BookingDesk(now, hosts, bulletin, bookings, {})
             .book({.stream = stream, .from = kNine + from, .until = kNine + until, .class_size = class_size});
     if (outcome.is_change) {
       std::erase_if(bookings, [&](const BookedLecture& each) { return each.id == outcome.booking.id; });

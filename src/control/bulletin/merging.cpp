@@ -1,0 +1,91 @@
+#include "control/bulletin/merging.h"
+
+#include "core/wire/lecture_id.h"
+
+namespace holdfast::inline control {
+namespace {
+
+bool lacks_end(const Bulletin& bulletin, const BookedLecture& closed) {
+  return closed.state != BookedLecture::State::kPlanned && !bulletin.has_ended(closed.id) &&
+         (bulletin.closed.size() < kMaxClosedLectures || bulletin.lectures.contains(closed.id));
+}
+
+void take_ends(Bulletin& next, const Bulletin& other) {
+  for (const auto& [id, booking] : other.closed) {
+    if (!lacks_end(next, booking)) continue;
+    next.closed[id] = booking;
+    if (next.lectures.contains(id)) next.end(next.made_at, id);
+  }
+  for (const auto& [id, listed_until] : other.ended) {
+    if (start_by_id(id) >= next.horizon() || next.lectures.contains(id)) next.end(next.made_at, id);
+  }
+}
+
+void take_later_hosts(OpenLecture& lecture, const OpenLecture& other) {
+  const OpenLecture own = lecture;
+  if (other.plan.voter_round > own.plan.voter_round || (other.is_placed() && !own.is_placed())) {
+    lecture = other;
+    lecture.booking = own.booking;
+  }
+  for (const OpenLecture* each : {&own, &other}) {
+    const std::size_t slots = std::min(
+        {lecture.agents.size(), lecture.replaced.size(), each->agents.size(), each->replaced.size()});
+    for (std::size_t slot = 0; slot < slots; ++slot) {
+      if (each->plan.encoders[slot].generation <= lecture.plan.encoders[slot].generation) continue;
+      lecture.plan.encoders[slot] = each->plan.encoders[slot];
+      lecture.agents[slot] = each->agents[slot];
+      lecture.replaced[slot] = each->replaced[slot];
+    }
+  }
+}
+
+void take_lectures(Bulletin& next, const Bulletin& other) {
+  for (const auto& [id, lecture] : other.lectures) {
+    if (next.has_ended(id)) continue;
+    const auto open = next.lectures.lower_bound(first_of_its_stream(id));
+    if (open == next.lectures.end() || !are_of_one_stream(open->first, id)) {
+      next.lectures[id] = lecture;
+    } else if (open->first == id) {
+      take_later_hosts(open->second, lecture);
+    } else {
+      next.end(next.made_at, id);
+      continue;
+    }
+    for (const PlannedRelay& relay : next.lectures[id].plan.relays) {
+      if (const auto host = other.hosts.find(host_of(relay.id)); host != other.hosts.end())
+        next.hosts.insert(*host);
+    }
+  }
+}
+
+}  // namespace
+
+bool forgets_lectures(const Bulletin& next, const Bulletin& last) {
+  const auto is_dropped = [&](const auto& each) {
+    return !next.lectures.contains(each.first) && !next.has_ended(each.first);
+  };
+  return std::ranges::any_of(last.lectures, is_dropped) ||
+         std::ranges::any_of(last.ended, [&](const auto& each) { return !next.has_ended(each.first); }) ||
+         std::ranges::any_of(last.closed, [&](const auto& each) { return lacks_end(next, each.second); });
+}
+
+Bulletin merged(const Bulletin& own, const Bulletin& theirs) {
+  const bool is_theirs_later = theirs.revision > own.revision && theirs.made_at >= own.made_at;
+  const Bulletin& later = is_theirs_later ? theirs : own;
+  const Bulletin& earlier = is_theirs_later ? own : theirs;
+  Bulletin next = later;
+  take_ends(next, earlier);
+  take_lectures(next, earlier);
+  if (next == later && later.revision >= earlier.revision) return next;
+  next.revision = std::max(own.revision, theirs.revision) + 1;
+  for (auto& [id, lecture] : next.lectures) {
+    lecture.plan.revision = next.revision;
+    if (lecture.plan.former_voters.empty()) continue;
+    // A host's revision no longer shows which of the two it has kept.
+    lecture.voters_named_at = next.revision;
+    lecture.voters_known_at = 0;
+  }
+  return next;
+}
+
+}  // namespace holdfast::inline control

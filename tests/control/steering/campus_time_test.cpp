@@ -1,0 +1,55 @@
+#include "control/steering/campus_time.h"
+
+#include <gtest/gtest.h>
+
+namespace holdfast {
+namespace {
+
+using namespace std::chrono;
+
+constexpr sys_seconds kTrue = sys_days(2027y / 2 / 1);
+
+sys_seconds time_by(Duration own_error, const std::vector<std::pair<std::string, Duration>>& errors) {
+  HeardHosts hosts;
+  for (const auto& [machine, error] : errors) {
+    const HostId id{HostKind::kRelay, static_cast<std::uint32_t>(hosts.size())};
+    hosts[id].report = {.offer = {.id = id, .machine = machine},
+                        .clock_ms = static_cast<std::uint64_t>((kTrue + error).time_since_epoch() / 1ms)};
+  }
+  return campus_time(kTrue + own_error, hosts, "own");
+}
+
+TEST(CampusTime, IsNotMovedByOneMachineHoweverManyProcessesItRuns) {
+  for (const Duration error : {24h, -24h}) {
+    EXPECT_EQ(time_by(error, {{"own", error}, {"own", error}, {"own", error}, {"a", 0s}, {"b", 0s}}), kTrue);
+    EXPECT_EQ(time_by(0s, {{"a", error}, {"a", error}, {"a", error}, {"b", 0s}}), kTrue);
+    EXPECT_EQ(time_by(error, {{"", error}, {"", 0s}, {"", 0s}, {"", 0s}}), kTrue) << "hosts of 0.6.0";
+  }
+}
+
+TEST(CampusTime, ErrsOnTheEarlySideIfMostDoNotAgree) {
+  EXPECT_EQ(time_by(24h, {{"own", 24h}, {"a", 0s}}), kTrue);
+  EXPECT_EQ(time_by(0s, {{"a", 24h}}), kTrue);
+  EXPECT_EQ(time_by(0s, {{"a", 1h}, {"b", 2h}}), kTrue);
+}
+
+TEST(ACutOffControlHost, TakesNobodyForLostBecauseItHearsItsOwnMachine) {
+  const auto steers = [](const HostOffer& heard, const std::vector<std::string>& silent_machines) {
+    Bulletin bulletin{.hosts = {{heard.id, {heard}}}};
+    for (const std::string& machine : silent_machines) {
+      bulletin.hosts[{HostKind::kRelay, static_cast<std::uint32_t>(bulletin.hosts.size())}].offer.machine =
+          machine;
+    }
+    Instant now{};
+    HostRoll roll(now, "own");
+    for (; now < Instant{1min}; now += kHostReportPeriod) roll.hear(now, {heard});
+    return roll.knows_enough(now, bulletin);
+  };
+  EXPECT_FALSE(steers({.id = {HostKind::kIngest}}, {"", ""}));
+  EXPECT_FALSE(steers({.machine = "own"}, {"a", "b"}));
+  EXPECT_TRUE(steers({.machine = "own"}, {"a", "a"}));
+  EXPECT_TRUE(steers({.machine = "c"}, {"a", "b"}));
+}
+
+}  // namespace
+}  // namespace holdfast
