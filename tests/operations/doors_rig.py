@@ -1,17 +1,22 @@
 """Tries a ticket at each door behind which a lecture's content lies."""
 
 import hmac
+import itertools
 import json
+import math
 import socket
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 from control_rig import PLATFORM_SECRET
 from lti_platform import encoded
 from protocol_test import HELLO, VERSION, Client
+from recording_test import fetch
 from refusals_test import UPGRADE
 from rig import PATIENCE_S, get, until
 
 CAPTIONS, SUMMARY, ASK_FOR_TRANSCRIPT, TRANSCRIPT = 9, 70, 71, 72
+PICTURE = "testsrc=size=320x180:rate=10"
 
 
 def platform_token(stream, seconds=600, **claims):
@@ -22,7 +27,8 @@ def platform_token(stream, seconds=600, **claims):
 
 class Doors:
     def __init__(self, stream, relay_port, recorder_port):
-        self.stream, self.relay, self.recorder, self.viewers = stream, relay_port, recorder_port, 0
+        self.stream, self.relay, self.recorder = stream, relay_port, recorder_port
+        self.viewers = itertools.count(1)
 
     def join(self, ticket):
         return json.loads(get(self.relay, f"/join?ticket={ticket}")[1])
@@ -48,9 +54,9 @@ class Doors:
                 assert get(self.recorder, other.replace(other.split("/")[3], own_pass) + "index.m3u8")[0] == 403
         return folders
 
-    def captions(self, ticket, last_line):
-        """The bytes of the live captions and the transcript, once the transcript has come as far as that line."""
-        self.viewers += 1
+    def captions(self, ticket, last_line, is_enough=lambda: False):
+        """The bytes of the live captions and the transcript, until that has come as far as the line."""
+        hello = {"version": VERSION, "stream": self.stream, "viewer": next(self.viewers)}
         with socket.create_connection(("127.0.0.1", self.relay), PATIENCE_S) as link:
             client, lines, greet_at = Client(link, f"{ticket}&tab={1:016x}"), b"", 0
             deadline = time.monotonic() + PATIENCE_S
@@ -58,13 +64,45 @@ class Doors:
                 while time.monotonic() < deadline:
                     if time.monotonic() > greet_at:
                         greet_at = time.monotonic() + 0.3
-                        client.send(HELLO, "Hello", {"version": VERSION, "stream": self.stream, "viewer": self.viewers})
+                        client.send(HELLO, "Hello", hello)
                     size = client.incoming.read(2)[1]
                     message = client.incoming.read(int.from_bytes(client.incoming.read(2)) if size == 126 else size)
                     if message[0] == SUMMARY:
                         request = bytes([ASK_FOR_TRANSCRIPT]) + message[1:9] + bytes(9)
                         link.sendall(b"\x82" + bytes([128 | len(request)]) + bytes(4) + request)
                     lines += message if message[0] in (CAPTIONS, TRANSCRIPT) else b""
-                    if message[0] == TRANSCRIPT and last_line in message:
+                    if is_enough() or (message[0] == TRANSCRIPT and last_line in message):
                         return lines
         raise AssertionError("gave up waiting for the transcript")
+
+
+def let_seconds_pass(count):
+    """Tickets and lectures are timed in whole seconds."""
+    moment = math.ceil(time.time()) + count
+    until("a later second", lambda: time.time() > moment)
+
+
+class AtTheDoors:
+    maxDiff = None
+
+    def post(self, token, text):
+        address = f"http://127.0.0.1:{self.doors.relay}/captions"
+        return fetch(address, {"Authorization": f"Bearer {token}"}, text)[0]
+
+    def add_passes(self, *kinds):
+        for kind in kinds:
+            self.kinds[f"pass of {kind}"] = self.doors.join(self.kinds[kind])["ticket"]
+            self.assertNotEqual(self.kinds[f"pass of {kind}"], self.kinds[kind])
+
+    def until_recorded(self, lecture):
+        until("a copy", lambda: lecture in self.doors.recordings(self.kinds["course"]))
+
+    def check(self, when, expected, said=None, unsaid=()):
+        """For each kind of ticket: its live lecture or its refusal, and its recordings."""
+        with self.subTest(when):
+            self.assertEqual({kind: (self.doors.live(ticket), sorted(self.doors.recordings(ticket)))
+                              for kind, ticket in self.kinds.items()}, expected)
+        admitted = [ticket for ticket in self.kinds.values() if said and "code" not in self.doors.join(ticket)]
+        with self.subTest(f"the captions {when}"), ThreadPoolExecutor(len(self.kinds)) as readers:
+            lines = b"".join(readers.map(lambda ticket: self.doors.captions(ticket, said), admitted))
+            self.assertEqual([each for each in unsaid if each in lines], [])

@@ -25,8 +25,11 @@ LecturePlan successor_of(const LecturePlan& plan, bool is_cut_off, std::chrono::
   return next;
 }
 
-// It errs on the late side.
 std::chrono::sys_seconds LectureLife::last_live(Instant now, const PlanExchange& plans) const {
+  if (live_at_ + 1s >= plans.revised_at())
+    return wall_() + 1s - std::chrono::floor<std::chrono::seconds>(now - live_at_);
+  // No encoder then renews the plan.
+  if (ends_after_ == Duration{} && plans.plan().phase == LecturePhase::kBegun) return wall_() + 1s;
   const Duration unseen = plans.plan().phase == LecturePhase::kBegun ? renewal_period() : Duration{};
   return wall_() + 1s - std::chrono::floor<std::chrono::seconds>(now - plans.revised_at() - unseen);
 }
@@ -56,6 +59,8 @@ std::optional<LecturePlan> LectureLife::judge(Instant now, const PlanExchange& p
   const bool is_live = encoder.leads && encoder.source == SourceState::kLive;
   const bool is_over = seems_over(now, plans);
   live_in_doubt_since_ = is_over && is_live ? std::min(live_in_doubt_since_, now) : kNever;
+  if (is_live && !is_over) live_at_ = now;
+  if (!encoder.leads) live_at_ = kLongAgo;
   if (!encoder.leads) return std::nullopt;
   if (is_over) {
     if (encoder.speaks_for_fleet && plans.confirmed_at() > now - kConfirmationLasts)

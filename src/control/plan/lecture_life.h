@@ -26,17 +26,19 @@ class LectureLife {
   [[nodiscard]] bool seems_over(Instant now, const PlanExchange& plans) const;
   // Whether all that the source has, or says of itself, is left over from an earlier lecture.
   [[nodiscard]] bool is_left_over(const PlanExchange& plans, SourceState source, Instant live_since) const;
+  // When the lecture last had a live source. It errs on the late side, unless this encoder saw that.
+  [[nodiscard]] std::chrono::sys_seconds last_live(Instant now, const PlanExchange& plans) const;
   // Gives the next plan, if one is due.
   std::optional<LecturePlan> judge(Instant now, const PlanExchange& plans, const Encoder& encoder);
 
  private:
   [[nodiscard]] Duration renewal_period() const { return ends_after_ / 10; }
-  [[nodiscard]] std::chrono::sys_seconds last_live(Instant now, const PlanExchange& plans) const;
   [[nodiscard]] bool is_abandoned(Instant now, const PlanExchange& plans) const;
 
   Instant started_at_;
   Duration ends_after_;
   std::function<std::chrono::sys_seconds()> wall_;
+  Instant live_at_ = kLongAgo;  // if it has led ever since
   Instant live_in_doubt_since_ = kNever;
 };
 

@@ -227,14 +227,13 @@ tl::expected<VerifiedTicket, TicketFault> Keyring::verify(std::string_view text,
   Ticket ticket = ticket_of(*jwt, own_key == nullptr ? stream : "", own_key != nullptr);
   if (ticket.stream != stream) return tl::unexpected(TicketFault::kWrongStream);
   // A pass of a release that knew no lectures is for the one that the fleet had then.
-  if (ticket.is_pass && !claims.contains("early")) {
-    ticket.lecture = first_lecture_of(stream);
-    ticket.given_at = to_time(claims.value("iat", json(0)));
-  }
+  if (ticket.is_pass && !claims.contains("early")) ticket.lecture = first_lecture_of(stream);
   // A platform may have a claim of its own by that name.
   const json named = claims.value("lecture", json());
   if (const auto id = parse_hex_id(named.is_string() ? named.get<std::string>() : ""))
     ticket.lecture = LectureId{*id};
+  if (ticket.is_pass || (own_key != nullptr && ticket.lecture == LectureId{}))
+    ticket.given_at = to_time(claims.value("iat", json(0)));
   // Nobody is let in who could not be shut out.
   const std::string student = student_named_by(ticket.holder);
   if (student.empty() != ticket.holder.empty() || student.size() > kMaxHolderBytes)

@@ -62,6 +62,11 @@ struct Ticket {
 
   // It was given with no lecture in view, and is exchanged for a lecture's pass that lasts no longer.
   [[nodiscard]] bool is_early_pass() const { return is_pass && lecture == LectureId{}; }
+  // In a hall, its holder belongs to no lecture whose last picture came before this.
+  [[nodiscard]] std::chrono::sys_seconds since() const {
+    if (!is_pass && lecture != LectureId{}) return {};
+    return starts != std::chrono::sys_seconds{} ? starts : given_at;
+  }
 };
 
 // Why a ticket does not open a lecture that was on from `from` until `until`, if it does not. Relays and

@@ -93,7 +93,7 @@ class TicketVerifier::State : public std::enable_shared_from_this<State> {
     const auto verified = common_->verify(*keys, text, stream_, lecture, now);
     if (!verified) return {verified.error()};
     const std::string holder = student_named_by(verified->ticket.holder);
-    Bearer bearer{ids_of(verified->ticket), holder};
+    Bearer bearer{ids_of(verified->ticket), verified->ticket.since(), holder};
     if (holder.empty()) return {.bearer = std::move(bearer)};
     const std::lock_guard lock(mutex_);
     if (is_at_cap(holder, tab)) return {refuse(TicketFault::kTooManyConnections)};

@@ -31,7 +31,8 @@ struct EarlyDecision {
 
 // Who has opened a connection.
 struct Bearer {
-  std::vector<RevocationId> ids;  // as ids_of()
+  std::vector<RevocationId> ids;   // as ids_of()
+  std::chrono::sys_seconds since;  // as the ticket's
   // Of a personal ticket:
   std::string holder;
   HoldersDevice device;

@@ -4,7 +4,6 @@
 #include <future>
 
 #include "core/fleet/envelope.h"
-#include "service/encoder_server/lecture_routes.h"
 #include "service/server/log.h"
 #include "transport/net/clock.h"
 
@@ -86,7 +85,7 @@ EncoderServer::EncoderServer(const EncoderSettings& settings, ServerClock& clock
                   lecture_),
       captions_(std::in_place, draw_seed(), lecture_),
       admin_(settings.server, with_lecture_routes(
-                                  settings.server, lecture_, [this] { return published_.get().has_source; },
+                                  settings.server, lecture_, [this] { return published_.get().source; },
                                   encoder_admin(settings.server, admin_hooks(settings)))) {
   peer_.follow(fleet_.local_address());
   replaced_.follow(fleet_.local_address());
@@ -241,7 +240,10 @@ void EncoderServer::keep_house(Instant now) {
   heartbeats_.on_turn(
       monotonic_now(), status, encoder_.peer(),
       sound_ ? sound_->read(monotonic_now(), status.source == SourceState::kLive) : SoundReading{});
-  published_.publish({std::move(status), fleet_.refused_datagrams(), source_->state() == SourceState::kLive});
+  published_.publish(
+      {std::move(status),
+       fleet_.refused_datagrams(),
+       {source_->state() == SourceState::kLive, life_.last_live(monotonic_now(), lecture_.plans())}});
 }
 
 }  // namespace holdfast::inline service

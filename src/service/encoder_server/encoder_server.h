@@ -8,6 +8,7 @@
 #include "media/input/sound_meter.h"
 #include "service/access/holder_seats.h"
 #include "service/admin/admin.h"
+#include "service/encoder_server/lecture_routes.h"
 #include "service/encoder_server/open_source.h"
 #include "service/server/address_book.h"
 #include "service/server/fleet_socket.h"
@@ -45,7 +46,7 @@ class EncoderServer {
   struct Published {
     EncoderStatus status;
     std::uint64_t refused_datagrams = 0;
-    bool has_source = false;  // even if it is left over from the last lecture
+    SourceSight source;
   };
 
   void on_datagram(const Address& from, ByteView datagram);

@@ -41,13 +41,17 @@ struct LectureRoutes {
       return plain(409, "this stream has had no such lecture");
     if (ends) {
       if (id == plan.id) {
-        plan = successor_of(plan, /*is_cut_off=*/true,
-                            std::chrono::floor<std::chrono::seconds>(std::chrono::system_clock::now()));
+        // Whoever has come since its last picture is waiting for the next lecture.
+        auto end = std::chrono::floor<std::chrono::seconds>(std::chrono::system_clock::now());
+        if (const SourceSight seen = source(); !seen.is_live && plan.phase != LecturePhase::kAwaited)
+          end = std::min(end, seen.last_live);
+        plan = successor_of(plan, /*is_cut_off=*/true, end);
       }
     } else if (id < plan.id) {
       return plain(409, "that lecture has ended");
     } else if (plan.phase == LecturePhase::kAwaited) {
-      if (!has_source()) return plain(409, "it has no source; the lecture starts by itself when one comes");
+      if (!source().is_live)
+        return plain(409, "it has no source; the lecture starts by itself when one comes");
       plan.phase = LecturePhase::kBegun;
       ++plan.revision;
     }
@@ -56,18 +60,18 @@ struct LectureRoutes {
 
   std::string fleet_secret;
   LectureKeeper& keeper;
-  std::function<bool()> has_source;
+  std::function<SourceSight()> source;
 };
 
 }  // namespace
 
 HttpHandler with_lecture_routes(const ServerSettings& settings, LectureKeeper& keeper,
-                                std::function<bool()> has_source, HttpHandler others) {
-  return [own = guarded(settings.admin_token,
-                        LectureRoutes{settings.fleet_secret, keeper, std::move(has_source)}),
-          others = std::move(others)](const HttpRequest& request) {
-    return request.path().starts_with("/lecture") ? own(request) : others(request);
-  };
+                                std::function<SourceSight()> source, HttpHandler others) {
+  return
+      [own = guarded(settings.admin_token, LectureRoutes{settings.fleet_secret, keeper, std::move(source)}),
+       others = std::move(others)](const HttpRequest& request) {
+        return request.path().starts_with("/lecture") ? own(request) : others(request);
+      };
 }
 
 }  // namespace holdfast::inline service

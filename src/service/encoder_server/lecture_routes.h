@@ -5,9 +5,14 @@
 
 namespace holdfast::inline service {
 
+struct SourceSight {
+  bool is_live = false;  // even if it is left over from the last lecture
+  std::chrono::sys_seconds last_live;
+};
+
 // Adds GET /lecture, POST /lecture/start and POST /lecture/end to an encoder's admin listener.
 // `has_source` is called on the listener's thread.
 HttpHandler with_lecture_routes(const ServerSettings& settings, LectureKeeper& keeper,
-                                std::function<bool()> has_source, HttpHandler others);
+                                std::function<SourceSight()> source, HttpHandler others);
 
 }  // namespace holdfast::inline service

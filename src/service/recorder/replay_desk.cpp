@@ -46,6 +46,15 @@ sys_seconds claimed_time(const std::string& ticket, const char* name) {
   return sys_seconds(std::chrono::seconds(claim.is_number_unsigned() ? claim.get<std::uint32_t>() : 0));
 }
 
+bool is_own_link(const VerifiedTicket& verified) {
+  return !verified.ticket.is_pass && !verified.is_of_platform;
+}
+
+// Frames go on while there is no source, and a note of 0.6.0 has only their times.
+sys_seconds last_picture_of(const RecordingNote& note) {
+  return note.live_until != sys_seconds{} ? note.live_until : note.until;
+}
+
 // Loopback alone keeps no secret: any site that the user opens can connect to it.
 bool is_from_this_machine(const HttpRequest& request) {
   const auto host = parse_advertised(request.header("host"), 1);
@@ -117,9 +126,19 @@ HttpResponse ReplayDesk::answer(sys_seconds now, const Revocations& revoked,
   return response;
 }
 
-bool ReplayDesk::is_own_link(const VerifiedTicket& verified) const {
-  return !verified.ticket.is_pass &&
-         (verified.is_of_control || std::ranges::count(keys_.settings().signing_keys, verified.pass_key) > 0);
+bool ReplayDesk::opens(const VerifiedTicket& verified, const RecordingNote& note) const {
+  if (!keys_.settings().asks_for_tickets()) return true;
+  Ticket ticket = verified.ticket;
+  if (ticket.is_early_pass()) return false;
+  CurrentLecture lecture{note.lecture};
+  // With no campus the stream is a hall, and its other lectures are those of other classes.
+  const bool goes_by_times = !server_.is_of_campus() && !verified.is_of_platform &&
+                             (ticket.is_pass || ticket.lecture == LectureId{});
+  if (!goes_by_times) return fault_at_lecture(ticket, lecture, {}, sys_seconds::max()) == TicketFault::kNone;
+  const std::shared_ptr<Recording> before = library_.find(LectureId{raw(note.lecture) - 1});
+  if (before && before->note().until != sys_seconds{}) lecture.last_end = last_picture_of(before->note());
+  ticket.starts = ticket.since();
+  return fault_at_lecture(ticket, lecture, note.from, last_picture_of(note)) == TicketFault::kNone;
 }
 
 // A link goes on playing what it let its holder watch. But on a campus one for a whole stream opens all of
@@ -157,16 +176,11 @@ HttpResponse ReplayDesk::list(sys_seconds now, const Revocations& revoked, const
   const std::string stream = server_.is_of_campus() ? claimed_stream(text).value_or("") : server_.stream;
   const Verdict verdict = verify(now, revoked, text, stream);
   if (!verdict) return refusal(verdict.error());
-  const Ticket& ticket = verdict->ticket;
   const LectureId named{parse_hex_id(request.query("lecture")).value_or(0)};
-  // With no campus the stream is a hall, and its other lectures are those of other classes.
-  const bool is_of_a_span = !server_.is_of_campus() && is_own_link(*verdict) && ticket.lecture == LectureId{};
-  const sys_seconds since = ticket.starts != sys_seconds{} ? ticket.starts : claimed_time(text, "iat");
   json recordings = json::array();
   for (const RecordingNote& note : library_.notes_of(stream) | std::views::reverse) {
-    const auto allows = [&](LectureId only) { return only == LectureId{} || only == note.lecture; };
-    if (note.stream != stream || note.copy == 0 || !allows(ticket.lecture) || !allows(named)) continue;
-    if (is_of_a_span && (note.from > ticket.expires || (note.has_ended && note.until < since))) continue;
+    if ((named != LectureId{} && named != note.lecture) || !opens(*verdict, note)) continue;
+    if (note.stream != stream || note.copy == 0) continue;
     recordings.push_back({{"lecture", format_lecture_id(note.lecture)},
                           {"title", note.title},
                           {"started", note.from.time_since_epoch().count()},

@@ -26,7 +26,7 @@ class ReplayDesk {
                                   const HttpRequest& request) const;
   [[nodiscard]] HttpResponse file(sys_seconds now, const Revocations& revoked,
                                   const HttpRequest& request) const;
-  [[nodiscard]] bool is_own_link(const VerifiedTicket& verified) const;
+  [[nodiscard]] bool opens(const VerifiedTicket& verified, const RecordingNote& note) const;
   [[nodiscard]] std::string url_of(sys_seconds now, const RecordingNote& note,
                                    const VerifiedTicket& verified) const;
 

@@ -5,8 +5,14 @@
 namespace holdfast::inline service {
 
 CaptionPort::CaptionPort(const ServerClock& clock, CaptionDesk& desk, Relay& relay, ServerPort& fleet,
-                         RelayHost& host)
-    : clock_(clock), desk_(desk), relay_(relay), fleet_(fleet), host_(host), captions_(draw_seed(), *this) {}
+                         RelayHost& host, IsStranger is_stranger)
+    : clock_(clock),
+      desk_(desk),
+      relay_(relay),
+      fleet_(fleet),
+      host_(host),
+      is_stranger_(std::move(is_stranger)),
+      captions_(draw_seed(), *this) {}
 
 Instant CaptionPort::poll(Instant machine_now) {
   const Instant now = clock_.from_machine(machine_now);

@@ -11,7 +11,11 @@ namespace holdfast::inline service {
 // Connects one lecture's captions to its desk, its core and its sockets. It belongs to the loop's thread.
 class CaptionPort final : private RelayCaptions::Host {
  public:
-  CaptionPort(const ServerClock& clock, CaptionDesk& desk, Relay& relay, ServerPort& fleet, RelayHost& host);
+  using IsStranger = std::function<bool(ConnectionId)>;
+
+  // A stranger is sent nothing.
+  CaptionPort(const ServerClock& clock, CaptionDesk& desk, Relay& relay, ServerPort& fleet, RelayHost& host,
+              IsStranger is_stranger);
 
   [[nodiscard]] RelayCaptions& captions() { return captions_; }
   // Returns when to call it again, on the server's clock.
@@ -25,7 +29,7 @@ class CaptionPort final : private RelayCaptions::Host {
     relay_.send_upward(clock_.now(), to, message);
   }
   void send_to_viewer(ConnectionId connection, ByteView message) override {
-    host_.send_to_viewer(connection, message, {});
+    if (!is_stranger_(connection)) host_.send_to_viewer(connection, message, {});
   }
   std::vector<Address> encoders() override { return relay_.encoders(); }
   std::vector<Address> children() override { return relay_.children(); }
@@ -36,6 +40,7 @@ class CaptionPort final : private RelayCaptions::Host {
   Relay& relay_;
   ServerPort& fleet_;
   RelayHost& host_;
+  IsStranger is_stranger_;
   RelayCaptions captions_;
 };
 

@@ -136,7 +136,10 @@ void ServedStream::let_relay_go() {
 void ServedStream::on_attached(Relay& relay) {
   relay_ = &relay;
   due_at_ = kLongAgo;
-  caption_port_.emplace(server_.basics.clock(), router_->desk(), relay, keeper_, server_.driver);
+  caption_port_.emplace(server_.basics.clock(), router_->desk(), relay, keeper_, server_.driver,
+                        [this](ConnectionId viewer) {
+                          return last_picture_ && server_.ports->came_after(viewer, *last_picture_);
+                        });
 }
 
 void ServedStream::on_detached(LectureId lecture) {
@@ -232,11 +235,24 @@ void ServedStream::publish_contacts(const RelayStatus& status) {
   router_->set_contacts(std::move(contacts));
   // A relay that does not carry the lecture cannot tell, and leaves it to those that do.
   router_->set_source(relay_ != nullptr ? status.source : SourceState::kLive);
+  if (!settings_.server.is_of_campus()) follow_source(status);
+}
+
+void ServedStream::follow_source(const RelayStatus& status) {
+  const bool hears_leader = status.attached && !status.starved;
+  const bool is_live = hears_leader && status.source == SourceState::kLive;
+  if (is_live) live_at_ = monotonic_now();
+  last_picture_.reset();
+  if (!is_live && keeper_.plan().phase != LecturePhase::kAwaited) {
+    // The plan is revised only while there is a source, and a restart does not forget that.
+    const Duration age = monotonic_now() - std::max(live_at_, keeper_.plans().revised_at());
+    last_picture_ = std::chrono::ceil<std::chrono::seconds>(server_.basics.clock().wall() - age);
+  }
   if (!is_between_lectures()) return;
   using enum CaptionDesk::Hour;
   // The news that the lecture has begun may come after its pictures.
   const CaptionDesk::Hour heard = status.source == SourceState::kLive ? kInLecture : kBetweenLectures;
-  router_->desk().set_hour(status.attached && !status.starved ? heard : kInDoubt);
+  router_->desk().set_hour(hears_leader ? heard : kInDoubt);
 }
 
 bool ServedStream::is_between_lectures() const {

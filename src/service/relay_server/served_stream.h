@@ -62,6 +62,8 @@ class ServedStream {
   // Its totals are of all its lectures so far.
   [[nodiscard]] RelayStatus status(Instant now) const;
   void publish_contacts(const RelayStatus& status);
+  // In a hall, captions go by the lecture's first picture and its last.
+  void follow_source(const RelayStatus& status);
   [[nodiscard]] bool is_between_lectures() const;
   void tell_of_holders(Instant now);
   // False if the datagram is something else.
@@ -83,6 +85,9 @@ class ServedStream {
   // These two are of the newest lecture, while the host carries it.
   Relay* relay_ = nullptr;
   std::optional<CaptionPort> caption_port_;
+  Instant live_at_ = kLongAgo;
+  std::optional<std::chrono::sys_seconds>
+      last_picture_;  // of a lecture that has begun, and has no source now
   RelayStatus at_last_end_;
   std::uint64_t earlier_caption_lines_ = 0;
   std::optional<HeartbeatSender> heartbeats_;

@@ -114,6 +114,11 @@ LectureId ViewerPorts::lecture_of(ConnectionId connection) const {
   return found == roll_.end() ? LectureId{} : found->second.lecture;
 }
 
+bool ViewerPorts::came_after(ConnectionId connection, std::chrono::sys_seconds time) const {
+  const auto found = roll_.find(connection);
+  return found != roll_.end() && found->second.bearer.since > time;
+}
+
 std::string ViewerPorts::holder_of(ConnectionId connection) const {
   const auto found = roll_.find(connection);
   return found == roll_.end() ? "" : found->second.bearer.holder;

@@ -33,6 +33,7 @@ class ViewerPorts final : private WebSocketListener {
   void strike(ConnectionId connection) { roll_.erase(connection); }
   // None if it has closed.
   [[nodiscard]] LectureId lecture_of(ConnectionId connection) const;
+  [[nodiscard]] bool came_after(ConnectionId connection, std::chrono::sys_seconds time) const;
   // Empty unless it has a personal ticket.
   [[nodiscard]] std::string holder_of(ConnectionId connection) const;
   [[nodiscard]] HolderRoll::Seated personal_seats(const std::vector<ConnectionId>& seats) const;

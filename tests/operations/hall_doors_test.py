@@ -1,0 +1,91 @@
+"""Every kind of ticket and pass at every door of a hall, before, during and after a lecture."""
+
+import unittest
+from concurrent.futures import ThreadPoolExecutor
+
+from control_rig import PLATFORM_SECRET, in_seconds
+from doors_rig import PICTURE, AtTheDoors, Doors, let_seconds_pass, platform_token
+from rig import HOLDFAST, SecuredFleetTest, free_port, until
+
+
+class InAHall(AtTheDoors, SecuredFleetTest):
+    def holdfast(self, *arguments, **options):
+        output = super().holdfast(*arguments, **options)
+        if arguments == ("init",):
+            self.recorder_port, self.call = free_port(), f"srt://127.0.0.1:{free_port()}"
+            revoked = self.holdfast("revoke", "--student", "eve", code=1).splitlines()[-1]
+            access = f'[access]\n{revoked}\nplatform_secrets = ["{PLATFORM_SECRET}"]\nplatform_audience = "campus"\n'
+            self.config.write_text(self.config.read_text().replace("[access]\n", access) + f"""
+                [recorders.1]
+                address = "127.0.0.1:{free_port()}"
+                listen = "127.0.0.1:{self.recorder_port}"\n""")
+            self.variables["HOLDFAST_ENCODER_INPUT"] = f"{self.call}?mode=listener"
+        return output
+
+    def present(self):
+        return self.start("ffmpeg", "-v", "error", "-re", "-f", "lavfi", "-i", PICTURE, "-c:v", "libx264", "-tune",
+                          "zerolatency", "-g", 10, "-threads", 1, "-pix_fmt", "yuv420p", "-f", "mpegts",
+                          f"{self.call}?connect_timeout=60000")
+
+    def test_each_class_gets_its_own_lecture_alone(self):
+        self.start(HOLDFAST, "recorder", "--id", 1, env=self.environment())
+        self.doors = Doors("lecture", self.relays[0].ports["viewer_port"], self.recorder_port)
+        token = self.setting("access", "caption_token")
+        one = self.doors.join(self.ticket())["lecture"]
+        two = f"{int(one, 16) + 1:016x}"
+        self.kinds = {"none": "", "forged": self.ticket(env={"HOLDFAST_ACCESS_SIGNING_KEYS": "f" * 64}),
+                      "elsewhere": self.ticket("--stream", "seminar"), "revoked": self.ticket("--for", "eve"),
+                      "tomorrow": self.ticket("--from", in_seconds(86_400)), "course": self.ticket("--valid", "120d"),
+                      "personal": self.ticket("--for", "ada", "--valid", "1h"), "platform": platform_token("lecture"),
+                      "one": self.ticket("--lecture", one, "--valid", "1h"), "two": self.ticket("--lecture", two)}
+        self.add_passes("personal", "platform", "one")
+        never = {"none": ("missing", []), "forged": ("forged", []), "elsewhere": ("wrong_stream", []),
+                 "revoked": ("revoked", []), "tomorrow": ("not_yet_valid", [])}
+        of_all = ["course", "personal", "platform"]
+        of_one = ["one", "pass of one", "pass of personal", "pass of platform"]
+        of_two = ["next class", "pass of next class"]
+        early = never | {"two": ("not_yet_valid", [])}
+        self.check("before", early | dict.fromkeys(of_all + of_one, (one, [])))
+
+        presenter = self.present()
+        self.until_recorded(one)
+        until("a caption", lambda: self.post(token, b"First class") == 202)
+        during = early | dict.fromkeys(of_all + of_one, (one, [one]))
+        self.check("during", during, b"First class")
+
+        presenter.terminate()
+        until("the presenter to be missed", lambda: self.status()["source"] == "disconnected")
+        let_seconds_pass(3)
+        self.kinds["next class"] = self.ticket("--from", in_seconds(0), "--valid", "2h")
+        self.add_passes("next class")
+        let_seconds_pass(2)
+        self.check("after the last picture", during | dict.fromkeys(of_two, (one, [])))
+        with self.subTest("the captions after the last picture"), ThreadPoolExecutor() as readers:
+            # The next class listens for as long as the last one takes to read its transcript twice.
+            own = readers.submit(lambda: [self.doors.captions(self.kinds[at], b"First class") for at in of_one[1:3]])
+            heard = readers.map(lambda kind: self.doors.captions(self.kinds[kind], b"First class", own.done), of_two)
+            self.assertEqual((list(heard), len(own.result())), ([b"", b""], 2))
+
+        self.holdfast("lecture", "end")
+        until("the end", lambda: self.doors.join(self.kinds["two"]).get("not_started"))
+        with self.subTest("a late caption"):
+            self.assertEqual(until("an encoder", lambda: {self.post(token, b"In private")} - {503}), {409})
+        ended = never | dict.fromkeys(of_one, ("ended", [one]))
+        of_two.append("two")
+        self.check("between", ended | dict.fromkeys(of_all, (two, [one])) | dict.fromkeys(of_two, (two, [])))
+
+        past = self.ticket("--from", in_seconds(-3600), "--valid", "1h", code=1)
+        let_seconds_pass(1)
+        self.present()
+        self.until_recorded(two)
+        until("a caption", lambda: self.post(token, b"Second class") == 202)
+        self.check("during the next", ended | dict.fromkeys(of_all, (two, [one, two]))
+                   | dict.fromkeys(of_two, (two, [two])), b"Second class", [b"First class", b"In private"])
+        self.assertEqual(list(self.doors.recordings(past)), [one])
+
+    def ticket(self, *arguments, **options):
+        return self.holdfast("ticket", "--bare", *arguments, **options).split()[0]
+
+
+if __name__ == "__main__":
+    unittest.main()
