@@ -86,6 +86,14 @@ class FailingDatabaseTest(WithPostgresql, ControlTest):
         self.api("/revocations", {"students": ["ada"]}, index=1)
         self.assertLess(time.monotonic() - stopped_at, 8)
 
+    def test_control_starts_before_its_database_and_shows_that_it_waits(self):
+        self.crash_database()
+        self.serve_control()
+        self.assertEqual([self.call(path)[0] for path in ("/readyz", "/lectures")], [503, 503])
+        self.start_database()
+        self.api("/revocations", {"students": ["ada"]})
+        until("control to be ready", lambda: self.call("/readyz")[0] == 200)
+
     def test_a_database_in_latin1_is_refused(self):
         self.sql(self.data, "CREATE DATABASE old ENCODING LATIN1 LOCALE 'C' TEMPLATE template0")
         self.use(f"postgresql:///old?host={self.data}&user=holdfast")

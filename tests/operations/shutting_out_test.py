@@ -1,6 +1,7 @@
 """Whoever can be let in can be found and shut out, and nobody else is."""
 
 import contextlib
+import signal
 import socket
 import time
 import unittest
@@ -8,7 +9,7 @@ import unittest
 from control_rig import SECRET, in_seconds
 from course_rig import CourseTest
 from doors_rig import platform_token
-from rig import HOLDFAST, free_port, until
+from rig import HOLDFAST, free_port, get, until
 
 
 class ShuttingOutTest(CourseTest):
@@ -51,6 +52,30 @@ class ShuttingOutTest(CourseTest):
         self.run_to_end(HOLDFAST, "init", *hall)
         command = (HOLDFAST, "ticket", "--bare", "--from", in_seconds(0), "--valid", "120d", *hall)
         self.assertNotEqual(self.run_to_end(*command), self.run_to_end(*command))
+
+    def test_revoke_fails_while_a_relay_that_may_still_serve_has_not_heard(self):
+        self.serve_course()
+        self.relays[1].send_signal(signal.SIGSTOP)
+        until("its loss", lambda: any(host["state"] == "lost" for host in self.api("/hosts")["hosts"]))
+        self.assertIn("does not hear relay-1", self.holdfast("revoke", "--student", "ada", code=1))
+
+    def test_a_recorder_takes_a_revocation_though_its_certificate_does_not_load(self):
+        self.config, port = self.folder / "hall.toml", free_port()
+        self.holdfast("init")
+        text = self.config.read_text() + f"""[recorders.1]
+            address = "127.0.0.1:{free_port()}"
+            listen = "127.0.0.1:{port}"\n"""
+        self.config.write_text(text)
+        recorder = self.serve("recorder", "--config", self.config, "--id", 1)
+        question = "/recordings?ticket=" + self.holdfast("ticket", "--bare", "--for", "ada").strip()
+        until("its answer", lambda: get(port, question)[0] == 200)
+        *advice, line = self.holdfast("revoke", "--student", "ada", code=1).splitlines()
+        self.config.write_text(text.replace("[access]\n", f"[access]\n{line}\n")
+                               + 'certificate = "hall.toml"\nprivate_key = "hall.toml"\n')
+        recorder.send_signal(signal.SIGHUP)
+        until("the revocation", lambda: "revoked" in get(port, question)[1])
+        self.assertIn("reload failed", recorder.log.read_text())
+        self.assertRegex(" ".join(advice), "in this file and in every host's.* recorders")
 
     def test_no_host_of_a_campus_behind_a_proxy_starts_without_the_fleets_secret(self):
         self.hosts_config.write_text(self.hosts_config.read_text().replace(f'secret = "{SECRET}", ', ""))

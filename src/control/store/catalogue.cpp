@@ -71,18 +71,18 @@ BookedLecture booking_of(const Database::Row& row) {
 }  // namespace
 
 Catalogue::Catalogue(const std::string& place) : database_(open_database(place)) {
-  database_->transact([this] {
-    for (const char* statement : kSchema) database_->run(statement, {});
-    if (!database_
-             ->run("UPDATE revisions SET revision = 2 WHERE name = 'format' AND revision = 1 RETURNING name",
-                   {})
+  database_->set_up([](Database& database) {
+    for (const char* statement : kSchema) database.run(statement, {});
+    if (!database
+             .run("UPDATE revisions SET revision = 2 WHERE name = 'format' AND revision = 1 RETURNING name",
+                  {})
              .empty()) {
-      database_->run("ALTER TABLE bookings ADD COLUMN record SMALLINT NOT NULL DEFAULT 0", {});
+      database.run("ALTER TABLE bookings ADD COLUMN record SMALLINT NOT NULL DEFAULT 0", {});
     }
-    if (database_->run("SELECT revision FROM revisions WHERE name = 'format'", {}).at(0).at(0) != kFormat)
+    if (database.run("SELECT revision FROM revisions WHERE name = 'format'", {}).at(0).at(0) != kFormat)
       throw std::runtime_error("control.database was written by a later release of Holdfast");
-    revocations().create();
-    students().create();
+    RevocationTable(database).create();
+    StudentTables(database).create();
   });
 }
 

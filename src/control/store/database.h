@@ -19,6 +19,8 @@ class Database {
   // The statements survive a power cut once it returns, and are undone if they throw. Within another
   // transaction they are only a part of that.
   virtual void transact(const std::function<void()>& statements) = 0;
+  // Runs them in a transaction now, or if no server is up, before the first statement that finds one.
+  virtual void set_up(std::function<void(Database&)> statements) = 0;
 
   // Runs "INSERT INTO `table` VALUES ... `sequel`" for rows of one length, which have no key twice.
   void insert(const std::string& table, std::vector<Row> rows, const std::string& sequel);

@@ -7,6 +7,7 @@
 #include <mutex>
 #include <stdexcept>
 #include <thread>
+#include <utility>
 
 #include "control/store/database.h"
 
@@ -55,6 +56,7 @@ class Postgresql final : public Database {
   }
 
   std::vector<Row> run(const std::string& statement, const Row& values) override {
+    finish_set_up();
     const std::scoped_lock lock(mutex_);
     if (!is_in_transaction_ && (!is_connected() || Clock::now() > checked_at_ + kCheckLasts) &&
         !takes_writes())
@@ -95,6 +97,12 @@ class Postgresql final : public Database {
     }
   }
 
+  void set_up(std::function<void(Database&)> statements) override {
+    set_up_ = std::move(statements);
+    // A server that is up and refuses is the operator's mistake, which no wait mends.
+    if (with_options(PQpingParams) == PQPING_OK) finish_set_up();
+  }
+
  private:
   using Result = std::unique_ptr<PGresult, void (*)(PGresult*)>;
 
@@ -109,6 +117,17 @@ class Postgresql final : public Database {
   [[nodiscard]] bool may_be_the_servers_fault(const Result& result) const {
     const char* state = PQresultErrorField(result.get(), PG_DIAG_SQLSTATE);
     return connection_ && (!is_connected() || (state != nullptr && std::string_view(state) == "25006"));
+  }
+
+  void finish_set_up() {
+    if (!set_up_) return;
+    const std::function<void(Database&)> statements = std::exchange(set_up_, nullptr);
+    try {
+      transact([&] { statements(*this); });
+    } catch (...) {
+      set_up_ = statements;
+      throw;
+    }
   }
 
   // So that the server can tell a host that computes from one that stands still.
@@ -162,12 +181,17 @@ class Postgresql final : public Database {
   }
 
   // The URL overrides what comes before it.
-  void connect() {
+  template <typename Outcome>
+  Outcome with_options(Outcome (*call)(const char* const*, const char* const*, int)) const {
     const std::array<const char*, 8> names{"connect_timeout",     "tcp_user_timeout",     "keepalives_idle",
                                            "keepalives_interval", "target_session_attrs", "dbname",
                                            "client_encoding"};
     const std::array<const char*, 8> values{"3", "5000", "2", "1", "read-write", url_.c_str(), "UTF8"};
-    connection_.reset(PQconnectdbParams(names.data(), values.data(), /*expand_dbname=*/1));
+    return call(names.data(), values.data(), 1);  // `dbname` may be a URL
+  }
+
+  void connect() {
+    connection_.reset(with_options(PQconnectdbParams));
     if (!is_connected()) fail();
     require_any_text();
     PQsetnonblocking(connection_.get(), 1);
@@ -191,7 +215,8 @@ class Postgresql final : public Database {
   }
 
   std::string url_;
-  std::mutex mutex_;  // keeps the pulse out of a statement
+  std::function<void(Database&)> set_up_;  // until it is done
+  std::mutex mutex_;                       // keeps the pulse out of a statement
   std::unique_ptr<PGconn, void (*)(PGconn*)> connection_;
   Clock::time_point checked_at_;  // that the server takes writes
   bool is_in_transaction_ = false;

@@ -56,6 +56,10 @@ class Sqlite final : public Database {
     }
   }
 
+  void set_up(std::function<void(Database&)> statements) override {
+    transact([&] { statements(*this); });
+  }
+
  private:
   using Statement = std::unique_ptr<sqlite3_stmt, int (*)(sqlite3_stmt*)>;
 

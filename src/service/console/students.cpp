@@ -58,7 +58,9 @@ void print_line_for_file(const AccessSettings& access, const std::vector<NamedRe
     if (each.word.is_undone) ids.erase(format_revocation_id(each.word.id));
   }
   out << "Nothing has changed yet, since this fleet has no control service.\n"
-         "Put this line under [access] in every relay's file, and reload the relays:\n"
+         "Put this line under [access] in this file and in every host's, since the next line is made from "
+         "it.\n"
+         "Then reload the relays and any recorders:\n"
       << "revoked = " << json(ids).dump() << '\n';
 }
 
@@ -91,7 +93,7 @@ bool revoke(const Sources& sources, const RevocationOrder& order, std::ostream& 
     out << "That is stored, but has not reached " << host.get<std::string>() << " yet.\n";
   for (const json& host : pending.at("lost"))
     out << "Control does not hear " << host.get<std::string>() << ", so cannot tell whether it knows.\n";
-  return is_in_force;
+  return is_in_force && pending.at("lost").empty();
 }
 
 void list_revocations(const Sources& sources, std::ostream& out) {

@@ -127,20 +127,28 @@ void RecorderServer::start_side_threads(const std::filesystem::path& program, Re
   side_threads_.emplace_back(basics_.loop(), kCertificatePeriod,
                              [this, settings = settings_, library = library_,
                               load = std::move(reload)](bool is_asked) mutable -> Sequel {
-                               try {
-                                 if (is_asked) settings = load();
-                                 return [this, is_asked, access = settings.access,
-                                         desk = std::make_shared<ReplayDesk>(settings, *library),
-                                         certificate = certificate_of(settings)] {
-                                   if (certificate) students_->set_identity(serve(*certificate));
-                                   if (!is_asked) return;
-                                   desk_.publish(desk);
-                                   revocations_.take(access);
-                                 };
-                               } catch (const std::exception& error) {
-                                 log_event(LogLevel::kError, "reload failed", {{"cause", error.what()}});
-                                 return {};
-                               }
+                               // A bad certificate must not hold a revocation back, nor a bad key a
+                               // certificate.
+                               const auto attempt = [](const auto& work) {
+                                 try {
+                                   work();
+                                 } catch (const std::exception& error) {
+                                   log_event(LogLevel::kError, "reload failed", {{"cause", error.what()}});
+                                 }
+                               };
+                               std::shared_ptr<ReplayDesk> desk;
+                               std::optional<Certificate> certificate;
+                               attempt([&] {
+                                 if (!is_asked) return;
+                                 settings = load();
+                                 desk = std::make_shared<ReplayDesk>(settings, *library);
+                               });
+                               attempt([&] { certificate = certificate_of(settings); });
+                               return [this, is_asked, access = settings.access, desk, certificate] {
+                                 if (certificate) students_->set_identity(serve(*certificate));
+                                 if (desk) desk_.publish(desk);
+                                 if (is_asked) revocations_.take(access);
+                               };
                              });
 }
 

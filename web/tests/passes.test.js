@@ -1,0 +1,46 @@
+// A page whose link has run out goes on by its pass.
+import assert from "node:assert/strict";
+import { execFileSync } from "node:child_process";
+import { test } from "node:test";
+import { fileURLToPath } from "node:url";
+import { runInNewContext } from "node:vm";
+
+const expired = [403, { code: "expired" }];
+
+/** `serve` takes a path and a ticket, and gives a status and a body. */
+function load(file, memory, serve) {
+  const source = fileURLToPath(new URL(`../src/${file}`, import.meta.url));
+  return runInNewContext(`${execFileSync("esbuild", [source, "--bundle", "--global-name=page"])}; page`, {
+    AbortSignal,
+    URLSearchParams,
+    console,
+    performance,
+    location: { hash: "#ticket=token", search: "", protocol: "https:" },
+    history: { state: memory, replaceState() {} },
+    async fetch(address) {
+      const url = new URL(address, "https://relay.example.edu/");
+      const [status, body] = serve(url.pathname, url.searchParams.get("ticket"));
+      return new Response(JSON.stringify(body), { status });
+    },
+  });
+}
+
+test("a student who came early waits with the pass, and is let in with it", async () => {
+  const early = [403, { code: "not_yet_valid" }];
+  let answers = { token: [403, { code: "not_yet_valid", ticket: "pass" }] };
+  const { Joiner } = load("page/join.ts", {}, (_, ticket) => answers[ticket]);
+  const joiner = new Joiner();
+  assert.equal((await joiner.join()).denial, "ticketEarly");
+  answers = { token: expired, pass: early };
+  assert.equal((await joiner.join()).denial, "ticketEarly");
+  answers.pass = [200, { stream: "physics", contacts: ["relay.example.edu:443"] }];
+  assert.equal((await joiner.join()).outcome, "invited");
+});
+
+test("the recording is found by the pass", async () => {
+  const { findRecordings } = load("replay/catalogue.ts", { pass: "pass" }, (path, ticket) => {
+    if (path === "/recorders") return [200, { recording: true, recorders: ["https://tape.example.edu"] }];
+    return ticket === "pass" ? [200, { recordings: [{ lecture: "1", seconds: 9, url: "/copy/" }] }] : expired;
+  });
+  assert.equal((await findRecordings([])).copies[0]?.url, "https://tape.example.edu/copy/");
+});
