@@ -40,7 +40,7 @@ Three ways to end a live lecture by mistake turned up in the design, and each ha
 - A step of the wall clock. Ages go by the monotonic clock, and the wall clock counts only across a restart.
 
 A restarted encoder with a live source makes no frame while the end is in doubt. The first version only raced the answer, and with a dead peer it lost by 9 to 12 frames.
-If it cannot get the end confirmed within 2 s, the lecture goes on. The next presenter is then shown to old pages. That needs a split at the very change of lectures, and ending a live lecture is the worse error.
+If it cannot get the end confirmed within 2 s, the lecture goes on. The next presenter is then shown to old pages. That needs a split at the very change of lectures, and ending a live lecture is the worse error. [It now waits instead.](bugs/v06-ledger-06-k30-split-ends-a-lecture.md)
 
 ## A wrong first guess
 

@@ -56,7 +56,7 @@ class LecturesTest(ProcessTest):
         first = self.holdfast("ticket", "--bare", "--lecture", "current").strip()
         self.kill("encoder 1")
         self.servers["relay 3"].send_signal(signal.SIGSTOP)
-        self.assertRegex(self.holdfast("lecture", "end"), "01 of lecture has ended")
+        self.assertRegex(self.holdfast("lecture", "end", code=1), "(?s)01 of lecture has ended.*may still serve it")
         self.assertIn("nothing to end", self.holdfast("lecture", "end"))
         self.servers["relay 3"].send_signal(signal.SIGCONT)
         self.until_ended_everywhere(first)

@@ -9,8 +9,8 @@ namespace {
 
 // What waited in a queue while the process stood still confirms nothing.
 constexpr Duration kConfirmationLasts = 1500ms;
-// A lecture that plays for this long with its end unconfirmed goes on.
-constexpr Duration kLongestDoubt = 2s;
+// For the plan of the other side of a split to come. Those of this side confirm nothing about that.
+constexpr Duration kHealing = 3s;
 
 }  // namespace
 
@@ -58,14 +58,16 @@ std::optional<LecturePlan> LectureLife::judge(Instant now, const PlanExchange& p
                                               const Encoder& encoder) {
   const bool is_live = encoder.leads && encoder.source == SourceState::kLive;
   const bool is_over = seems_over(now, plans);
-  live_in_doubt_since_ = is_over && is_live ? std::min(live_in_doubt_since_, now) : kNever;
   if (is_live && !is_over) live_at_ = now;
   if (!encoder.leads) live_at_ = kLongAgo;
   if (!encoder.leads) return std::nullopt;
+  parted_since_ = is_over && !encoder.speaks_for_fleet ? std::min(parted_since_, now) : kNever;
+  if (parted_since_ != kNever) earliest_end_ = now + std::min(now - parted_since_, kHealing);
   if (is_over) {
-    if (encoder.speaks_for_fleet && plans.confirmed_at() > now - kConfirmationLasts)
+    if (encoder.speaks_for_fleet && now >= earliest_end_ && plans.confirmed_at() > now - kConfirmationLasts)
       return successor_of(plans.plan(), /*is_cut_off=*/false, last_live(now, plans));
-    if (live_in_doubt_since_ > now - kLongestDoubt) return std::nullopt;
+    // Going on could show the next presenter to the last class.
+    return std::nullopt;
   }
   LecturePlan plan = plans.plan();
   if (is_live) plan.phase = LecturePhase::kBegun;

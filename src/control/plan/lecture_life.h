@@ -39,7 +39,8 @@ class LectureLife {
   Duration ends_after_;
   std::function<std::chrono::sys_seconds()> wall_;
   Instant live_at_ = kLongAgo;  // if it has led ever since
-  Instant live_in_doubt_since_ = kNever;
+  Instant parted_since_ = kNever;
+  Instant earliest_end_ = kLongAgo;
 };
 
 }  // namespace holdfast::inline control

@@ -119,7 +119,8 @@ class Encoder::Core {
         standby_ && standby_->was_ready_lately(now) && !status.lacks_relays && !status.lacks_voters;
     status.keys_blocked = fence_.is_blocked(now);
     status.voters_differ = fence_.do_voters_differ();
-    status.speaks_for_fleet = !standby_ && !fence_.lacks_quorum(now) && !inputs_.may_be_outdone();
+    status.speaks_for_fleet = !standby_ && !fence_.lacks_quorum(now) && !inputs_.may_be_outdone() &&
+                              !inputs_.may_have_missed_lecture();
     status.peer_declared_dead = fence_.is_peer_declared_dead();
     status.successor = tenure_.replacement(now);
     status.is_twin = tenure_.is_twin(now);
@@ -260,9 +261,11 @@ class Encoder::Core {
     stream_status.keys_blocked = fence_.is_blocked(now);
     stream_status.has_just_merged = producer_->has_just_merged(now);
     stream_status.may_be_outdone = inputs_.may_be_outdone();
-    const SourceState source = inputs_.state();
-    stream_status.source =
-        source == SourceState::kLive && cache_.newest() == FrameId{} ? SourceState::kNotStarted : source;
+    stream_status.source = inputs_.state();
+    if (stream_status.source == SourceState::kLive) {
+      if (inputs_.is_withheld()) stream_status.source = SourceState::kDisconnected;
+      if (cache_.newest() == FrameId{}) stream_status.source = SourceState::kNotStarted;
+    }
     stream_status.live_since = producer_->live_since(now);
     stream_status.played = source_.played(now);
     stream_status.next_key_at = producer_->next_key_at(now);

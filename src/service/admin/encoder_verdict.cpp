@@ -253,6 +253,11 @@ EncoderVerdict judge_encoders(const FleetWatch& watch, std::vector<RelayVerdict>
     return verdict;
   }
   if (watch.encoders().peer()) verdict.can_fail_over = judge_pair(watch, finding);
+  if (watch.encoders().status().is_source_in_doubt) {
+    add(finding, kBad,
+        "It shows nothing, since too few servers answer to tell whether its source is of the last lecture. "
+        "If it is, run `holdfast lecture start`. If not, run `holdfast lecture end` first.");
+  }
   judge_keys(watch, finding);
   judge_stops(watch, finding);
   judge_link(watch, relays, finding);

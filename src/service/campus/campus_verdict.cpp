@@ -102,6 +102,13 @@ void judge_recorders(Finding& finding, const CampusVerdict& campus) {
     const Finding hosts = judge_role("", campus.hosts, Role::kRecorder, "recorder");
     add(finding, hosts.level, hosts.text);
   }
+  std::size_t lone = 0;
+  for (const HostVerdict& each : campus.hosts) lone += each.is_present ? each.host->lone_recordings : 0;
+  // With one recorder, that is the operator's choice.
+  if (lone > 0) {
+    add(finding, std::ranges::count_if(campus.hosts, is_recorder) > 1 ? kWarning : kGood,
+        fmt::format("There is only one copy of {}.", count_of(lone, "recording")));
+  }
   name_lectures(finding, campus.lectures, kBad, "No recorder keeps", is_at("recording", kBad));
 }
 

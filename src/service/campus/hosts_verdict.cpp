@@ -62,6 +62,10 @@ HostVerdict judge_absent(const CampusWatch& watch, const RosterHost& host) {
 
 HostVerdict judge_present(const CampusWatch& watch, const RosterHost& host, const Hearsay& said) {
   if (host.is_retired && host.presenters > 0) return {.state = "retired"};
+  if (host.is_retired && host.lone_recordings > 0) {
+    return {.state = "retired",
+            .text = fmt::format("It has the only copy of {}.", count_of(host.lone_recordings, "recording"))};
+  }
   if (host.is_retired) {
     return {.state = "retired",
             .text = said.lectures == 0 && host.viewers == 0 ? "It can be stopped."

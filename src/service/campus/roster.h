@@ -33,8 +33,9 @@ struct RosterHost {
   double booked = 0;  // for the lectures that are open
   double used = 0;    // in Mbit/s, or in cores
   std::uint32_t viewers = 0;
-  std::size_t presenters = 0;  // on an ingest host's line
-  Duration clock_error{};      // against this control host's, either way
+  std::uint32_t lone_recordings = 0;  // of a recorder, which no other has whole
+  std::size_t presenters = 0;         // on an ingest host's line
+  Duration clock_error{};             // against this control host's, either way
   std::chrono::sys_seconds certificate_starts;
   std::chrono::sys_seconds certificate_expires;
 };

@@ -2,14 +2,20 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <nlohmann/json.hpp>
+#include <thread>
 
 #include "core/wire/lecture_id.h"
 #include "service/access/secrets.h"
 #include "service/console/admin_client.h"
+#include "transport/net/clock.h"
 
 namespace holdfast::inline service {
 namespace {
+
+// Longer than the largest fleet takes to miss a relay.
+constexpr Duration kLongestWait = 20s;
 
 struct Lecture {
   [[nodiscard]] std::string title() const {
@@ -60,6 +66,22 @@ class Fleet {
                                        lecture_proof(settings_.encoder.server.fleet_secret, verb, id)));
   }
 
+  // Whether the other encoder and a relay may both have missed an order that was given just now. Servers are
+  // heard only while they have this one's lecture.
+  [[nodiscard]] bool may_be_split() const {
+    for (const Instant ordered_at = monotonic_now();; std::this_thread::sleep_for(AdminClient::kPollPeriod)) {
+      const Instant now = monotonic_now();
+      const nlohmann::json status = encoder_->status();
+      const nlohmann::json& other = status.at("encoder").at("other");
+      if (other.is_null()) return false;
+      if (now - ordered_at > kLongestWait) return true;
+      if (now - status.value("oldest_news_ms", std::int64_t{0}) * 1ms <= ordered_at) continue;
+      const auto is_heard = [](const nlohmann::json& server) { return server.at("present") == true; };
+      const nlohmann::json& relays = status.at("relays");
+      return !is_heard(other) && (relays.empty() || !std::ranges::all_of(relays, is_heard));
+    }
+  }
+
  private:
   Settings settings_;
   std::optional<AdminClient> encoder_;
@@ -100,7 +122,13 @@ bool end_lecture(const Sources& sources, const std::string& admin, const std::st
     out << "But the encoder could not store that, and may forget it if every server restarts: "
         << next.not_stored << '\n';
   }
-  return next.not_stored.empty();
+  const bool may_go_on = fleet.may_be_split();
+  if (may_go_on) {
+    out << "But the other encoder and some relays are not heard, and may still serve it. If that encoder "
+           "runs, "
+           "end the lecture there too.\n";
+  }
+  return next.not_stored.empty() && !may_go_on;
 }
 
 void start_lecture(const Sources& sources, const std::string& admin, std::ostream& out) {

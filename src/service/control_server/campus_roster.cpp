@@ -75,6 +75,7 @@ RosterHost describe(const HeardHost& host, const Taken& taken) {
           .booked = taken.amount,
           .used = report.used,
           .viewers = report.viewers,
+          .lone_recordings = report.lone_recordings,
           .presenters = offer.id.kind == HostKind::kIngest ? report.carried.size() : 0,
           .clock_error = clock_error(host),
           .certificate_starts = report.certificate_starts,

@@ -224,6 +224,8 @@ void EncoderServer::keep_house(Instant now) {
   judge_lecture(status);
   lecture_.remind(peers());
   status.has_begun = lecture_.plan().phase == LecturePhase::kBegun;
+  status.is_source_in_doubt = status.leads && status.source == SourceState::kLive &&
+                              life_.seems_over(monotonic_now(), lecture_.plans());
   status.has_other_recording =
       source_->refuse_if_other_than(status.leads ? RecordingMark{} : heartbeats_.leaders_recording());
   status.recording = source_->recording();

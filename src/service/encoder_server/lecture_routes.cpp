@@ -54,6 +54,10 @@ struct LectureRoutes {
         return plain(409, "it has no source; the lecture starts by itself when one comes");
       plan.phase = LecturePhase::kBegun;
       ++plan.revision;
+    } else if (source().is_live) {
+      // The operator's word that this source is of the same lecture.
+      plan.phase = LecturePhase::kBegun;
+      ++plan.revision;
     }
     return describe(plan, keeper.commit(plan));
   }

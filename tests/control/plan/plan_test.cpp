@@ -118,6 +118,20 @@ TEST_F(Plans, AnEncoderOnOneSideOfASplitEndsNothing) {
   run(3s, {.leads = true, .source = SourceState::kLive});
   run(1s, kLive);
   EXPECT_EQ(number(), 1U);
+  LecturePlan other_sides = relay.plan();
+  other_sides.revision += 120;
+  encoder.adopt(now, other_sides);
+  run(1min, kLive);
+  EXPECT_EQ(number(), 1U);
+}
+
+TEST_F(Plans, NorDoesItGoOnWithALectureThatMayBeOver) {
+  run(1s, kLive);
+  run(1h, {.leads = true, .source = SourceState::kDisconnected});
+  run(1min, {.leads = true, .source = SourceState::kLive});
+  EXPECT_TRUE(life.seems_over(now, encoder)) << "so it makes no frame";
+  run(4s, kLive);
+  EXPECT_EQ(number(), 2U);
 }
 
 TEST_F(Plans, ALeaderThatWakesEndsNothingOnAnAnswerThatWaitedForIt) {

@@ -194,6 +194,17 @@ TEST_F(CampusTest, AHostIsBlamedForWhatItsLecturesSeeOfIt) {
   EXPECT_EQ(all()["well"], false);
 }
 
+TEST_F(CampusTest, RecordingsWithOneCopyAreCounted) {
+  for (const std::uint32_t id : {1, 2})
+    roster.hosts.push_back({.role = Role::kRecorder, .id = id, .silence = 0s, .revision = 1});
+  host(Role::kRecorder, 1).lone_recordings = 3;
+  run(1s);
+  EXPECT_THAT(campus_card("encoders"), AllOf(StartsWith("warning"), HasSubstr("one copy of 3 recordings")));
+  host(Role::kRecorder, 1).is_retired = true;
+  run(1s);
+  EXPECT_EQ(row("hosts", "name", "recorder-1")["text"], "It has the only copy of 3 recordings.");
+}
+
 TEST_F(CampusTest, AHostWhoseClockIsWrongIsNamed) {
   host(Role::kAgent, 2).clock_error = 5min;
   run(1s);

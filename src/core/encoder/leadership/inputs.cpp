@@ -12,6 +12,8 @@ namespace {
 constexpr Duration kLongestAbsence = 3s;
 // By then a standby's copy of the recording is over too, so it does not take over to play the last of it.
 constexpr Duration kEndIsKnown = 1s;
+// A sender with no sound is the slowest to be missed.
+constexpr Duration kSourceIsMissed = 10s;
 
 }  // namespace
 
@@ -30,6 +32,7 @@ void Inputs::poll(Instant now) {
   }
   if (state() != SourceState::kEnded) moving_at_ = own() == wire::Input::kMoving ? now : kLongAgo;
   rivals_ = judge_rival(now);
+  judge_parting(now);
   misses_voter_ = peer_.word(now) == nullptr && !fence_.is_peer_declared_dead() &&
                   !std::ranges::all_of(fence_.voters(), [&](RelayId voter) { return roster_.hears(voter); });
   // After a recording's end, all that the other encoder could come back with is its start.
@@ -37,6 +40,14 @@ void Inputs::poll(Instant now) {
   if (rivals_ < lately_ && now - lately_at_ < kLongestAbsence && !are_both_over) return;
   lately_ = rivals_;
   lately_at_ = now;
+}
+
+void Inputs::judge_parting(Instant now) {
+  const bool hears_peer = peer_.word(now) != nullptr;
+  const bool is_rival_moving = rivals_ == wire::Input::kMoving;
+  if (hears_peer) peer_moving_at_ = is_rival_moving ? now : kLongAgo;
+  const bool has_lost_both = own() != wire::Input::kMoving && peer_moving_at_ > now - kSourceIsMissed;
+  may_have_missed_lecture_ = !hears_peer && is_rival_moving && (may_have_missed_lecture_ || has_lost_both);
 }
 
 // An encoder that is not heard may be alive beyond a split, unless every relay is on this side.

@@ -38,8 +38,11 @@ class Inputs {
   [[nodiscard]] bool is_rival_candidate(Instant now) const;
   // It has no source, and other relays than its own may have the lecture.
   [[nodiscard]] bool may_be_outdone() const;
+  // It lost its source together with the other encoder, which may have served from that ever since.
+  [[nodiscard]] bool may_have_missed_lecture() const { return may_have_missed_lecture_; }
 
  private:
+  void judge_parting(Instant now);
   [[nodiscard]] wire::Input judge_rival(Instant now);
 
   const EncoderConfig& config_;
@@ -55,6 +58,8 @@ class Inputs {
   Instant lately_at_ = kLongAgo;
   wire::Merit merit_;  // at the last poll
   Instant moving_at_ = kLongAgo;
+  Instant peer_moving_at_ = kLongAgo;
+  bool may_have_missed_lecture_ = false;
   // And the other encoder too. That is the only sign of a split for servers that all started behind it.
   bool misses_voter_ = false;
   Instant uncontested_at_ = kLongAgo;  // the other encoder did not lead, or this one's merit rose
