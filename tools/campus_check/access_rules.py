@@ -20,6 +20,12 @@ def known_by(record: Record, hosts: list[str], order: Entry, wait_s: float) -> f
     return at + wait_s
 
 
+def is_done(order: Entry) -> bool:
+    """The command also exits 1 for a host that is lost, which must obey all the same once it is back."""
+    is_only_lost = "does not hear" in order["output"] and "has not reached" not in order["output"]
+    return bool(order["code"] == 0 or is_only_lost)
+
+
 def shut_by(record: Record, host: str, order: Entry) -> float:
     """A host that was paused or cut off has a moment to hear of it. One that starts has none."""
     wait_s = 0 if role_of(host) == "relay" else NEWS_S
@@ -40,18 +46,18 @@ def check_revocations(hearing: Hearing, record: Record) -> None:
                 record, [door["host"], *CONTROL], bookings[door["lecture"]], STEERING_S)
             hearing.expect_of("access.good_link", is_early or door["status"] not in (401, 403, 404, 429), door)
         elif undoing and undoing["sent"] < door["at"]:
-            if undoing["code"] == 0 and door["sent"] > known_by(record, [door["host"], *CONTROL], undoing, NEWS_S):
+            if is_done(undoing) and door["sent"] > known_by(record, [door["host"], *CONTROL], undoing, NEWS_S):
                 hearing.expect_of("access.undone", door["status"] != 403, door)
-        elif order["code"] == 0 and door["sent"] > shut_by(record, door["host"], order):
+        elif is_done(order) and door["sent"] > shut_by(record, door["host"], order):
             hearing.expect_of(f"access.revoked_at_{role_of(door['host'])}", door["status"] != 200, door)
     for seat in record.all("seat"):
-        if seat["frames"] and (order := orders.get(seat["who"])) and order["code"] == 0:
+        if seat["frames"] and (order := orders.get(seat["who"])) and is_done(order):
             due = shut_by(record, seat["host"], order) + IN_FLIGHT_S
             if due < undoings.get(seat["who"], {}).get("sent", inf):
                 hearing.expect("access.unseated", seat["last_frame"] < due, order["at"],
                                f"{seat['who']} watches at {seat['host']} {seat['last_frame'] - order['at']:.1f} s more")
     for who, page in {each["who"]: each for each in record.all("page")}.items():
-        if who in orders and orders[who]["code"] == 0:
+        if who in orders and is_done(orders[who]):
             hearing.expect("access.page_told", "ticketRevoked" in page["states"], orders[who]["at"], page["states"])
 
 

@@ -15,7 +15,7 @@ function load(file, memory, serve) {
     URLSearchParams,
     console,
     performance,
-    location: { hash: "#ticket=token", search: "", protocol: "https:" },
+    location: { hash: "#ticket=token", search: "", origin: "https://relay.example.edu" },
     history: { state: memory, replaceState() {} },
     async fetch(address) {
       const url = new URL(address, "https://relay.example.edu/");
