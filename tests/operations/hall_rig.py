@@ -1,5 +1,7 @@
 """A pool whose ingest host takes RTMP, RTMPS and WHIP."""
 
+import secrets
+
 from pool_rig import PoolRig
 from rig import free_port
 
@@ -19,6 +21,9 @@ await peer.setLocalDescription();
 const answer = await fetch("%s", {method: "POST", body: peer.localDescription.sdp,
   headers: {"Content-Type": "application/sdp", Authorization: "Bearer %s"}});
 await peer.setRemoteDescription({type: "answer", sdp: await answer.text()});
+setInterval(async () => (await peer.getStats()).forEach(({type, kind, pliCount}) => {
+  if (type === "outbound-rtp" && kind === "video") console.log(`keys asked: ${pliCount} at ${Date.now()}`);
+}), 500);
 </script>"""
 
 
@@ -46,11 +51,12 @@ class HallRig(PoolRig):
         return f"{'https' if 'rtmps' in self.ports else 'http'}://127.0.0.1:{self.ports['whip']}/{lecture}/whip"
 
     def present_by_whip(self, lecture, picture="H264", sound="opus"):
-        page = self.folder / f"{picture}-{sound}.html"
+        page = self.folder / f"{secrets.token_hex(4)}.html"
         page.write_text(WHIP_PAGE % (picture, sound, self.whip(lecture), self.key(lecture)))
         browser = self.start(
             "chromium", "--headless", "--no-sandbox", "--disable-background-networking", "--ignore-certificate-errors",
             "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1", "--allow-loopback-in-peer-connection",
             "--disable-features=WebRtcHideLocalIpsWithMdns", "--autoplay-policy=no-user-gesture-required",
-            f"--user-data-dir={page.with_suffix('')}", page, process_group=0)
+            "--enable-logging=stderr", f"--user-data-dir={page.with_suffix('')}", page, process_group=0)
         self.addCleanup(self.kill_host, browser)
+        return browser

@@ -4,6 +4,7 @@ import os
 import signal
 import socket
 import ssl
+import time
 import unittest
 import urllib.error
 import urllib.request
@@ -76,7 +77,14 @@ class HallsTest(HallRig):
         until("a refusal", lambda: "must be H.264" in self.ingest.log.read_text())
         self.present_by_whip(self.book("hall-b", 3600, 7200)[0], sound="PCMU")
         until("a refusal", lambda: "must be Opus" in self.ingest.log.read_text())
+        crashed = self.present_by_whip(lecture)
+        self.until_pair(lecture)
+        self.kill_host(crashed)
+        crashed_at = time.monotonic()
+        until("its end", lambda: "has dropped" in self.ingest.log.read_text())
+        self.assertLess(time.monotonic() - crashed_at, 20)  # by itself MediaMTX takes 30 s
         self.present_by_whip(lecture)
+        until("the next call", lambda: self.ingest.log.read_text().count("is copied to") >= 4)
         self.until_pair(lecture)
         self.watch(lecture, ticket)
 

@@ -6,7 +6,7 @@ import signal
 import time
 import unittest
 
-from rig import free_port, until
+from rig import HOLDFAST, free_port, until
 from split_fleet import SplitFleetTest
 
 
@@ -77,6 +77,29 @@ class PresentersTest(SplitFleetTest):
         self.await_sources("disconnected")
         self.present()
         self.await_sources("live")
+
+    def test_one_who_stays_on_after_the_end_begins_no_lecture_by_an_outage(self):
+        self.serve("relay", 1)
+        capture = self.present_through_a_pipe()
+
+        def lecture(command):
+            return self.run_to_end(HOLDFAST, "lecture", command, "--config", self.config)
+
+        def until_logged(words, count):
+            until(words, lambda: all(each.log.read_text().count(words) >= count for each in self.encoders))
+        until("the lecture", lambda: "has begun" in lecture("list"))
+        until_logged("is connected", 1)
+        lecture("end")
+        capture.send_signal(signal.SIGSTOP)
+        until_logged("has dropped", 1)
+        capture.send_signal(signal.SIGCONT)
+        until_logged("is connected", 2)
+        time.sleep(4)  # for two keys
+        self.assertIn("has not begun", lecture("list"))
+        capture.kill()
+        until_logged("has dropped", 2)
+        self.present()
+        until("the next lecture", lambda: "02 of lecture has begun" in lecture("list"))
 
     def test_a_wrong_passphrase_is_logged_as_json(self):
         relay = self.serve("relay", 1)

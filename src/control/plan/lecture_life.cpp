@@ -46,12 +46,22 @@ bool LectureLife::seems_over(Instant now, const PlanExchange& plans) const {
          std::cmp_greater_equal(wall_().time_since_epoch().count(), plans.plan().held_until);
 }
 
-bool LectureLife::is_left_over(const PlanExchange& plans, SourceState source, Instant live_since) const {
+// An encoder that has slept through the end learns its time only from the other's clock.
+void LectureLife::follow(Instant now, const PlanExchange& plans) {
   const LecturePlan& plan = plans.plan();
-  if (plan.phase != LecturePhase::kAwaited || number_of(plan.id) == 1 || plan.held_until == kHeldForGood)
-    return false;
-  return source != SourceState::kLive ||
-         (plan.needs_new_source && std::max(live_since, started_at_) < plans.revised_at());
+  if (std::exchange(followed_, plan.id) == plan.id || !plan.needs_new_source) return;
+  const auto wall_s = static_cast<std::uint64_t>(wall_().time_since_epoch().count());
+  const std::chrono::seconds ago(wall_s - std::min(wall_s, plan.last_end));
+  last_ended_at_ = std::min(plans.revised_at(), plan.phase == LecturePhase::kAwaited ? now : now - ago);
+}
+
+bool LectureLife::is_left_over(const PlanExchange& plans, SourceState source, Instant presented_since) const {
+  const LecturePlan& plan = plans.plan();
+  if (number_of(plan.id) == 1 || plan.held_until == kHeldForGood) return false;
+  const bool is_awaited = plan.phase == LecturePhase::kAwaited;
+  if (source != SourceState::kLive) return is_awaited;
+  return plan.needs_new_source &&
+         std::max(presented_since, started_at_) < (is_awaited ? plans.revised_at() : last_ended_at_);
 }
 
 std::optional<LecturePlan> LectureLife::judge(Instant now, const PlanExchange& plans,
@@ -70,6 +80,9 @@ std::optional<LecturePlan> LectureLife::judge(Instant now, const PlanExchange& p
     return std::nullopt;
   }
   LecturePlan plan = plans.plan();
+  // A restart lets the old source begin it, so the other encoder may show that too.
+  if (is_live && plan.phase == LecturePhase::kAwaited && started_at_ >= plans.revised_at())
+    plan.needs_new_source = false;
   if (is_live) plan.phase = LecturePhase::kBegun;
   if (encoder.source == SourceState::kEnded && plan.phase == LecturePhase::kBegun)
     plan.phase = LecturePhase::kPlayedOut;

@@ -25,7 +25,10 @@ class LectureLife {
   // By what this server knows, which others have then to confirm.
   [[nodiscard]] bool seems_over(Instant now, const PlanExchange& plans) const;
   // Whether all that the source has, or says of itself, is left over from an earlier lecture.
-  [[nodiscard]] bool is_left_over(const PlanExchange& plans, SourceState source, Instant live_since) const;
+  [[nodiscard]] bool is_left_over(const PlanExchange& plans, SourceState source,
+                                  Instant presented_since) const;
+  // To be called before that.
+  void follow(Instant now, const PlanExchange& plans);
   // When the lecture last had a live source. It errs on the late side, unless this encoder saw that.
   [[nodiscard]] std::chrono::sys_seconds last_live(Instant now, const PlanExchange& plans) const;
   // Gives the next plan, if one is due.
@@ -39,6 +42,8 @@ class LectureLife {
   Duration ends_after_;
   std::function<std::chrono::sys_seconds()> wall_;
   Instant live_at_ = kLongAgo;  // if it has led ever since
+  LectureId followed_{};
+  Instant last_ended_at_ = kLongAgo;  // of the lecture before that one
   Instant parted_since_ = kNever;
   Instant earliest_end_ = kLongAgo;
 };

@@ -75,6 +75,8 @@ class Source {
   // The time of the first capture since its input last came, or kNever while it has none. Earlier captures
   // may repeat the last screen of another lecture.
   [[nodiscard]] virtual Instant live_since() const { return kLongAgo; }
+  // When its presenter connected. An outage does not change that.
+  [[nodiscard]] virtual Instant presented_since() const { return live_since(); }
   // Its sender could still be reached at this time. A buffer goes on giving pictures after it is cut off.
   [[nodiscard]] virtual Instant heard_until() const { return kNever; }
   // How far its recording has been played, or zero for any other input.

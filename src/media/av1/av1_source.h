@@ -35,6 +35,7 @@ class Av1Source : public Source {
   void take_back_end();
   // For an input that comes over a network: its sender could be reached at that time.
   void hear(Instant sent_at) { heard_until_ = sent_at; }
+  void set_presented_since(Instant since) { presented_since_ = since; }
   // No picture will follow the one shown.
   void hold_still();
   // A recording shows no picture while this says that it is off.
@@ -48,6 +49,7 @@ class Av1Source : public Source {
   [[nodiscard]] SourceState state() const override;
   [[nodiscard]] bool is_still_image() const override { return is_still_image_; }
   [[nodiscard]] Instant live_since() const override { return capturer_.live_since(); }
+  [[nodiscard]] Instant presented_since() const override { return presented_since_; }
   [[nodiscard]] Instant heard_until() const override { return heard_until_; }
   [[nodiscard]] Duration played(Instant now) const override;
   void keep_step(Instant said_at, Duration played) override;
@@ -79,6 +81,7 @@ class Av1Source : public Source {
   std::atomic<SourceState> state_ = SourceState::kNotStarted;
   std::atomic<Instant> hung_at_ = kNever;  // if the encode that is under way has not finished by then
   std::atomic<Instant> heard_until_ = kNever;
+  std::atomic<Instant> presented_since_ = kLongAgo;
   std::atomic<Instant> next_part_at_ = kNever;
   std::atomic<Duration> last_encode_time_{};
   std::atomic<PictureSize> coded_size_;

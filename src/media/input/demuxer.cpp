@@ -28,6 +28,7 @@ constexpr Duration kServersAbsence = 30s;
 constexpr Duration kRistSilence = 3s;
 // Less than a segment, since a live list may have only one.
 constexpr Duration kLookAtARun = 400ms;
+constexpr Duration kLeastWaitForSound = 2s;
 constexpr int kRefused = FFERRTAG('N', 'O', 'P', 'E');
 // Differences of smaller ones cannot overflow.
 constexpr std::int64_t kLargestStamp = std::int64_t{1} << 56;
@@ -378,13 +379,30 @@ tl::expected<Owned<AVPacket>, std::string> Demuxer::read(Duration patience, Dura
   giver_ = this;
   start_waiting(patience);
   return look_ahead(AVMEDIA_TYPE_VIDEO, patience, in_hand)
-      .and_then([&] { return sound_->look_ahead(AVMEDIA_TYPE_AUDIO, patience, in_hand); })
+      .and_then([&] { return look_ahead_for_sound(patience, in_hand); })
       .map([&] {
         const bool is_sound =
             sound_->next_ && (!next_ || turns_.takes_sound(next_stamp_, sound_->next_stamp_));
         if (is_sound) giver_ = sound_.get();
         return std::move(is_sound ? sound_->next_ : next_);
       });
+}
+
+void Demuxer::stop_waiting_for_sound() {
+  if (sound_ && is_live_playlist_ && next_ && !sound_->next_ && sound_->waited() > kLeastWaitForSound)
+    sound_->segments_->set_awaited(false);
+}
+
+tl::expected<void, std::string> Demuxer::look_ahead_for_sound(Duration patience, Duration in_hand) {
+  SegmentFeed& list = *sound_->segments_;
+  if (sound_->has_ended_ && !list.is_awaited()) sound_->has_ended_ = !list.has_more();
+  while (true) {
+    auto looked = sound_->look_ahead(AVMEDIA_TYPE_AUDIO, patience, in_hand);
+    if (!sound_->next_ || list.is_awaited()) return looked;
+    // The pictures of older sound have been shown without it.
+    list.set_awaited(sound_->next_stamp_ >= next_stamp_ - in_hand);
+    if (!list.is_awaited()) sound_->next_.reset();
+  }
 }
 
 tl::expected<void, std::string> Demuxer::look_ahead(AVMediaType type, Duration patience, Duration in_hand) {

@@ -71,12 +71,17 @@ class Demuxer {
 
   // Null at the end. A closed playlist's part is tried again while the reader has something `in_hand`.
   tl::expected<Owned<AVPacket>, std::string> read(Duration patience, Duration in_hand = {});
+  // As TsGate::is_within_a_frame().
+  bool is_within_a_frame() { return gate_.is_within_a_frame(); }
   // Whether packets of MPEG-TS have gone missing since the last call.
   bool take_loss() { return gate_.take_loss(); }
   // Only a page can be asked. Other senders make keys by themselves.
   void ask_for_key() {
     if (page_) page_->ask_for_key();
   }
+  // For `on_waiting`. If a live list's pictures have long waited for its sound, they go on until that is
+  // back.
+  void stop_waiting_for_sound();
   // Why a part of a playlist could not be fetched, if that has happened since the last call.
   std::string take_lost_part();
   // How long the input has kept the present read waiting. Time that this process was paused does not count.
@@ -84,6 +89,7 @@ class Demuxer {
   [[nodiscard]] std::optional<Instant> heard_until() const {
     return feed_ ? feed_->heard_until() : std::nullopt;
   }
+  [[nodiscard]] std::optional<Instant> called_at() const { return feed_ ? feed_->called_at() : std::nullopt; }
   // Whether the last packet had arrived some time before it could be read.
   [[nodiscard]] bool was_held() const { return flushes_ || gate_.stop() != TsGate::Stop::kNone; }
 
@@ -104,6 +110,7 @@ class Demuxer {
   [[nodiscard]] bool may_be_endless() const;
   tl::expected<Owned<AVPacket>, std::string> read_own(Duration patience, Duration in_hand);
   tl::expected<void, std::string> look_ahead(AVMediaType type, Duration patience, Duration in_hand);
+  tl::expected<void, std::string> look_ahead_for_sound(Duration patience, Duration in_hand);
   int go_on();
   int refuse(std::string cause);
   void start_waiting(Duration patience);

@@ -23,6 +23,12 @@ bool OutputSwitch::lose(std::size_t output) {
   return pictures_.at(1 - output) == nullptr;
 }
 
+Instant OutputSwitch::note_call(std::size_t output, Instant at) {
+  const std::scoped_lock lock(mutex_);
+  called_at_.at(output) = at;
+  return std::min(called_at_[0], called_at_[1]);
+}
+
 void OutputSwitch::note_damage(Instant now, std::size_t output) {
   const std::scoped_lock lock(mutex_);
   damaged_until_.at(output) = now + kDamageLasts;
@@ -52,6 +58,11 @@ void Outlet::play(AudioPacket packet) {
 
 void Outlet::disconnect() {
   if (switch_->lose(output_)) source_.disconnect();
+}
+
+void Outlet::note_call(Instant at) {
+  if (const Instant since = switch_->note_call(output_, at); since != kNever)
+    source_.set_presented_since(since);
 }
 
 void Outlet::note_damage() {

@@ -25,6 +25,8 @@ class OutputSwitch {
   Turn offer(Instant now, std::size_t output, const SharedPicture& picture);
   // False if the other output has a picture.
   bool lose(std::size_t output);
+  // Its presenter connected then, or with kNever has gone. Gives the earlier of the two outputs' times.
+  Instant note_call(std::size_t output, Instant at);
   void note_damage(Instant now, std::size_t output);
   bool is_on_air(std::size_t output);
 
@@ -33,10 +35,11 @@ class OutputSwitch {
   std::size_t on_air_ = 0;
   Instant given_at_ = kLongAgo;
   std::array<SharedPicture, 2> pictures_;
+  std::array<Instant, 2> called_at_{kNever, kNever};
   std::array<Instant, 2> damaged_until_{kLongAgo, kLongAgo};
 };
 
-// What one reader may do to the source. Its methods are those of Av1Source.
+// What one reader may do to the source. Its methods are those of Av1Source and OutputSwitch.
 class Outlet {
  public:
   explicit Outlet(Av1Source& source) : source_(source) {}
@@ -47,6 +50,7 @@ class Outlet {
   void play(AudioPacket packet);
   void disconnect();
   void hear(Instant sent_at);
+  void note_call(Instant at);
   void note_damage();
   void end() { source_.end(); }
   void hold_still() { source_.hold_still(); }

@@ -21,6 +21,8 @@ constexpr Duration kLongestStill = 24h;
 constexpr Duration kShortestStill = 500ms;
 // With fewer pictures, the delay would fall again between them.
 constexpr Duration kLongestFramePeriod = 1500ms;
+// The reader looks up at least every 100 ms.
+constexpr Duration kShortestOwnPause = 250ms;
 // Near the end of a file, the reader keeps only so far ahead.
 constexpr Duration kEnoughInHand = 1s;
 constexpr Duration kFilePollPeriod = 20ms;
@@ -72,6 +74,8 @@ Playback::Playback(std::shared_ptr<Demuxer> demuxer, DeviceThread* device_thread
       timeline_(place.kind, kind_of_recording(*demuxer_, place), demuxer_->is_page()) {
   if (device_thread_ == nullptr) {
     demuxer_->on_waiting([this] {
+      notice_own_pause();
+      if (timeline_.dry_for(monotonic_now()) > kDisconnectedSilence / 2) demuxer_->stop_waiting_for_sound();
       notice_silence(demuxer_->waited());
       tell_of_lost_part();
     });
@@ -102,7 +106,10 @@ tl::expected<void, std::string> Playback::run(const std::stop_token& stop) {
   }
   if (place_.kind != InputKind::kRecording || place_.is_pipe) return ended;
   const bool is_ts_file = file_ && demuxer_->is_transport_stream();
-  return end_.check_is_whole(demuxer_->context(), is_ts_file ? avio_size(demuxer_->connection()) : 0);
+  auto whole = end_.check_is_whole(demuxer_->context(), is_ts_file ? avio_size(demuxer_->connection()) : 0);
+  if (whole && is_ts_file && demuxer_->is_within_a_frame())
+    return tl::unexpected<std::string>("it is cut short in the middle of a frame");
+  return whole;
 }
 
 tl::expected<void, std::string> Playback::read_to_end(const std::stop_token& stop) {
@@ -113,6 +120,7 @@ tl::expected<void, std::string> Playback::read_to_end(const std::stop_token& sto
     auto packet = read(stop);
     if (!packet) return tl::unexpected(packet.error());
     if (*packet == nullptr) return {};
+    notice_own_pause();
     if (wanted_.pictures && place_.kind == InputKind::kNetwork && !demuxer_->was_held())
       output_.hear(demuxer_->heard_until().value_or(monotonic_now() - latency_));
     // Only sound can tell that a sender is back while its screen stands still.
@@ -175,6 +183,12 @@ bool Playback::was_an_image() const {
   if (!has_shown_a_picture() || sound_.track) return false;
   return demuxer_->is_animation() ||
          pictures_.track->packets() <= (demuxer_->is_run_of_images() ? kMaxPartsOfImage : 1);
+}
+
+void Playback::notice_own_pause() {
+  const Instant now = monotonic_now();
+  if (std::exchange(awake_at_, now) < now - kShortestOwnPause && place_.kind == InputKind::kNetwork)
+    timeline_.on_paused(now);
 }
 
 void Playback::notice_damage() {
@@ -251,7 +265,9 @@ tl::expected<void, std::string> Playback::deliver(const std::stop_token& stop, O
   }
   place_in_time(*packet, route);
   const std::optional<int> before = is_video ? std::exchange(joints_at_silence_, {}) : std::nullopt;
-  route.track->push(stop, std::move(packet), std::move(decoder), before && *before != joints());
+  const bool is_new_sender = before && *before != joints();
+  if (is_new_sender && (place_.takes_any_sender || place_.is_pipe)) output_.note_call(monotonic_now());
+  route.track->push(stop, std::move(packet), std::move(decoder), is_new_sender);
   return {};
 }
 

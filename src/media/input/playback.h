@@ -67,6 +67,7 @@ class Playback {
   [[nodiscard]] bool has_shown_a_picture() const;
   // After a silence, one more of these tells of the next sender.
   [[nodiscard]] int joints() const { return splicer_.joints() + new_senders_; }
+  void notice_own_pause();
   void notice_damage();
   void tell_of_lost_part();
   Duration patience();
@@ -81,6 +82,7 @@ class Playback {
   Tell tell_;
   std::shared_ptr<DisplayWatch> display_;
   const bool is_web_camera_;
+  Instant awake_at_ = kNever;
   Instant read_at_;           // of the last packet that had a place in time
   std::int64_t samples_ = 0;  // that a microphone has given
   bool has_sound_ = false;    // even if it is not wanted

@@ -105,10 +105,14 @@ std::optional<Duration> Reader::play(const std::stop_token& stop, std::unique_pt
   if (demuxer->is_web_camera()) place.kind = InputKind::kNetwork;
   if (demuxer->is_playlist()) place.kind = InputKind::kRecording;
   const bool is_live_playlist = demuxer->is_live_playlist();
+  if (wanted_.pictures && (place.listens || awaits_presenter_))
+    output_.note_call(demuxer->called_at().value_or(monotonic_now()));
   Playback playback(std::move(demuxer), device_thread_.get(), place, wanted_, output_,
                     [this](const std::string& news) { tell(news); });
   if (!std::exchange(is_short_, false)) tell("is connected");
   const auto played = playback.run(stop);
+  output_.note_call(kNever);
+  awaits_presenter_ = played.has_value();
   // The end of another recording is not that of the lecture.
   if (stop.stop_requested() || output_.prints().is_other()) return std::nullopt;
   const std::string cause = played ? "" : ": " + played.error();
@@ -147,6 +151,7 @@ void Reader::run(const std::stop_token& stop) {
       continue;
     }
     const bool is_idle = demuxer.error().starts_with(kNobodyPublishes);
+    awaits_presenter_ = awaits_presenter_ || is_idle;
     if (is_idle) report_opened({});
     if (report_opened(tl::unexpected(place_.label + ": " + demuxer.error()))) return;
     if (!stop.stop_requested()) tell("cannot be opened yet: " + demuxer.error());

@@ -16,6 +16,7 @@ namespace {
 constexpr std::size_t kMaxListBytes = 32 << 20;
 constexpr const char* kLongestSilenceUs = "10000000";
 constexpr Duration kAskingPause = 500ms;
+constexpr int kPausesToAnAsking = 20;
 // A server that is in trouble gets so long, even if the class has to wait.
 constexpr Duration kLeastRetrying = 11s;
 constexpr Duration kTimeForNextSegment = 5s;
@@ -117,7 +118,8 @@ int SegmentFeed::read(std::span<std::uint8_t> into) {
 
 int SegmentFeed::open_next() {
   const Playlist::Segment* next = place_.next();
-  if (next == nullptr && place_.list().is_closed) return AVERROR_EOF;
+  is_run_over_ = is_at_end();
+  if (is_run_over_) return AVERROR_EOF;
   if (next != nullptr && has_segment_ && (next->follows_joint || !next->header.is_same_as(*header_)))
     return AVERROR_EOF;
   if (next != nullptr && next->is_gap) {
@@ -183,7 +185,21 @@ bool SegmentFeed::begin_next_run() {
   header_.reset();
   given_ = 0;
   has_segment_ = is_run_over_ = is_first_run_ = false;
-  return place_.next() != nullptr || !place_.list().is_closed;
+  return !is_at_end();
+}
+
+bool SegmentFeed::is_at_end() const {
+  return place_.next() == nullptr && (place_.list().is_closed || !is_awaited_);
+}
+
+bool SegmentFeed::has_more() {
+  if (!place_.list().is_closed && monotonic_now() >= ask_at_) {
+    // The pictures wait meanwhile, so a server that hangs is asked seldom.
+    const Instant before = monotonic_now();
+    read_list_again();
+    if (is_at_end()) ask_at_ += kPausesToAnAsking * (monotonic_now() - before);
+  }
+  return !is_at_end();
 }
 
 }  // namespace holdfast::inline media

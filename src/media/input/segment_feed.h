@@ -44,6 +44,12 @@ class SegmentFeed final : public ByteFeed {
   // False if the list is closed and has no more.
   bool begin_next_run();
 
+  // While it is not awaited, a live list ends wherever it has no more for now.
+  void set_awaited(bool is_awaited) { is_awaited_ = is_awaited; }
+  [[nodiscard]] bool is_awaited() const { return is_awaited_; }
+  // After such an end. It reads the list again now and then.
+  bool has_more();
+
   // A closed list's segment that fails is tried again while so much is still to be played.
   void set_in_hand(Duration in_hand) { in_hand_ = in_hand; }
   // Why a list could not be read or a segment was left out, as an AVERROR, or zero.
@@ -52,6 +58,7 @@ class SegmentFeed final : public ByteFeed {
   [[nodiscard]] std::int64_t packed_stamp() const { return packed_stamp_; }
 
  private:
+  [[nodiscard]] bool is_at_end() const;
   int open_next();
   int read_list_again();
   int pass_over(int error);
@@ -65,6 +72,7 @@ class SegmentFeed final : public ByteFeed {
   std::size_t given_ = 0;                 // in this run
   bool has_segment_ = false;              // likewise
   bool is_run_over_ = false;
+  bool is_awaited_ = true;
   bool is_first_run_ = true;
   std::int64_t packed_stamp_ = 0;
   Duration in_hand_{};

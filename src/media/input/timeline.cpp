@@ -20,6 +20,8 @@ constexpr Duration kJitter = 40ms;
 // A shorter fall, as from a clock that runs fast, is made in steps so small that the resampler takes them up.
 constexpr Duration kLeastFall = 200ms;
 constexpr Duration kGlide = 6ms;
+// Time to read what has piled up.
+constexpr Duration kCatchUp = 200ms;
 // A broadcast that has run dry stands so much longer, since its segments do not come evenly.
 constexpr Duration kRefill = 2s;
 constexpr Duration kShortestSegment = 500ms;
@@ -47,7 +49,7 @@ void Timeline::note_packet(Duration decoded, Duration shown, Instant now, bool w
   first_stamp_ = std::min(first_stamp_.value_or(Duration::max()), std::max(shown, decoded));
   newest_stamp_ = std::max(newest_stamp_, decoded);
   if (is_live_ && !origin_) origin_ = just_in_time;
-  if (was_held) return;
+  if (was_held || now < fell_at_) return;
   if (is_live_ && sets_delay) origin_ = std::max(*origin_, just_in_time);
   if (recording_ == Recording::kBroadcast) undo_pauses(just_in_time, now);
   window_.earliest = std::min(window_.earliest, just_in_time);
@@ -90,6 +92,12 @@ void Timeline::undo_pauses(Instant just_in_time, Instant now) {
 void Timeline::on_blocked() {
   const std::scoped_lock lock(mutex_);
   window_.was_blocked = true;
+}
+
+void Timeline::on_paused(Instant now) {
+  const std::scoped_lock lock(mutex_);
+  fell_at_ = now + kCatchUp;
+  late_sound_.forget();
 }
 
 void Timeline::start(Instant now) {

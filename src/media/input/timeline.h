@@ -37,6 +37,9 @@ class Timeline {
   void on_sound_read(Duration stamp, Instant now, bool was_held);
   // The reader had to wait for room, so it was not the sender who set the pace.
   void on_blocked();
+  // This process has stood still. What came meanwhile adds nothing to the delay, which would leave it behind
+  // the other encoder.
+  void on_paused(Instant now);
   // A recording plays from the first call of start().
   void start(Instant now);
   bool has_started();

@@ -92,6 +92,14 @@ bool TsGate::is_still() {
   });
 }
 
+bool TsGate::is_within_a_frame() {
+  return std::ranges::any_of(open_, [this](auto& entry) {
+    auto& [pid, pes] = entry;
+    return !pes.is_whole &&
+           (pes.bytes_left > 0 || (pes.is_video && !pes.picture.is_whole(stream_types_[pid])));
+  });
+}
+
 TsGate::Stop TsGate::inspect(const TsPacket& packet) {
   if (packet.payload.empty() || packet.pid == kNullPid) return Stop::kNone;
   if (is_out_of_turn(packet)) {

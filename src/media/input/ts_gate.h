@@ -40,6 +40,8 @@ class TsGate {
   [[nodiscard]] Stop stop() const { return stop_; }
   // Whether a PID's count has skipped since the last call.
   bool take_loss() { return std::exchange(has_lost_, false); }
+  // Whether the last picture, or the last bunch of sound, lacks its end.
+  bool is_within_a_frame();
   void go_on();
   // Goes on from kStill with null packets, for a demuxer that needs more bytes before it will open.
   void pad();

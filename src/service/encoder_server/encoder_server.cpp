@@ -134,7 +134,8 @@ bool EncoderServer::follow_plan(Instant now) {
     captions_.emplace(draw_seed(), lecture_);
   }
   const SourceState source = source_->state();
-  if (life_.is_left_over(lecture_.plans(), source, source_->live_since())) {
+  life_.follow(monotonic_now(), lecture_.plans());
+  if (life_.is_left_over(lecture_.plans(), source, source_->presented_since())) {
     encoder_.withhold(Withholding::kSource);
   } else {
     // Not one frame of a new source may go out as part of the old lecture.

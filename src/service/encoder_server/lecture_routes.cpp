@@ -49,15 +49,13 @@ struct LectureRoutes {
       }
     } else if (id < plan.id) {
       return plain(409, "that lecture has ended");
-    } else if (plan.phase == LecturePhase::kAwaited) {
-      if (!source().is_live)
-        return plain(409, "it has no source; the lecture starts by itself when one comes");
-      plan.phase = LecturePhase::kBegun;
-      ++plan.revision;
     } else if (source().is_live) {
-      // The operator's word that this source is of the same lecture.
+      // The operator's word that this source is of this lecture.
       plan.phase = LecturePhase::kBegun;
+      plan.needs_new_source = false;
       ++plan.revision;
+    } else if (plan.phase == LecturePhase::kAwaited) {
+      return plain(409, "it has no source; the lecture starts by itself when one comes");
     }
     return describe(plan, keeper.commit(plan));
   }

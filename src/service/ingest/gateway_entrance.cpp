@@ -12,11 +12,20 @@ namespace {
 
 constexpr Duration kLookPeriod = 200ms;
 constexpr Duration kRestartPause = 5s;
+// MediaMTX would keep a dead publisher, and refuse its path to the next, for 30 s.
+constexpr Duration kLongestSilence = 4500ms;
+constexpr Duration kLongestSilenceBesideARival = 2500ms;
 // MediaMTX gives a new reader no picture before the next IDR, and asks for one every 2 s.
 constexpr Duration kLongestWaitForAKey = 15s;
 constexpr std::array<std::uint8_t, 4> kStartOfAPicture{0, 0, 1, 0xe0};
 
 }  // namespace
+
+struct GatewayEntrance::Call {
+  MediaMtx::Publisher publisher;
+  Instant heard_at;
+  std::future<bool> served;
+};
 
 GatewayEntrance::GatewayEntrance(IngestSettings settings, Reception& reception)
     : settings_(std::move(settings)),
@@ -46,7 +55,19 @@ bool GatewayEntrance::allows(const GatewayRequest& request) {
   const auto called = reception_.admit(request.path, request.credential);
   // A program may first ask with no key.
   if (!called && !request.credential.empty()) log_refused_call(request.caller, "WHIP", called.error());
-  return called.has_value();
+  if (!called) return false;
+  const Instant now = monotonic_now();
+  const std::scoped_lock lock(mutex_);
+  std::erase_if(called_at_, [&](const auto& each) { return each.second < now - kLongestSilence; });
+  called_at_[request.path] = now;
+  return true;
+}
+
+bool GatewayEntrance::is_gone(const Call& call) {
+  const std::scoped_lock lock(mutex_);
+  const auto called = called_at_.find(call.publisher.path);
+  const bool has_rival = called != called_at_.end() && called->second > call.heard_at;
+  return monotonic_now() - call.heard_at > (has_rival ? kLongestSilenceBesideARival : kLongestSilence);
 }
 
 bool GatewayEntrance::serve(const std::stop_token& stop, const MediaMtx::Publisher& publisher,
@@ -68,20 +89,26 @@ bool GatewayEntrance::serve(const std::stop_token& stop, const MediaMtx::Publish
 }
 
 void GatewayEntrance::run(const std::stop_token& stop) {
-  std::map<std::string, std::pair<MediaMtx::Publisher, std::future<bool>>> calls;  // by their ids
+  std::map<std::string, Call> calls;  // by their ids
   while (sleep_until(stop, monotonic_now() + kLookPeriod)) {
     if (!gateway_ || gateway_->has_ended()) restart(stop);
-    if (!gateway_) continue;
+    const auto publishers = gateway_ ? gateway_->publishers() : std::nullopt;
+    if (!publishers) continue;
+    for (const MediaMtx::Publisher& publisher : *publishers) {
+      Call& call = calls[publisher.id];
+      if (std::exchange(call.publisher, publisher).received_bytes != publisher.received_bytes ||
+          !call.served.valid())
+        call.heard_at = monotonic_now();
+      if (is_gone(call)) gateway_->hang_up_on(publisher);
+      if (call.served.valid()) continue;
+      call.served = std::async(std::launch::async, &GatewayEntrance::serve, this, stop, publisher,
+                               gateway_->url_to_read(publisher));
+    }
     for (auto& [id, call] : calls) {
-      if (call.second.wait_for(0s) == std::future_status::ready && !call.second.get())
-        gateway_->hang_up_on(call.first);
+      if (call.served.wait_for(0s) == std::future_status::ready && !call.served.get())
+        gateway_->hang_up_on(call.publisher);
     }
-    std::erase_if(calls, [](const auto& each) { return !each.second.second.valid(); });
-    for (const auto& publisher : gateway_->publishers().value_or(std::vector<MediaMtx::Publisher>{})) {
-      if (calls.contains(publisher.id)) continue;
-      calls[publisher.id] = {publisher, std::async(std::launch::async, &GatewayEntrance::serve, this, stop,
-                                                   publisher, gateway_->url_to_read(publisher))};
-    }
+    std::erase_if(calls, [](const auto& each) { return !each.second.served.valid(); });
   }
 }
 

@@ -16,9 +16,12 @@ class GatewayEntrance {
   GatewayEntrance(IngestSettings settings, Reception& reception);
 
  private:
+  struct Call;
+
   [[nodiscard]] bool allows(const GatewayRequest& request);
   // False if the publisher is to be hung up on.
   bool serve(const std::stop_token& stop, const MediaMtx::Publisher& publisher, const SrtUrl& url);
+  bool is_gone(const Call& call);
   void start();
   void restart(const std::stop_token& stop);
   void run(const std::stop_token& stop);
@@ -26,6 +29,8 @@ class GatewayEntrance {
   IngestSettings settings_;
   Reception& reception_;
   std::string password_;
+  std::mutex mutex_;
+  std::map<std::string, Instant> called_at_;  // by path: when it was last called with its key
   HttpServer warden_;
   std::optional<MediaMtx> gateway_;
   std::jthread thread_;

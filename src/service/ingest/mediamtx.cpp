@@ -128,8 +128,8 @@ std::optional<std::vector<MediaMtx::Publisher>> MediaMtx::publishers() try {
     for (const json& session : sessions.at("items")) {
       if (session.at("id") != path.at("source").at("id")) continue;
       const auto caller = parse_address(session.at("remoteAddr").get<std::string>());
-      publishers.push_back(
-          {path.at("name"), session.at("id"), caller.value_or(Address{}), find_fault(path.at("tracks"))});
+      publishers.push_back({path.at("name"), session.at("id"), caller.value_or(Address{}),
+                            find_fault(path.at("tracks")), session.at("bytesReceived")});
     }
   }
   return publishers;

@@ -25,7 +25,8 @@ class MediaMtx {
     std::string path;
     std::string id;
     Address caller;
-    std::string fault;  // empty unless its codecs cannot be read back
+    std::string fault;                 // empty unless its codecs cannot be read back
+    std::uint64_t received_bytes = 0;  // with its reports, which a still screen sends too
   };
 
   // It puts every request to the HTTP server at `warden`, and this object's own come with `password`. Returns

@@ -37,6 +37,33 @@ std::optional<PlainSound> plain_sound_of(std::uint32_t flags) {
                     is_stereo};
 }
 
+// Channels of no standard set are told in a program_config_element, which ADTS has in its frames.
+Bytes as_element_of_a_frame(ByteView element) {
+  constexpr std::size_t kIdBits = 3;
+  Bytes moved{0xa0};
+  std::size_t place = 0;
+  const auto move = [&](std::size_t bits) {
+    std::size_t value = 0;
+    for (; bits > 0; --bits, ++place) {
+      const int bit = (BigEndianReader(element).bytes((place / 8) + 1).back() >> (7 - (place % 8))) & 1;
+      moved.resize(((place + kIdBits) / 8) + 1);
+      moved.back() |= bit << (7 - ((place + kIdBits) % 8));
+      value = (value << 1) | bit;
+    }
+    return value;
+  };
+  move(10);
+  // The bits of each list's length, and of each of its items.
+  constexpr std::array<std::array<std::size_t, 2>, 6> kLists{
+      {{4, 5}, {4, 5}, {4, 5}, {2, 4}, {3, 4}, {4, 5}}};
+  std::size_t items = 0;
+  for (const auto& [length, item] : kLists) items += move(length) * item;
+  for (const std::size_t mixdown : {4, 4, 3}) move(move(1) * mixdown);
+  move(items);
+  moved.push_back(0);  // the length of its comment
+  return moved;
+}
+
 }  // namespace
 
 std::optional<TsFrame> FlvSound::unpack(ByteView tag) {
@@ -70,8 +97,9 @@ void FlvSound::configure_aac(ByteView configuration) {
   const std::uint64_t rate = (bits >> 7) & 0xf;
   const std::uint64_t channels = (bits >> 3) & 0xf;
   if (object < 1 || object > 4) throw RtmpError(kOtherSound);
-  if (rate > 12 || channels < 1 || channels > 7)
+  if (rate > 12 || channels > 7 || (channels == 0 && object != stated))
     throw RtmpError("its AAC must have a standard rate and a standard set of channels");
+  channel_layout_ = channels == 0 ? as_element_of_a_frame(configuration.subspan(2)) : Bytes();
   adts_header_ = 0xff'f100'0000'1ffc | ((object - 1) << 38) | (rate << 34) | (channels << 30);
 }
 
@@ -92,9 +120,10 @@ std::optional<TsFrame> FlvSound::frame_of(const std::string& codec, ByteView cod
     return std::nullopt;
   }
   constexpr std::size_t kAdtsBytes = 7;
-  const std::uint64_t length = kAdtsBytes + coded.size();
+  const std::uint64_t length = kAdtsBytes + channel_layout_.size() + coded.size();
   if (length >= 1 << 13) return std::nullopt;  // no frame of AAC is so long
   append_big_endian(header, *adts_header_ | (length << 13), kAdtsBytes);
+  append_bytes(header, channel_layout_);
   return sound_frame({0x0f}, coded, header);
 }
 

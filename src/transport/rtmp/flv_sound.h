@@ -16,6 +16,7 @@ class FlvSound {
   std::optional<TsFrame> frame_of(const std::string& codec, ByteView coded);
 
   std::optional<std::uint64_t> adts_header_;  // less its length
+  Bytes channel_layout_;
   int unconfigured_frames_ = 0;
   std::uint8_t opus_channels_ = 2;
 };

@@ -12,7 +12,7 @@ constexpr Duration kNewCall = 3s;
 
 }  // namespace
 
-CallCopies::CallCopies(CopiedCall call) : call_(std::move(call)), heard_at_(monotonic_now()) {
+CallCopies::CallCopies(CopiedCall call) : call_(std::move(call)), called_at_(monotonic_now()) {
   start_anew();
 }
 
@@ -25,11 +25,14 @@ void CallCopies::start_anew() {
 CallStart CallCopies::start() {
   const std::scoped_lock lock(mutex_);
   // In whole seconds, since an encoder of 0.6.0 knows a call that it has turned away only by the whole name.
-  return {started_wall_us_, std::chrono::floor<std::chrono::seconds>(monotonic_now() - started_at_)};
+  const auto age = [now = monotonic_now()](Instant then) {
+    return std::chrono::floor<std::chrono::seconds>(now - then);
+  };
+  return {started_wall_us_, age(started_at_), age(called_at_)};
 }
 
 bool CallCopies::has_lapsed() const {
-  return !is_taken() && monotonic_now() - heard_at_ >= kLongSilence;
+  return !is_taken() && monotonic_now() - std::max(heard_at_, called_at_) >= kLongSilence;
 }
 
 void CallCopies::aim_at(std::span<const EncoderInlet> inlets) {
@@ -49,9 +52,13 @@ void CallCopies::aim_at(std::span<const EncoderInlet> inlets) {
 }
 
 void CallCopies::put(ByteView bytes) {
-  heard_at_ = monotonic_now();
-  if (!copies_.empty()) first_copied_at_ = std::min(first_copied_at_, heard_at_);
-  for (EncoderCopy& copy : copies_) copy.put(bytes);
+  const Instant now = monotonic_now();
+  if (std::exchange(heard_at_, now) < now - EncoderCopy::kLongestWait) resumed_at_ = now;
+  if (!copies_.empty()) first_copied_at_ = std::min(first_copied_at_, now);
+  // An encoder that joined with old bytes would play behind the other. That is worth it only for a hall's
+  // first key, since a page makes one when it is asked.
+  const bool is_opening = !call_.kind.is_page() && now - resumed_at_ <= EncoderCopy::kLongestWait;
+  for (EncoderCopy& copy : copies_) copy.put(bytes, is_opening);
 }
 
 std::vector<Bytes> CallCopies::take_replies() {

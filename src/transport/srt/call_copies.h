@@ -37,10 +37,12 @@ class CallCopies {
   CallStart start();
 
   CopiedCall call_;
+  const Instant called_at_;
   std::mutex mutex_;  // for the next two
   std::uint64_t started_wall_us_ = 0;
   Instant started_at_;
-  Instant heard_at_;
+  Instant heard_at_ = kLongAgo;
+  Instant resumed_at_ = kLongAgo;  // after its last pause
   std::list<EncoderCopy> copies_;  // one that is not needed is kept for the next, since ending it takes time
   Instant first_copied_at_ = kNever;
 };

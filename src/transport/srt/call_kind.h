@@ -25,6 +25,7 @@ struct CallKind {
 struct CallStart {
   std::uint64_t wall_us = 0;  // by its copier's clock, or 0 if unknown
   Duration age{};
+  Duration age_of_call{};  // which is greater if the call has lapsed since
 };
 
 }  // namespace holdfast::inline transport

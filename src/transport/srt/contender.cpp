@@ -13,13 +13,14 @@ constexpr Duration kLongestDial = 5s;
 }  // namespace
 
 Contender::Contender(const Address& peer, std::string_view stream_id, Instant now)
-    : label(format_ip(peer)), kind(kind_of_call(stream_id)), presenter_(label) {
+    : label(format_ip(peer)), kind(kind_of_call(stream_id)), called_at(now), presenter_(label) {
   const std::optional<Address> presenter = presenter_of_copy(stream_id);
   if (!presenter) return;
   presenter_ = format_ip(*presenter);
   label = presenter_ + " through " + label;
   copy_name = without_start(stream_id);
   const CallStart start = start_of_copy(stream_id);
+  called_at -= start.age_of_call;
   own_wall_us_ = start.wall_us;
   place_ = {start.wall_us, now - start.age - kLongestDial, now - start.age};
 }
@@ -42,6 +43,7 @@ bool Contender::is_of_one_hall_with(const Contender& other) const {
 }
 
 void Contender::succeed(const Contender& former) {
+  if (copy_name == former.copy_name) called_at = std::min(called_at, former.called_at);
   const bool is_same = kind.is_page() ? kind == former.kind : is_of_one_hall_with(former);
   if (is_same && has_copier_restarted(former.copy_name, copy_name) && former.place_.wall_us != 0 &&
       former.place_.wall_us < place_.wall_us)

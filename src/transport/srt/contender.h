@@ -19,12 +19,14 @@ class Contender {
   [[nodiscard]] bool goes_before(const Contender& other) const;
   // Students may be shown either's picture at any moment.
   [[nodiscard]] bool is_of_one_hall_with(const Contender& other) const;
-  // Takes its place if that is this presenter's call, which a restart of their copier has broken.
+  // Learns from an earlier dial of this copy. Takes its place if that is this presenter's call, which a
+  // restart of their copier has broken.
   void succeed(const Contender& former);
 
   std::string label;
   std::string copy_name;  // less its start; empty unless it is a copy
   CallKind kind;
+  Instant called_at;  // by the presenter, however often its copy has been dialled since
 
  private:
   // When a call began.

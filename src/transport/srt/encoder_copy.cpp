@@ -17,8 +17,7 @@ namespace {
 constexpr Duration kRedialPause = 200ms;
 // Long enough for the other encoder's answer to come meanwhile.
 constexpr Duration kPauseWhenTurnedAway = 2s;
-// Enough that an encoder which answers at once gets the presenter's first key frame.
-constexpr Duration kLongestWait = 500ms;
+constexpr Duration kLongestWaitForAnAck = 500ms;
 
 class AckWatch {
  public:
@@ -26,7 +25,7 @@ class AckWatch {
   bool are_overdue(const SrtSocket& call) {
     const Instant now = monotonic_now();
     if (now < next_look_at_) return false;
-    next_look_at_ = now + kLongestWait;
+    next_look_at_ = now + kLongestWaitForAnAck;
     SRT_TRACEBSTATS link{};
     srt_bstats(call.id(), &link, /*clear=*/0);
     return std::exchange(acks_, link.pktRecvACKTotal) == link.pktRecvACKTotal;
@@ -58,13 +57,12 @@ bool EncoderCopy::is_aimed_at(const Address& address) const {
   return inlet_ && inlet_->address == address;
 }
 
-void EncoderCopy::put(ByteView bytes) {
+void EncoderCopy::put(ByteView bytes, bool is_opening) {
   const Instant now = monotonic_now();
   const std::scoped_lock lock(mutex_);
   if (!inlet_) return;
   while (!waiting_.empty() && now - waiting_.front().first > kLongestWait) waiting_.pop_front();
-  // A page makes a key when it is asked, and old sound would only add to the delay.
-  if (call_.kind.is_page() && state_ != State::kTaken) waiting_.clear();
+  if (!is_opening && state_ != State::kTaken) waiting_.clear();
   waiting_.emplace_back(now, Bytes(bytes.begin(), bytes.end()));
   changed_.notify_one();
 }

@@ -29,6 +29,9 @@ struct CopiedCall {
 // One call's way to one encoder. An encoder that is slow or away holds up no other.
 class EncoderCopy {
  public:
+  // Enough that an encoder which answers at once gets the presenter's first key frame.
+  static constexpr Duration kLongestWait = 500ms;
+
   enum class State : std::uint8_t { kIdle, kAway, kTaken, kTurnedAway };
 
   // `start` is called on its own thread.
@@ -41,7 +44,8 @@ class EncoderCopy {
   [[nodiscard]] bool is_aimed_at(const Address& address) const;
   // It has no inlet, and is done with the last.
   [[nodiscard]] bool is_idle() const { return state_ == State::kIdle; }
-  void put(ByteView bytes);
+  // Until the encoder has answered, earlier bytes are kept only if it `is_opening`.
+  void put(ByteView bytes, bool is_opening);
   // The encoder's newest since the last call. Empty if it has sent none.
   Bytes take_reply();
   [[nodiscard]] State state() const { return state_; }

@@ -43,6 +43,8 @@ class SrtCall {
   [[nodiscard]] Instant heard_until() const { return heard_until_; }
   [[nodiscard]] Address peer() const { return peer_; }
   [[nodiscard]] const CallKind& kind() const { return kind_; }
+  // When the presenter called, unless this end did.
+  [[nodiscard]] virtual std::optional<Instant> called_at() const { return std::nullopt; }
   // To a presenter's page. It may be lost.
   virtual void reply(ByteView /*message*/) {}
   [[nodiscard]] virtual bool is_another_waiting() const { return false; }

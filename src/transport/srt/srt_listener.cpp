@@ -88,7 +88,8 @@ class SrtListener::Call final : public SrtCall {
   Call(SrtListener& listener, const Caller& caller)
       : SrtCall(caller.socket, caller.peer, listener.tell_, caller.kind),
         listener_(listener),
-        label_(caller.label) {
+        label_(caller.label),
+        called_at_(caller.called_at) {
     if (kind().is_page()) paths_.emplace().add(caller.socket);
   }
 
@@ -118,6 +119,8 @@ class SrtListener::Call final : public SrtCall {
     }
     return bytes;
   }
+
+  [[nodiscard]] std::optional<Instant> called_at() const override { return called_at_; }
 
   void reply(ByteView message) override {
     if (paths_) paths_->send(message);
@@ -153,6 +156,7 @@ class SrtListener::Call final : public SrtCall {
 
   SrtListener& listener_;
   std::string label_;
+  Instant called_at_;
   std::int64_t received_before_rival_ = 0;
   // Only for a page.
   std::optional<SrtPaths> paths_;

@@ -167,6 +167,17 @@ TEST_F(Plans, ASourceThatOutlastsAnEndIsLeftOverUntilItComesAnew) {
   EXPECT_FALSE(life.is_left_over(encoder, SourceState::kLive, now + 1s));
 }
 
+TEST_F(Plans, AnEncoderThatSleptThroughAnEndWithholdsTheLastPresenter) {
+  run(100s, kLive);
+  LecturePlan next = successor_of(encoder.plan(), true, wall());
+  next.phase = LecturePhase::kBegun;
+  now += 20s;
+  encoder.adopt(now - 5s, next);
+  life.follow(now, encoder);
+  EXPECT_TRUE(life.is_left_over(encoder, SourceState::kLive, now - 25s));
+  EXPECT_FALSE(life.is_left_over(encoder, SourceState::kLive, now - 15s));
+}
+
 class StoredPlans : public Plans {
  protected:
   ~StoredPlans() override { std::filesystem::remove_all(folder); }

@@ -272,6 +272,26 @@ TEST_F(PlaylistJoint, IsWaitedForInALiveListThatIsSecondsLate) {
   EXPECT_NEAR(all.sound_s, 13, 0.2);
 }
 
+TEST_F(PlaylistJoint, AtWhichALiveListsSoundStopsLetsThePicturesGoOnUntilItIsBack) {
+  const auto larger = [&](int from) {
+    return segment("testsrc=s=128x64:r=30", 5,
+                   "-c:v libx264 -tune zerolatency -output_ts_offset " + std::to_string(from));
+  };
+  const std::string v = pictures(4) + larger(4);
+  const std::string s = sound(4);
+  const std::string more_pictures = larger(9) + kEnd;
+  const std::string more_sound = sound(10, "-output_ts_offset 4") + kEnd;
+  list("v", v);
+  list("s", s);
+  ASSERT_EQ(driver.open({.url = server.url + "all.m3u8"}), "");
+  ASSERT_TRUE(run_until_size({128, 64}));
+  list("s", s + more_sound);
+  list("v", v + more_pictures);
+  const std::size_t before = driver.audio.size();
+  ASSERT_TRUE(driver.run_until(SourceState::kEnded));
+  EXPECT_GT(driver.audio.size(), before + 100) << driver.notices();
+}
+
 TEST_F(PlaylistJoint, IsComeBackFromAfterAShortClipWithOtherPidsInALiveListThatHadNone) {
   const std::string before = pictures(6);
   const std::string clip = pictures(0.2, "-mpegts_start_pid 0x200");

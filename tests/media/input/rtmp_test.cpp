@@ -77,6 +77,8 @@ INSTANTIATE_TEST_SUITE_P(
         Enhanced{"H264", "testsrc2=s=1280x720 -c:v libx264 -crf 2 -preset veryfast", kPicture, "avc1"},
         Enhanced{"H265", "testsrc2=s=320x180 -c:v libx265 -x265-params log-level=none", kPicture, "hvc1"},
         Enhanced{"Aac", "sine -c:a aac", kSound, "mp4a"},
+        Enhanced{"AacOfThreeChannels", "sine -ch_layout 2.1 -c:a aac", kSound, "mp4a"},
+        Enhanced{"Mp3At22Khz", "sine -ar 22050 -ac 2 -c:a libmp3lame", kSound, ".mp3"},
         Enhanced{"Opus", "sine -c:a libopus", kSound, "Opus"},
         Enhanced{"Ac3", "sine -c:a ac3", kSound, "ac-3"}),
     [](const auto& each) { return each.param.name; });

@@ -129,6 +129,19 @@ TEST(APagesLatePicture, AddsNothingToTheDelayOfItsSound) {
   EXPECT_EQ(timeline.sound_due(1500ms, 20ms, late, late), late);
 }
 
+TEST(APausedEncoder, KeepsTheDelayThatTheOtherHas) {
+  Timeline timeline(InputKind::kNetwork);
+  timeline.on_read(0s, 0s, kStart, /*was_held=*/false);
+  const Instant awake = kStart + 1s;
+  timeline.on_paused(awake);
+  for (Duration stamp = 20ms; stamp <= 1s; stamp += 20ms) {
+    timeline.on_read(stamp, stamp, awake, /*was_held=*/false);
+    timeline.sound_due(stamp, 20ms, awake, awake);
+  }
+  EXPECT_EQ(timeline.picture_due(1s, awake, awake), awake);
+  EXPECT_EQ(timeline.sound_due(1020ms, 20ms, awake, awake), awake + 20ms);
+}
+
 TEST(TwoOutputs, ChangePlacesOnlyWhenTheOneOnTheAirFallsSilent) {
   const std::array pictures{std::make_shared<Picture>(PictureSize{16, 16}),
                             std::make_shared<Picture>(PictureSize{16, 16})};

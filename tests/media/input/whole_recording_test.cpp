@@ -85,6 +85,13 @@ TEST_F(WholeRecording, ThatIsCutShortSaysWhere) {
   EXPECT_THAT(driver.notices(), testing::ContainsRegex("has ended: it is cut short at [12] s of 10"));
 }
 
+TEST_F(WholeRecording, ThatIsCutBetweenTwoPacketsOfAPictureSaysSo) {
+  const std::string file = make("talk.ts", "-f lavfi -i testsrc2=s=320x180 -t 1 -c:v libx264 -g 1");
+  std::filesystem::resize_file(file, std::filesystem::file_size(file) - (3 * 188));
+  play(file);
+  EXPECT_THAT(driver.notices(), HasSubstr("has ended: it is cut short"));
+}
+
 TEST_F(WholeRecording, WhoseHeadWasTrimmedStartsAtTheCut) {
   const std::string whole = make("whole.mp4", flashes_and_beeps("64x64", 22) + "-g 900 -sc_threshold 0");
   play(make("trimmed.mp4", "-ss 20 -i " + whole + " -c copy"));

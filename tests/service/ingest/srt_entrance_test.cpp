@@ -201,6 +201,34 @@ TEST_F(Entrance, TakesOneWhoHasLapsedForANewcomer) {
   EXPECT_TRUE(inlet.comes_to_hear(2));
 }
 
+TEST(ACopy, BringsNoOldBytesToAnEncoderThatJoinsInMidCall) {
+  const Address address = free_address();
+  const auto tell = [](const std::string& /*line*/) {};
+  CallCopies copies({.presenter = loopback_address(1), .tell = tell});
+  copies.aim_at(std::array{EncoderInlet{address}});
+  for (Instant last = monotonic_now(), since = last; last < since + 1s; std::this_thread::sleep_for(1ms)) {
+    copies.put(Bytes{1});
+    const Instant now = monotonic_now();
+    if (now - std::exchange(last, now) > 200ms) since = now;  // a pause would begin a new opening
+  }
+  copies.put(Bytes{2});
+  const Inlet inlet(SrtListener::open({.place = {"127.0.0.1", address.port}}, tell).value());
+  ASSERT_TRUE(inlet.comes_to_hear(2));
+  EXPECT_EQ(inlet.heard().marks, std::set{2U});
+}
+
+TEST(AnEncoder, TakesAPagesFirstPathAgainAfterItBroke) {
+  const Inlet inlet("");
+  const auto draw_name = [] { return draw_copy_name(loopback_address(1), "", {.page_run = 1}); };
+  const std::string name = draw_name();
+  auto first = std::make_unique<Presenter>(inlet.address, name, "", 1);
+  ASSERT_TRUE(inlet.comes_to_hear(1));
+  const Presenter second(inlet.address, draw_name(), "", 2);
+  ASSERT_TRUE(eventually([&] { return inlet.heard().marks.contains(2); }));
+  first.reset();
+  EXPECT_TRUE(eventually([&] { return Presenter(inlet.address, name, "").socket.is_connected(); }));
+}
+
 class Rivals : public testing::Test {
  protected:
   static constexpr Duration kNow = 1000h;
@@ -208,14 +236,14 @@ class Rivals : public testing::Test {
   // It has been sending for `age`, through a copier whose clock may be `behind`.
   Presenter copy(std::uint32_t mark, Duration age, const std::string& from = "@a", Duration behind = {}) {
     return {inlet.address,
-            fmt::format("holdfast-copy/{}.{}+{:016x}+{:016x}/127.0.0.{}:1", from, ++dials,
+            fmt::format("holdfast-copy/{}.{}+{:016x}+{:016x}+0000000000000000/127.0.0.{}:1", from, ++dials,
                         (kNow - age - behind) / 1us, age / 1ms, mark),
             "", mark};
   }
   Presenter page_that_took_over(std::uint32_t mark, Duration ago) {
     return {inlet.address,
-            fmt::format("holdfast-copy/@a.{}+{:016x}+{:016x}/{:016x}{:016x}/127.0.0.9:1", ++dials, kNow / 1us,
-                        0, mark, ((kNow - ago) / 1ms) + 1),
+            fmt::format("holdfast-copy/@a.{}+{:016x}+{:016x}+0000000000000000/{:016x}{:016x}/127.0.0.9:1",
+                        ++dials, kNow / 1us, 0, mark, ((kNow - ago) / 1ms) + 1),
             "", mark};
   }
   bool is_turned_away(const Presenter& rival) const {
