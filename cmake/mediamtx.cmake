@@ -1,4 +1,4 @@
-# Fetches a pinned build of MediaMTX from conda-forge, which takes RTMP and WHIP for `holdfast ingest`.
+# Fetches a pinned build of MediaMTX from conda-forge, which takes WHIP for `holdfast ingest`.
 set(mediamtx_version 1.17.1)
 set(mediamtx_root ${CMAKE_BINARY_DIR}/mediamtx)
 
@@ -15,5 +15,5 @@ if(EXISTS ${mediamtx_root}/bin/mediamtx)
 else()
   set(lack "MediaMTX ${mediamtx_version} could not be had from conda-forge")
   list(APPEND holdfast_lacks ${lack})
-  message(WARNING "${lack}, so this build takes presenters only by SRT, and cannot be packaged.")
+  message(WARNING "${lack}, so this build takes no presenters by WHIP, and cannot be packaged.")
 endif()

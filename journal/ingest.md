@@ -24,7 +24,7 @@ The encoders would still have waited 3 s on the dead process's silent copy. A sh
 
 ## RTMP and WHIP
 
-MediaMTX takes them. It asks the ingest process about every request, and that reads each published path back by SRT on loopback. From there on it is an SRT call's code.
+MediaMTX took them both, until RTMP got [a door of our own](rtmp-door.md). It asks the ingest process about every request, and that reads each published path back by SRT on loopback. From there on it is an SRT call's code.
 By default MediaMTX listens on every protocol for everyone, so the ingest process writes its whole configuration, and does not start it unless a port is set.
 
 We weighed its `runOnReady` hook, with an FFmpeg for each call. That puts a key on a command line, and cannot hang up on a presenter at the lecture's end. Its API can, and polling that five times a second also needs no state to be kept in step.

@@ -13,13 +13,12 @@ scopedTest(
   async (scope) => {
     const campus = await startCampus(scope);
     const browser = await launch(scope, "chromium", { args: presenterArgs });
-    const early = await Presenter.open(
-      browser,
-      (await campus.book("law", { from: 120, input: "" })).presenterLink,
-      red,
-    );
+    const law = await campus.book("law", { from: 120, input: "" });
+    const early = await Presenter.open(browser, law.presenterLink, red);
     await early.untilState("ready");
     assert.match(await early.text("advice"), /opens/);
+    await early.until("its date", async () => /^Opens .*\d/.test(await early.text("until")));
+    assert.equal(await early.text("title"), "law");
     await early.page.evaluate(() => {
       const { mediaDevices } = navigator;
       const { getDisplayMedia } = mediaDevices;
@@ -34,6 +33,8 @@ scopedTest(
       noiseSuppression: false,
       autoGainControl: false,
     });
+    await campus.run("lecture", "remove", law.id);
+    await early.untilState("cancelled");
     await early.page.close();
 
     const { id, presenterLink } = await campus.book("physics", { input: "" });

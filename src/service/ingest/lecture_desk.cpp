@@ -2,6 +2,8 @@
 
 #include <nlohmann/json.hpp>
 
+#include "control/timetable/booking.h"
+#include "control/timetable/times.h"
 #include "core/wire/lecture_id.h"
 #include "service/access/secrets.h"
 #include "transport/net/clock.h"
@@ -12,6 +14,17 @@ namespace {
 constexpr Duration kRound = 100ms;
 constexpr Duration kLookPeriod = 1s;
 constexpr Duration kMemory = 5s;
+constexpr Duration kBookingPeriod = 10s;
+
+// Its title, and when it opens.
+std::optional<std::pair<std::string, std::chrono::sys_seconds>> read_booking(const std::string& text) try {
+  const auto json = nlohmann::json::parse(text);
+  const std::string title = json.at("title");
+  return std::pair(title.empty() ? json.at("stream").get<std::string>() : title,
+                   parse_time("from", json.at("from").get<std::string>()) - kChangeOfLectures);
+} catch (const std::exception&) {
+  return std::nullopt;
+}
 
 }  // namespace
 
@@ -20,8 +33,18 @@ std::string LectureDesk::describe(LectureId lecture) {
   nlohmann::ordered_json json{{"time_ms", std::chrono::system_clock::now().time_since_epoch() / 1ms},
                               {"hosts", page_entrances(*bulletin)},
                               {"state", bulletin->has_ended(lecture) ? "ended" : "planned"}};
+  if (bulletin->was_cancelled(lecture)) json["cancelled"] = true;
+  const std::scoped_lock lock(mutex_);
+  Watched& watched = watched_[lecture];
+  watched.wanted_at = monotonic_now();
   const auto open = bulletin->lectures.find(lecture);
-  if (open == bulletin->lectures.end()) return json.dump();
+  if (open == bulletin->lectures.end()) {
+    if (watched.opens && !bulletin->has_ended(lecture)) {
+      json["title"] = watched.title;
+      json["opens"] = watched.opens->time_since_epoch().count();
+    }
+    return json.dump();
+  }
   const BookedLecture& booking = open->second.booking;
   json["state"] = booking.input.empty() ? "open" : "own-input";
   json["title"] = booking.title.empty() ? booking.stream : booking.title;
@@ -29,9 +52,6 @@ std::string LectureDesk::describe(LectureId lecture) {
   if (booking.record)
     json["recording"] = open->second.is_unrecorded || open->second.recorders.empty() ? "failing" : "on";
 
-  const std::scoped_lock lock(mutex_);
-  Watched& watched = watched_[lecture];
-  watched.wanted_at = monotonic_now();
   const std::vector<Finding>& findings = watched.summary.findings;
   const auto students = std::ranges::find(findings, "students", &Finding::area);
   const bool is_heard = watched.heard_at > watched.wanted_at - kMemory;
@@ -72,6 +92,18 @@ void LectureDesk::ask_encoders(HttpCalls& calls, LectureId lecture) {
   }
 }
 
+void LectureDesk::ask_for_booking(HttpCalls& calls, LectureId lecture) {
+  for (const std::string& control : settings_.control) {
+    calls.start(port_at(control).call("/lectures/" + format_lecture_id(lecture)),
+                [this, lecture](const auto& reply) {
+                  const auto booking = read_booking(reply && reply->status == 200 ? reply->body : "");
+                  if (!booking) return;
+                  const std::scoped_lock lock(mutex_);
+                  std::tie(watched_[lecture].title, watched_[lecture].opens) = *booking;
+                });
+  }
+}
+
 void LectureDesk::ask_control_to_end(HttpCalls& calls, LectureId lecture) {
   const std::string id = format_lecture_id(lecture);
   const std::string proof = lecture_proof(settings_.fleet_secret, "end", id);
@@ -96,6 +128,10 @@ void LectureDesk::run(const std::stop_token& stop) {
       if (now < watched.next_look_at) continue;
       watched.next_look_at = now + kLookPeriod;
       ask_encoders(calls, lecture);
+      if (now >= watched.next_booking_look_at && !reception_.bulletin()->lectures.contains(lecture)) {
+        watched.next_booking_look_at = now + kBookingPeriod;
+        ask_for_booking(calls, lecture);
+      }
       if (std::exchange(watched.is_to_end, false)) ask_control_to_end(calls, lecture);
     }
   }

@@ -10,7 +10,7 @@
 namespace holdfast::inline service {
 
 // Does for a presenter's page what takes the fleet's credentials: it asks the encoders how the class fares,
-// and control to end a lecture. No method waits. Thread-safe.
+// and control when a lecture opens, or to end it. No method waits. Thread-safe.
 class LectureDesk {
  public:
   LectureDesk(ServerSettings settings, const Reception& reception)
@@ -27,10 +27,15 @@ class LectureDesk {
     Instant next_look_at = kLongAgo;
     Instant heard_at = kLongAgo;
     LectureSummary summary;  // the leader's
+    // The bulletin has only the lectures that are open.
+    Instant next_booking_look_at = kLongAgo;
+    std::string title;
+    std::optional<std::chrono::sys_seconds> opens;
     bool is_to_end = false;
   };
 
   void ask_encoders(HttpCalls& calls, LectureId lecture);
+  void ask_for_booking(HttpCalls& calls, LectureId lecture);
   void ask_control_to_end(HttpCalls& calls, LectureId lecture);
   const AdminPort& port_at(const std::string& address);
   void run(const std::stop_token& stop);

@@ -80,7 +80,7 @@ MediaMtx::MediaMtx(const IngestSettings& settings, const Address& warden, std::s
   const std::string program =
       std::filesystem::read_symlink("/proc/self/exe").replace_filename("holdfast-mediamtx");
   if (!std::filesystem::exists(program))
-    throw std::runtime_error("RTMP and WHIP need " + program + ", which is in the package holdfast");
+    throw std::runtime_error("WHIP needs " + program + ", which is in the package holdfast");
   const std::string file =
       settings.server.state_dir + "/ingest-" + std::to_string(settings.id.value_or(1)) + ".mediamtx.yml";
   const std::string config = config_for(settings, warden, api_, srt_).dump(1);

@@ -9,6 +9,7 @@ export interface News {
   title?: string;
   until?: number;
   opens?: number;
+  cancelled?: boolean;
   presented?: boolean;
   viewers?: number;
   reception?: "good" | "unknown" | "warning" | "bad";

@@ -37,6 +37,7 @@ function remember(change: Partial<Memory>): void {
 
 function state(): State {
   const { news, trouble } = lecture;
+  if (news?.cancelled) return "cancelled";
   if (news?.state === "ended" || news?.state === "own-input") return news.state;
   if (!broadcast) return trouble ?? (news ? offAir : "loading");
   // A pause reaches the students only as a picture.

@@ -51,6 +51,12 @@ export const states = {
     "If you take over, students see your screen in place of theirs.",
   ],
   ended: ["Ended", "over", "The lecture has ended", "You can close this page."],
+  cancelled: [
+    "Not live",
+    "stop",
+    "This lecture was cancelled or moved",
+    "Open it from your course's page, or ask the operator for its new link.",
+  ],
   "own-input": [
     "Not live",
     "stop",

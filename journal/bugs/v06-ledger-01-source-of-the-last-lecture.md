@@ -1,0 +1,13 @@
+# The last presenter was shown in the next lecture
+
+**Found by** an independent test of halls.
+
+**How it showed.** After `lecture end`, an outage of 1.5 s began the next lecture with a presenter who had never hung up. And an encoder that slept through the end showed the next class some 90 pictures of the last presenter.
+
+**Cause.** A source counted as new whenever its pictures came back, and nothing was withheld once the next lecture had begun.
+
+**Fix.** A source is as old as its presenter's call, whose age a copier passes on. An input that the encoder calls is new only after its server has ended the stream, or said that nobody publishes. A call from before the end is withheld in every phase of the next lecture, unless `lecture start` or an encoder's restart began that.
+
+**Test.** `test_one_who_stays_on_after_the_end_begins_no_lecture_by_an_outage` in `operations.presenters`, and `plan.Plans.AnEncoderThatSleptThroughAnEndWithholdsTheLastPresenter`.
+
+**Limits.** An outage of over 5 s breaks an SRT call, and a program that then calls again cannot be told from the next presenter. A display or a capture card that comes back no longer begins a lecture.
