@@ -47,6 +47,12 @@ class ShuttingOutTest(CourseTest):
             for text in ("özdemir", "o\u0308zdemir", "петрова"):
                 self.assertIn("s1  Ayşe", self.holdfast("student", text))
 
+    def test_several_links_in_one_text_are_refused(self):
+        self.serve_control()
+        for start in ("", "https://lecture.example.edu/#ticket="):
+            links = "\n".join(start + platform_token("algebra", sub=each) for each in ("ada", "grace"))
+            self.assertIn("by itself", self.holdfast("revoke", "--link", links, code=2))
+
     def test_two_links_of_a_hall_with_the_same_times_differ(self):
         hall = ("--config", self.folder / "hall.toml")
         self.run_to_end(HOLDFAST, "init", *hall)

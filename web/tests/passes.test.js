@@ -37,6 +37,14 @@ test("a student who came early waits with the pass, and is let in with it", asyn
   assert.equal((await joiner.join()).outcome, "invited");
 });
 
+test("the last lecture's tab, reloaded before the next has opened, waits for it", async () => {
+  const answers = { token: [403, { code: "not_yet_valid" }], old: [410, { code: "ended" }] };
+  const { Joiner } = load("page/join.ts", { pass: "old" }, (_, ticket) => answers[ticket]);
+  assert.equal((await new Joiner().join()).denial, "ticketEarly");
+  answers.token = expired;
+  assert.equal((await new Joiner().join()).outcome, "ended");
+});
+
 test("the recording is found by the pass", async () => {
   const { findRecordings } = load("replay/catalogue.ts", { pass: "pass" }, (path, ticket) => {
     if (path === "/recorders") return [200, { recording: true, recorders: ["https://tape.example.edu"] }];

@@ -26,7 +26,10 @@ using Clock = std::chrono::steady_clock;
 // A server that stands still applies no timeout, and its kernel goes on answering keepalives. Nor does any
 // timeout cover a commit's wait for a standby.
 constexpr std::chrono::seconds kLongestStatement{16};
-constexpr std::chrono::seconds kLongestCheck{3};
+constexpr std::chrono::seconds kLongestChore{3};
+// With the 3 s of a new connection, this must fit in a command's 5 s. A false alarm costs only that
+// connection.
+constexpr std::chrono::seconds kLongestCheck{1};
 constexpr std::chrono::seconds kCheckLasts{1};
 constexpr std::chrono::milliseconds kPulsePeriod{250};
 
@@ -91,7 +94,7 @@ class Postgresql final : public Database {
       run("COMMIT", {});
       is_in_transaction_ = false;
     } catch (...) {
-      if (!is_success(execute("ROLLBACK", {}, kLongestCheck))) connection_.reset();
+      if (!is_success(execute("ROLLBACK", {}, kLongestChore))) connection_.reset();
       is_in_transaction_ = false;
       throw;
     }
@@ -136,7 +139,7 @@ class Postgresql final : public Database {
       std::condition_variable_any stopped;
       std::unique_lock lock(mutex_);
       while (!stopped.wait_for(lock, stop, kPulsePeriod, [&] { return stop.stop_requested(); }))
-        execute("SELECT 1", {}, kLongestCheck);
+        execute("SELECT 1", {}, kLongestChore);
     });
     work();
   }
@@ -196,7 +199,7 @@ class Postgresql final : public Database {
     require_any_text();
     PQsetnonblocking(connection_.get(), 1);
     PQsendQuery(connection_.get(), kSession);
-    if (!is_success(await(kLongestCheck))) fail();
+    if (!is_success(await(kLongestChore))) fail();
     checked_at_ = Clock::now();
   }
 

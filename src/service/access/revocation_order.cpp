@@ -18,7 +18,17 @@ bool has_control_character(std::string_view text) {
   return std::ranges::any_of(text, [](unsigned char letter) { return letter < ' '; });
 }
 
+std::size_t count_tickets(std::string_view text) {
+  // So do the claims of a JWT begin.
+  constexpr std::string_view kMark = ".eyJ";
+  std::size_t count = 0;
+  for (std::size_t at = text.find(kMark); at != std::string_view::npos; at = text.find(kMark, at + 1))
+    ++count;
+  return count;
+}
+
 NamedRevocation revocation_of_link(std::string_view link) {
+  require(count_tickets(link) <= 1, "give each link by itself, and not several in one text");
   const std::optional<Ticket> ticket = claimed_ticket(ticket_in(link));
   if (!ticket) throw std::invalid_argument("a link is damaged or cut short; copy it again, whole");
   const auto shown = [](const std::string& claim) { return has_control_character(claim) ? "" : claim; };

@@ -95,7 +95,10 @@ async function askForOwnLecture(endpoint: string): Promise<JoinAnswer> {
     return ask(endpoint, link ?? pass, recall());
   if (answer.outcome !== "ended") return answer;
   const next = await ask(endpoint, link);
-  if (lecture === undefined) return next.outcome === "denied" && next.pass === undefined ? answer : next;
+  if (lecture === undefined) {
+    const mayYetWork = next.outcome !== "denied" || ["ticketEarly", "ticketBusy"].includes(next.denial);
+    return mayYetWork ? next : answer;
+  }
   return { outcome: "ended", hasNext: next.outcome === "invited" };
 }
 
