@@ -1,0 +1,15 @@
+# A student's page did not go on by its pass
+
+**Found by** an independent test of access, and one of the clients.
+
+**How it showed.** A student who came from a platform before the lecture opened was promised a start, and then found the link expired. One who reloaded with an expired token lost the timeline. One who reloaded the last lecture's tab was told for good that it had ended.
+
+**Cause.** With no lecture open, a relay gave no pass. The page asked recorders only with the link, and took any refusal of the link after an ended pass for the end.
+
+**Fix.** A platform's token gets a pass that names no lecture. A relay exchanges it for that of the open lecture, with the same expiry, and recorders give it nothing. Links get none, since their times say which lectures they are for. The page asks a recorder with the pass if the link is refused, and waits if the link is only early.
+
+**Test.** `operations.campus_doors`, `browser.passes`, and `TicketVerifierTest.AStudentWhoComesEarlyFromAPlatformGetsAPassToWaitWith`.
+
+**Cost.** Whoever keeps that pass can use it for a second lecture of the same stream within `access.visit_hours`.
+
+**What remains.** A student who comes more than `access.visit_hours` early must come from the platform again.

@@ -1,0 +1,13 @@
+# Installing the other package left the servers stopped
+
+**Found by** an independent test of the operator's tools.
+
+**How it showed.** `apt install` of `holdfast` over `holdfast-relay` stopped every unit, and started none.
+
+**Cause.** The package that gives way is removed, and its `prerm` stops the servers.
+
+**Fix.** `prerm` stops nothing if dpkg says that another package takes its place. Otherwise it notes the running units, and `postinst` starts them. To make one package depend on the other would have broken the manual's install from one file.
+
+**Test.** `operations.purge`.
+
+**What remains.** When apt removes the package in a step of its own, the servers stop until the other is installed. The scripts of 0.6.0 note nothing, so upgrade before changing packages.
