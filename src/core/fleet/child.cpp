@@ -97,6 +97,7 @@ bool Child::is_worth_sending(const CutFrame& frame, const FrameCache& cache) con
   if (header.epoch != cache.epoch()) return false;
   const wire::Progress has = progress_->run.epoch == header.epoch ? *progress_ : wire::Progress{};
   if (is_recorder()) {
+    if (missed_.contains(header.id)) return header.id > has.newest_spine;
     return header.id > has.newest_spine &&
            cache.newest_captured() - header.captured <= FrameCache::kSpineKept &&
            (!is_copy(header.kind) || (requests_.checkpoint && header.id > has.entry()));
@@ -148,6 +149,11 @@ void Child::backfill(const FrameCache& cache) {
 
 void Child::offer_checkpoint(const FrameCache& cache) {
   if (cache.checkpoint()) on_frame(cache.checkpoint(), cache);
+}
+
+void Child::send_missed(const SharedFrame& frame, const FrameCache& cache) {
+  missed_.insert(frame->header().id);
+  on_frame(frame, cache);
 }
 
 bool Child::awaits_key(const FrameCache& cache) const {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <optional>
+#include <set>
 
 #include "core/fleet/envelope.h"
 #include "core/fleet/frame_cache.h"
@@ -28,6 +29,8 @@ class Child final : private PieceSink {
   void backfill(const FrameCache& cache);
   // Only the few relays that are to keep it get it, and followers, and those who ask.
   void offer_checkpoint(const FrameCache& cache);
+  // To a recorder, however old it is.
+  void send_missed(const SharedFrame& frame, const FrameCache& cache);
   void stop_feeding();
   void hurry_beacon(Instant now) { next_beacon_at_ = std::min(next_beacon_at_, progress_ ? now : kNever); }
 
@@ -59,6 +62,7 @@ class Child final : private PieceSink {
   [[nodiscard]] Instant progress_at() const { return progress_at_; }
   [[nodiscard]] bool is_counted() const { return attach_.role == wire::ChildRole::kCounted; }
   [[nodiscard]] bool is_follower() const { return attach_.role == wire::ChildRole::kFollower; }
+  [[nodiscard]] bool is_fed() const { return is_fed_; }
   [[nodiscard]] bool is_recorder() const { return attach_.role == wire::ChildRole::kRecorder; }
   // An upper bound on the time since the newest report was sent.
   [[nodiscard]] Duration report_age(Instant now) const;
@@ -107,6 +111,7 @@ class Child final : private PieceSink {
       progress_;  // shows that the grant was asked for, and not by a replayed request
   Instant progress_at_ = kLongAgo;
   FrameId replayed_to_{};
+  std::set<FrameId> missed_;
   bool is_fed_ = false;
   wire::Requests requests_;
   std::vector<wire::MapRow> branch_;

@@ -17,7 +17,7 @@ class Tapped : public testing::TestWithParam<std::uint32_t>, private ServerPort 
  protected:
   static constexpr std::size_t kRecorder = 500;
 
-  Tapped() {
+  explicit Tapped(const ScreenModel& screen = steady_screen(GetParam())) : fleet(screen, 2) {
     for (int relay = 0; relay < 3; ++relay) fleet.add_relay();
     fleet.add_viewer(1);
     fleet.tamper = [this](const Packet& packet) {
@@ -59,7 +59,21 @@ class Tapped : public testing::TestWithParam<std::uint32_t>, private ServerPort 
     return missed;
   }
 
-  MiniFleet fleet{steady_screen(GetParam()), 2};
+  // For how long before the archive's end a player gets a picture each second.
+  Duration unbroken_end() {
+    ArchiveWriter(folder_, LectureId{1}).write(entries);
+    ArchiveReader reader({folder_});
+    reader.read_to_end();
+    SourceTime from{};
+    SourceTime last{};
+    while (const auto played = reader.next()) {
+      const SourceTime captured = played->frame.value().header().captured;
+      if (captured > std::exchange(last, captured) + 1s) from = captured;
+    }
+    return last - from;
+  }
+
+  MiniFleet fleet;
   std::optional<Tap> tap;
   std::vector<ArchiveEntry> entries;
   std::uint64_t loss_percent = 0;
@@ -139,6 +153,46 @@ TEST_P(Tapped, TakesNothingFromAPauseNorAnyChangeOfItsPicturesThoughItStartsAgai
     EXPECT_GT(is_key(header.kind) ? header.id : header.reference, last_private);
   }
   EXPECT_THAT(missed_since(resumed + 1s), IsEmpty());
+}
+
+TEST_P(Tapped, CanPlayTheLast30SecondsOfAnyAbsence) {
+  start();
+  run(5s);
+  for (const Duration absence : {40s, 100s}) {
+    tap.reset();
+    run(absence);
+    start();
+    run(5s);
+    EXPECT_GT(unbroken_end(), 34s);
+  }
+}
+
+class TappedWithSound : public Tapped {
+ protected:
+  TappedWithSound() : Tapped(with_sound(steady_screen(GetParam()))) {}
+
+  static ScreenModel with_sound(ScreenModel screen) {
+    screen.has_sound = true;
+    return screen;
+  }
+};
+
+INSTANTIATE_TEST_SUITE_P(BytesOfChange, TappedWithSound, testing::Values(4000),
+                         testing::PrintToStringParamName());
+
+TEST_P(TappedWithSound, LosesNoSoundInARestart) {
+  start();
+  run(5s);
+  tap.reset();
+  run(20s);
+  start();
+  run(2s);
+  std::set<std::uint32_t> numbers;
+  for (const ArchiveEntry& entry : entries) {
+    if (entry.kind == EntryKind::kSound) numbers.insert(sound_number(entry.captured));
+  }
+  ASSERT_GT(numbers.size(), 100U);
+  EXPECT_EQ(numbers.size(), *numbers.rbegin() - *numbers.begin() + 1);
 }
 
 }  // namespace

@@ -39,12 +39,15 @@ bool TreeNode::on_message(Instant now, const Address& from, ByteView message) {
 std::uint64_t TreeNode::serve_children(Instant now) {
   wire::StreamStatus stream_status = stream_.stream_status;
   stream_status.source_now = stream_.clock.at(now);
+  backlog_.poll(now, stream_.cache, children_.list());
   children_.poll(now, stream_status, uplink_.place(now));
   return children_.take_sent_bytes();
 }
 
 void TreeNode::request(Instant now, const wire::Requests& own) {
-  uplink_.set_requests(now, children_.requests(now, own));
+  wire::Requests requests = children_.requests(now, own);
+  requests.checkpoint = requests.checkpoint || backlog_.wants_checkpoint(stream_.cache);
+  uplink_.set_requests(now, requests);
 }
 
 void TreeNode::poll_upward(Instant now) {

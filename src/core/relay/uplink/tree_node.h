@@ -1,6 +1,7 @@
 #pragma once
 
 #include "core/fleet/children.h"
+#include "core/fleet/recorder_backlog.h"
 #include "core/relay/uplink/uplink.h"
 #include "core/relay/uplink/voter.h"
 
@@ -63,6 +64,7 @@ class TreeNode final : private Uplink::Listener {
   EncoderSlots slots_;
   Upward upward_;
   Children children_;
+  RecorderBacklog backlog_;
   Uplink uplink_;
   Voter voter_;
 };
