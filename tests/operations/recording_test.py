@@ -300,6 +300,11 @@ class WithNoControl(WithOneRecorder, SecuredFleetTest):
         self.assertEqual(len(fetch(self.site(1) + self.until_recording(brief_link)["url"] + "large.m4s")[1]), 1_000_000)
         self.assertGreater(time.monotonic() - began, 0.85)
 
+        (self.archive(1, lecture) / "copy-2/unreadable.m4s/x").mkdir(parents=True)
+        with self.assertRaises(http.client.IncompleteRead):
+            fetch(self.site(1) + self.until_recording(brief_link)["url"] + "unreadable.m4s")
+        until("a new copy", lambda: not self.until_recording(brief_link)["url"].endswith("/2/"))
+
         next_link = self.ticket()
         self.holdfast("lecture", "start")
         next_lecture = self.until_recording(next_link)["lecture"]

@@ -26,7 +26,11 @@ class OnACampus(WithOneCourse):
         until_kept_by(2)
         until("the count", lambda: self.figure(1, "lone_recordings") == 0)
         self.serve_recorder(3)
-        self.api("/hosts/recorder-1/retire", "")
+        self.holdfast("host", "retire", "recorder-2")
+        self.assertIn("can be stopped", self.holdfast("host", "retire", "recorder-1"))
+        self.assertEqual(contents(self.archive(3, lecture)), whole)
+        for number in (1, 2):
+            self.holdfast("host", "admit", f"recorder-{number}")
         until_kept_by(3)
         self.kill(self.recorders[1])
         os.truncate(self.archive(3, lecture) / "1.hfa", 1000)

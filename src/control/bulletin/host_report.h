@@ -97,6 +97,7 @@ struct HostReport {
   std::vector<EncoderReport> encoders;  // of an agent
   std::vector<LectureId> unwritten;     // by a recorder: no picture has reached its disk for kUnwrittenAfter
   std::uint32_t lone_recordings = 0;    // of a recorder: those that no other has whole, but for retired ones
+  bool has_handed_over = false;         // a recorder is retired, and others have all that it has
   // Of the certificate that an ingest host or a recorder serves, if it has one.
   std::chrono::sys_seconds certificate_starts;
   std::chrono::sys_seconds certificate_expires;

@@ -65,6 +65,7 @@ void fields(auto io, Is<HostReport> auto& self) {
   io("encoders", self.encoders);
   io("unwritten", self.unwritten);
   io("lone_recordings", self.lone_recordings);
+  io("handed_over", self.has_handed_over);
   io("certificate_starts", self.certificate_starts);
   io("certificate_expires", self.certificate_expires);
   io("version", self.version);

@@ -58,6 +58,21 @@ void take_lectures(Bulletin& next, const Bulletin& other) {
   }
 }
 
+void take_pauses(Bulletin& next, const Bulletin& other) {
+  for (const auto& [id, pauses] : other.pauses) {
+    if (!next.lectures.contains(id)) continue;
+    std::vector<RecordingPause>& own = next.pauses[id];
+    for (const RecordingPause& pause : pauses) {
+      const auto place = std::ranges::lower_bound(own, pause.revision, {}, &RecordingPause::revision);
+      if (place == own.end() || place->revision != pause.revision) {
+        own.insert(place, pause);
+      } else {
+        place->until = std::max(place->until, pause.until);
+      }
+    }
+  }
+}
+
 }  // namespace
 
 bool forgets_lectures(const Bulletin& next, const Bulletin& last) {
@@ -76,6 +91,7 @@ Bulletin merged(const Bulletin& own, const Bulletin& theirs) {
   Bulletin next = later;
   take_ends(next, earlier);
   take_lectures(next, earlier);
+  take_pauses(next, earlier);
   if (next == later && later.revision >= earlier.revision) return next;
   next.revision = std::max(own.revision, theirs.revision) + 1;
   for (auto& [id, lecture] : next.lectures) {

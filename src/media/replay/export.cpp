@@ -1,5 +1,8 @@
 #include "media/replay/export.h"
 
+#include <fcntl.h>
+#include <sys/file.h>
+
 #include <algorithm>
 #include <cstring>
 
@@ -7,6 +10,7 @@
 #include "media/replay/cues.h"
 #include "media/replay/mp4_writer.h"
 #include "media/replay/publish.h"
+#include "transport/net/descriptor.h"
 
 namespace holdfast::inline media {
 namespace {
@@ -89,10 +93,16 @@ std::vector<std::string> export_mp4(const std::vector<fs::path>& archive, const 
   if (output.extension() != ".mp4") throw std::runtime_error("the name of the output must end in .mp4");
   const fs::path captions = fs::path(output).replace_extension(".vtt");
   const fs::path draft = output.string() + ".draft";
-  for (const fs::path& path : {output, captions})
-    if (fs::exists(path)) throw std::runtime_error(path.string() + " exists, and nothing is overwritten");
-  const Contents contents = survey(archive);
+  // The same export may be started twice.
+  const Descriptor claim(check_system(::open(draft.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0666),
+                                      "cannot write " + output.string()));
+  if (::flock(claim.get(), LOCK_EX | LOCK_NB) != 0 && errno == EWOULDBLOCK)
+    throw std::runtime_error("another export is writing " + output.string());
+  Contents contents;
   try {
+    for (const fs::path& path : {output, captions})
+      if (fs::exists(path)) throw std::runtime_error(path.string() + " exists, and nothing is overwritten");
+    contents = survey(archive);
     write_mp4(archive, contents, draft);
   } catch (const std::exception&) {
     fs::remove(draft);

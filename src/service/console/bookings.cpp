@@ -176,9 +176,16 @@ bool retire_host(const Sources& sources, const std::string& host, std::ostream& 
     if (found == all.end()) return true;
     own = *found;
     return own.value("lectures", 0) == 0 &&
-           (own.value("viewers", 0) == 0 || own.value("state", "") == "lost");
+           ((own.value("viewers", 0) == 0 && own.value("handed_over", true)) ||
+            own.value("state", "") == "lost");
   });
   print_host(own, out);
+  if (!own.value("handed_over", true) && own.value("lectures", 0) == 0) {
+    out << (is_free ? "It is down, and may have the only copy of some recordings. Keep its disk.\n"
+                    : "It has the only copy of some recordings. Keep it running until another recorder has "
+                      "them, and run this again.\n");
+    return is_free;
+  }
   out << (is_free ? "It can be stopped now.\n"
                   : "It is retired, but keeps its lectures until other hosts can take them over.\n");
   return is_free;

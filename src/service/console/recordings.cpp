@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <nlohmann/json.hpp>
+#include <sstream>
 
 #include "control/timetable/times.h"
 #include "core/wire/lecture_id.h"
@@ -49,7 +50,8 @@ bool ask_all(const Settings& settings, std::ostream& errors, const Errand& erran
       errand(name, [&](const std::string& path) -> std::optional<std::string> {
         auto reply = client.fetch(port.call(path, archive_proof(server.fleet_secret)));
         if (!reply) throw NoAnswer(reply.error());
-        if (reply->status == 409) throw ServerError("that lecture is being recorded; end it first");
+        if (reply->status == 409)
+          throw ServerError("that lecture is being recorded; end it first, or turn its recording off");
         if (reply->status == 404) return std::nullopt;
         if (reply->status != 200) throw NoAnswer(first_line_of(*reply));
         return std::move(reply->body);
@@ -63,7 +65,7 @@ bool ask_all(const Settings& settings, std::ostream& errors, const Errand& erran
 }
 
 const char* state_of(const RecordingNote& note) {
-  if (!note.has_ended) return is_off_the_record(note.pauses, Pause::kOpen - 1us) ? "paused" : "recording";
+  if (!note.has_ended) return note.is_paused() ? "paused" : "recording";
   if (note.is_damaged()) return "damaged";
   if (note.copy_state == RecordingNote::Copy::kUnfinished) return "coding";
   return note.copy_state == RecordingNote::Copy::kWhole ? "ready" : "unplayable";
@@ -86,7 +88,7 @@ bool list_recordings(const Sources& sources, std::ostream& out, std::ostream& er
           return read_notes(ask("/archives?" + query).value_or("[]"));
         };
         for (const RecordingNote& note : read_pages(page)) {
-          if (note.is_deleted) continue;
+          if (note.is_deleted || note.is_blank()) continue;
           Row& row = rows[{note.stream, note.lecture}];
           if (row.recorders.empty() || worth(note) > worth(row.longest)) row.longest = note;
           row.recorders.push_back(recorder);
@@ -115,7 +117,18 @@ bool delete_recording(const Sources& sources, const std::string& lecture, std::o
         is_deleted = true;
       });
   if (is_whole && !is_deleted) throw ServerError("no recorder has a recording of that lecture");
-  if (!is_whole && is_deleted) out << "The others will delete it when they reach one of these.\n";
+  if (!is_whole && !is_deleted) {
+    std::ostringstream told_already;
+    ask_all(load_settings(sources), told_already, [&](const std::string& recorder, const Ask& ask) {
+      if (!ask("/archives/delete?elsewhere=1&lecture=" + lecture)) return;
+      out << "Noted on " << recorder << ", which does not have it.\n";
+      is_deleted = true;
+    });
+  }
+  if (!is_whole) {
+    out << (is_deleted ? "The others will delete it when they reach one of these.\n"
+                       : "Nothing was deleted. Run this again when they are back.\n");
+  }
   return is_whole;
 }
 

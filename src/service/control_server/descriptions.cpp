@@ -127,6 +127,8 @@ ordered_json Descriptions::host(const HeardHost& host) const {
       {"version", host.report.version},
       {"lectures", std::max(view_.bulletin->lectures_on(offer.id), host.is_lost() ? 0 : at_work)},
       {"viewers", host.report.viewers}};
+  if (host.is_retired && offer.id.kind == HostKind::kRecorder)
+    json["handed_over"] = host.report.has_handed_over;
   if (host.has_twin) json["fault"] = "Two hosts report under this id. Give each its own --id.";
   if (!host.fault().empty()) json["fault"] = host.fault();
   return json;

@@ -10,9 +10,9 @@ namespace {
 
 constexpr const char* kBinary = "application/octet-stream";
 
-// One that has expired is of no use to anyone who asks.
 HttpResponse list(const Library& library, const HttpRequest& request) {
   const auto asker = static_cast<std::uint32_t>(std::strtoul(request.query("for").c_str(), nullptr, 10));
+  const bool with_expired = !request.query("expired").empty();
   const bool is_paged = !request.query("after").empty();
   const std::size_t most = is_paged ? kNotesInAPage : SIZE_MAX;
   const LectureId after{parse_hex_id(request.query("after")).value_or(0)};
@@ -20,7 +20,7 @@ HttpResponse list(const Library& library, const HttpRequest& request) {
   const auto add = [&](const Library::Recordings& recordings) {
     for (const std::shared_ptr<Recording>& recording : recordings) {
       RecordingNote note = recording->note();
-      if (notes.size() < most && note.lecture > after && !note.has_expired &&
+      if (notes.size() < most && note.lecture > after && (with_expired || !note.has_expired) &&
           (is_paged || !note.stream.empty()) &&
           (asker == 0 || note.is_deleted || note.recorders.contains(asker)))
         notes.push_back(std::move(note));
@@ -45,7 +45,10 @@ HttpResponse answer_for_archives(Library& library, const std::string& fleet_secr
     return answer(403, "This needs the recorder's fleet.secret.");
   if (request.path() == "/archives") return list(library, request);
   const LectureId id{parse_hex_id(request.query("lecture")).value_or(0)};
-  const std::shared_ptr<Recording> recording = library.find(id);
+  // It keeps a deletion for those that have the recording, and are down.
+  const bool is_for_others = !request.query("elsewhere").empty() && id != LectureId{} && news.has_ended(id);
+  const std::shared_ptr<Recording> recording =
+      is_for_others ? library.open({.lecture = id}) : library.find(id);
   if (!recording) return answer(404, "It has no recording of that lecture.");
   if (request.path() == "/archives/summary") return answer(kBinary, recording->summary());
   if (request.path() == "/archives/entries") {
@@ -53,11 +56,12 @@ HttpResponse answer_for_archives(Library& library, const std::string& fleet_secr
     return answer(kBinary, std::string(entries.begin(), entries.end()));
   }
   if (request.path() != "/archives/delete") return answer(404, "not found");
-  if (!recording->note().has_ended && !news.has_ended(id))
-    return answer(409, "That lecture is being recorded. End it first.");
+  const RecordingNote note = recording->note();
+  const bool has_ended = note.has_ended || news.has_ended(id);
+  if (!has_ended && !note.is_paused()) return answer(409, "That lecture is being recorded. End it first.");
   log_event(LogLevel::kInfo, "recording deleted",
             {{"lecture", format_lecture_id(id)}, {"cause", "an operator"}});
-  recording->erase(life_after(recording->note().life));
+  has_ended ? recording->erase(life_after(note.life)) : recording->erase_so_far();
   return answer(200, "deleted");
 }
 

@@ -89,6 +89,13 @@ Bytes Inventory::answer(std::string_view request, ArchiveWallTime until) const {
   return entries;
 }
 
+bool Inventory::is_spanned_by(std::string_view summary) const {
+  const std::vector<std::uint64_t> theirs = unpack(summary);
+  std::size_t shared = 0;
+  for (std::size_t at = 0; at < theirs.size(); at += 2) shared += stretches_.count(theirs[at]);
+  return shared == stretches_.size();
+}
+
 Duration Inventory::lead_over(std::string_view summary) const {
   const std::vector<std::uint64_t> theirs = unpack(summary);
   for (std::size_t at = 0; at + 1 < theirs.size(); at += 2) {

@@ -31,6 +31,8 @@ class Inventory {
   [[nodiscard]] std::vector<std::string> requests(std::string_view summary) const;
   // A few megabytes at most. It leaves out what came after `until`, which the other is about to write anyway.
   [[nodiscard]] Bytes answer(std::string_view request, ArchiveWallTime until) const;
+  // That archive has something of each stretch of this one.
+  [[nodiscard]] bool is_spanned_by(std::string_view summary) const;
   // How far the clock that dates these entries is ahead of that of the summary's, if they differ greatly.
   [[nodiscard]] Duration lead_over(std::string_view summary) const;
 

@@ -85,6 +85,7 @@ void Librarian::tend(const std::shared_ptr<Recording>& recording, const Recorder
               {{"lecture", format_lecture_id(id)}, {"cause", "recorder.keep_days"}});
     return recording->expire();
   }
+  if (note.has_ended && note.is_blank()) return recording->expire();
   recording->review();
   make_copy(recording, report);
 }

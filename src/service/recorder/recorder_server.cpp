@@ -118,6 +118,7 @@ void RecorderServer::start_side_threads(const std::filesystem::path& program, Re
     return [this, report = twins->visit_all([&] { return news->get(); })] {
       filled_ += report.filled;
       lone_recordings_ = report.lone_recordings;
+      handed_over_with_ = report.handed_over_with;
     };
   });
   const auto scrubber = std::make_shared<Scrubber>(library_, LectureId{draw_seed()});
@@ -304,11 +305,13 @@ void RecorderServer::keep_house(Instant now) {
     return now >= each.second.closes_at && each.second.spool.is_empty();
   });
   keep_time(now);
-  HostReport report{.offer = offer_,
-                    .fault = shelves_.fault.empty() ? reading_fault_ : shelves_.fault,
-                    .lone_recordings = lone_recordings_,
-                    .certificate_starts = certificate_starts_,
-                    .certificate_expires = certificate_expires_};
+  HostReport report{
+      .offer = offer_,
+      .fault = shelves_.fault.empty() ? reading_fault_ : shelves_.fault,
+      .lone_recordings = lone_recordings_,
+      .has_handed_over = !handed_over_with_.empty() && handed_over_with_ == news_->get().retired,
+      .certificate_starts = certificate_starts_,
+      .certificate_expires = certificate_expires_};
   std::size_t unfed = 0;
   for (auto& [id, tape] : tapes_) {
     if (tape.tap.feeders() > 0) report.carried.push_back(id);

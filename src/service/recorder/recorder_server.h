@@ -72,6 +72,7 @@ class RecorderServer {
   Librarian::Report shelves_;
   std::string reading_fault_;
   std::uint32_t lone_recordings_ = 0;
+  std::set<std::uint32_t> handed_over_with_;
   sys_seconds certificate_starts_;
   sys_seconds certificate_expires_;
   std::string fault_;

@@ -248,6 +248,18 @@ void Recording::erase(std::uint64_t life) {
   if (life >= note_.life) bury(life, /*has_expired=*/false);
 }
 
+void Recording::erase_so_far() {
+  const std::scoped_lock lock(mutex_);
+  // No bulletin has so high a revision.
+  note_.pauses[life_after(0)] = {.until = date_now()};
+  inventory();
+  publish();
+}
+
+ArchiveWallTime Recording::date_now() const {
+  return clock_ ? clock_->at(monotonic_now()) : archive_wall_now();
+}
+
 void Recording::expire() {
   const std::scoped_lock lock(mutex_);
   if (!note_.is_deleted) bury(note_.life, /*has_expired=*/true);
@@ -321,10 +333,14 @@ std::vector<std::string> Recording::requests(std::string_view summary) {
   return inventory().requests(summary);
 }
 
+bool Recording::is_spanned_by(std::string_view summary) {
+  const std::scoped_lock lock(mutex_);
+  return inventory().is_spanned_by(summary);
+}
+
 Bytes Recording::answer(std::string_view request) {
   const std::scoped_lock lock(mutex_);
-  const ArchiveWallTime now = clock_ ? clock_->at(monotonic_now()) : archive_wall_now();
-  return inventory().answer(request, note_.has_ended ? ArchiveWallTime::max() : now - kWrittenWithin);
+  return inventory().answer(request, note_.has_ended ? ArchiveWallTime::max() : date_now() - kWrittenWithin);
 }
 
 std::size_t Recording::fill(ByteView answer, std::string_view summary) {

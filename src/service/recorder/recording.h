@@ -48,6 +48,8 @@ class Recording {
 
   // Only the note stays, so that no other recorder gives it back. A recording of a later life is left alone.
   void erase(std::uint64_t life);
+  // Of a lecture that goes on. It counts as a pause since the beginning, so recording may be turned on again.
+  void erase_so_far();
   void expire();
   // Of one that is deleted, it removes what a writer has added since.
   void clear();
@@ -57,6 +59,7 @@ class Recording {
   // As Inventory's.
   std::string summary();
   std::vector<std::string> requests(std::string_view summary);
+  bool is_spanned_by(std::string_view summary);
   Bytes answer(std::string_view request);
   // Appends an answer's entries, and gives their number. `summary` is that of the one who answered.
   std::size_t fill(ByteView answer, std::string_view summary = {});
@@ -69,6 +72,7 @@ class Recording {
   void bury(std::uint64_t life, bool has_expired);
   void remove_archive();
   void set_age(Duration age) { ended_at_ = commons_->uptime.load() - age; }
+  [[nodiscard]] ArchiveWallTime date_now() const;
   void show();
   void publish();
 

@@ -21,7 +21,9 @@ bool is_as_whole(const Holdings::Held& held, const RecordingNote& note) {
 }  // namespace
 
 std::uint32_t SecondCopies::review(Instant now, bool is_retired, std::span<const Holdings* const> others) {
-  for (const auto& some : {library_->lively(), library_->next_in_turn(cursor_, kOldRecordingsInATurn)}) {
+  // A retired recorder is stopped on its count, so that must be exact.
+  for (const auto& some : {is_retired ? library_->all() : library_->lively(),
+                           library_->next_in_turn(cursor_, kOldRecordingsInATurn)}) {
     for (const std::shared_ptr<Recording>& recording : some) {
       try {
         review(now, is_retired, others, *recording);
@@ -38,12 +40,13 @@ void SecondCopies::review(Instant now, bool is_retired, std::span<const Holdings
                           Recording& recording) {
   RecordingNote note = recording.note();
   const LectureId id = note.lecture;
-  bool is_safe = !note.has_ended || note.is_deleted || note.bytes == 0;
+  bool is_safe = (!note.has_ended && !is_retired) || note.is_deleted || note.digest == 0;
   bool has_most = true;
   std::optional<Instant> awaited_since;  // of those that are named already
   std::vector<const Holdings*> free;
   for (const Holdings* other : others) {
     if (other->is_retired) continue;
+    is_safe = is_safe || (!note.has_ended && other->answers && other->spanned.contains(id));
     if (const auto held = other->ended.find(id); other->answers && held != other->ended.end()) {
       is_safe = is_safe || is_as_whole(held->second, note);
       has_most = has_most && held->second.bytes <= note.bytes;
@@ -54,15 +57,16 @@ void SecondCopies::review(Instant now, bool is_retired, std::span<const Holdings
       free.push_back(other);
     }
   }
+  const std::size_t named = note.recorders.size();
+  note.recorders.insert(self_);  // its folder may have been moved here
   if (is_safe) {
     lacks_.erase(id);
+    if (note.recorders.size() > named) recording.learn(note);
     return;
   }
   Lack& lack = lacks_.try_emplace(id, Lack{now, now}).first->second;
   const bool is_settled = is_retired || now >= lack.since + kSettling;
   lack.is_counted = is_retired || (has_most && is_settled);
-  const std::size_t named = note.recorders.size();
-  note.recorders.insert(self_);
   if (is_settled && !free.empty() &&
       (!awaited_since || now >= std::max(*awaited_since, lack.named_at) + kPatience)) {
     const Holdings* chosen = std::ranges::min(free, {}, [&](const Holdings* other) {

@@ -22,6 +22,7 @@ struct Holdings {
   bool answers = false;
   Instant gained_at = kLongAgo;  // when it was last seen to fetch an old recording
   std::map<LectureId, Held> ended;
+  std::set<LectureId> spanned;  // those that go on, and of which it has every part that this recorder has
 };
 
 // Sees to it that each recording which has ended is on two recorders that are not retired. It names another

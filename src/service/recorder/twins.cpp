@@ -18,6 +18,7 @@ std::string_view host_in(std::string_view address) {
 }
 
 void take_note(Holdings& holdings, const RecordingNote& note, bool is_lively) {
+  holdings.spanned.erase(note.lecture);
   if (!note.has_ended || note.is_deleted) {
     holdings.ended.erase(note.lecture);
     return;
@@ -38,8 +39,7 @@ std::string Twins::call(const Twin& twin, const std::string& path, std::string b
 
 std::vector<RecordingNote> Twins::list(Twin& twin, const std::string& query) {
   twin.holdings.answers = false;
-  std::vector<RecordingNote> notes =
-      read_notes(call(twin, "/archives?for=" + std::to_string(settings_.id.value()) + '&' + query));
+  std::vector<RecordingNote> notes = read_notes(call(twin, "/archives?expired=1&" + query));
   twin.holdings.answers = true;
   return notes;
 }
@@ -70,8 +70,11 @@ Twins::Report Twins::visit_all(const std::function<RecorderNews()>& news) {
       }
     }
   }
-  return {std::exchange(filled_, 0),
-          second_copies_.review(monotonic_now(), known.retired.contains(settings_.id.value()), holdings)};
+  const bool is_retired = known.retired.contains(settings_.id.value());
+  Report report{std::exchange(filled_, 0), second_copies_.review(monotonic_now(), is_retired, holdings)};
+  if (is_retired && known.taped.empty() && report.lone_recordings == 0)
+    report.handed_over_with = known.retired;
+  return report;
 }
 
 void Twins::visit(Twin& twin, const std::function<RecorderNews()>& news) {
@@ -129,13 +132,17 @@ void Twins::follow_deletion(const RecordingNote& theirs) {
 }
 
 void Twins::compare(Twin& twin, RecordingNote theirs, bool is_taped) {
-  // Only an operator's deletion spreads, and only a restore undoes it.
+  const RecordingNote own = library_->note_of(theirs.lecture);
+  const bool is_known = own.lecture != LectureId{};
+  // Only an operator's deletion spreads, and only a restore undoes it. An age is judged by its own keep_days.
+  if (theirs.has_expired && own.has_ended && !own.is_deleted) library_->adopt(theirs);
   if (theirs.has_expired) return;
   if (theirs.is_deleted) return follow_deletion(theirs);
-  const RecordingNote own = library_->note_of(theirs.lecture);
+  if (!is_known && !theirs.recorders.contains(settings_.id.value())) return;
+  if (theirs.is_blank() && (!is_known || own.is_deleted)) return;
   const bool is_restored = theirs.life > own.life;
   if (own.is_deleted && !own.has_expired && !is_restored) return;
-  if ((own.lecture == LectureId{} || own.is_deleted) &&
+  if ((!is_known || own.is_deleted) &&
       (theirs.is_older_than(settings_.keep_days) || (!is_restored && own.is_older_than(settings_.keep_days))))
     return;
   const std::shared_ptr<Recording> recording = library_->open(theirs);
@@ -150,16 +157,19 @@ void Twins::compare(Twin& twin, RecordingNote theirs, bool is_taped) {
     if (fetch_entries(twin, theirs, *recording)) return;
     if (is_final) twin.exhausted[theirs.lecture] = digests();
   }
+  if (!is_final && digests().first == digests().second) twin.holdings.spanned.insert(theirs.lecture);
   theirs.has_ended = is_final && !is_taped;
   if (theirs.has_ended && !own.has_ended) recording->learn(theirs);
 }
 
-bool Twins::fetch_entries(const Twin& twin, const RecordingNote& theirs, Recording& recording) {
+bool Twins::fetch_entries(Twin& twin, const RecordingNote& theirs, Recording& recording) {
   const std::string id = format_lecture_id(theirs.lecture);
   const std::string summary = call(twin, "/archives/summary?lecture=" + id);
   recording.learn_pauses(theirs.pauses, summary);
   // It has yet to blank what it took in a pause.
   if (!knows_all_of(theirs.pauses, recording.note().pauses)) return true;
+  if (!recording.note().has_ended && recording.is_spanned_by(summary))
+    twin.holdings.spanned.insert(theirs.lecture);
   std::size_t filled = 0;
   for (std::string& request : recording.requests(summary)) {
     const std::string entries = call(twin, "/archives/entries?lecture=" + id, std::move(request));

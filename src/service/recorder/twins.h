@@ -13,6 +13,8 @@ class Twins {
   struct Report {
     std::size_t filled = 0;  // entries that it got
     std::uint32_t lone_recordings = 0;
+    // If it is retired and others have all that it has, those that were retired then. Or else none.
+    std::set<std::uint32_t> handed_over_with;
   };
 
   Twins(std::shared_ptr<Library> library, RecorderSettings settings)
@@ -39,7 +41,7 @@ class Twins {
   void compare(Twin& twin, RecordingNote theirs, bool is_taped);
   void follow_deletion(const RecordingNote& theirs);
   // True if there may be more to get. Asking makes it lively there, so the next visit meets it again.
-  bool fetch_entries(const Twin& twin, const RecordingNote& theirs, Recording& recording);
+  bool fetch_entries(Twin& twin, const RecordingNote& theirs, Recording& recording);
 
   std::shared_ptr<Library> library_;
   RecorderSettings settings_;

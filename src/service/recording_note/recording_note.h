@@ -49,6 +49,9 @@ struct RecordingNote {
   friend bool operator==(const RecordingNote&, const RecordingNote&) = default;
 
   [[nodiscard]] bool is_damaged() const { return sound_bytes > 0; }
+  [[nodiscard]] bool is_paused() const { return !has_ended && is_off_the_record(pauses, Pause::kOpen - 1us); }
+  // All that it had has been blanked.
+  [[nodiscard]] bool is_blank() const { return bytes > 0 && digest == 0 && !is_damaged(); }
   // Zero days are for good.
   [[nodiscard]] bool is_older_than(double days) const {
     return has_ended && days > 0 && age > days * std::chrono::days(1);

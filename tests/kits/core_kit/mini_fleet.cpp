@@ -70,7 +70,7 @@ class AdjustableSource final : public Source {
     }
     return encoded;
   }
-  std::optional<AudioPacket> take_audio(Instant /*now*/) override { return std::nullopt; }
+  std::optional<AudioPacket> take_audio(Instant now) override { return inner_.take_audio(now); }
   void follow(Instant now, const FollowedFrame& frame) override { inner_.follow(now, frame); }
   Following following(Instant now) override { return inner_.following(now); }
   void renumber(FrameId id) override { inner_.renumber(id); }

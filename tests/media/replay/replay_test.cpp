@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <sys/file.h>
 
 #include <cmath>
 #include <fstream>
@@ -172,6 +173,14 @@ TEST_F(Replay, TheTimeOfATestPictureIsCutOut) {
   export_mp4({archive}, root / "real.mp4");
   EXPECT_THAT(flashes("real.mp4"), ElementsAre(about(2), about(7), about(10)));
   EXPECT_THAT(text_of(root / "said"), HasSubstr("Duration: 00:00:12."));
+}
+
+TEST_F(Replay, AnExportIsRefusedWhileAnotherWritesItsFile) {
+  const Descriptor other(::creat((root / "one.mp4.draft").c_str(), 0600));
+  ASSERT_EQ(::flock(other.get(), LOCK_EX), 0);
+  EXPECT_THAT([&] { export_mp4({archive}, root / "one.mp4"); },
+              ThrowsMessage<std::exception>(HasSubstr("another export")));
+  EXPECT_TRUE(fs::exists(root / "one.mp4.draft"));
 }
 
 TEST_F(Replay, AnExportSaysWhyItMayNotBeTheWholeLecture) {

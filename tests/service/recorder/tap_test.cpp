@@ -167,6 +167,21 @@ TEST_P(Tapped, CanPlayTheLast30SecondsOfAnyAbsence) {
   }
 }
 
+TEST_P(Tapped, GetsTheLastPicturesOfALeaderThatReachedOnlyAnotherRelay) {
+  start();
+  run(6s);
+  const std::size_t leader = fleet.events(EventKind::kLed).back().event.count;
+  fleet.tamper = [leader, usual = fleet.tamper](Packet& packet) {
+    const bool is_cut = packet.hop == Hop::kServerToRelay &&
+                        packet.from == leader * MiniFleet::kSecondEncoder && packet.to != 1;
+    return !is_cut && usual(packet);
+  };
+  run(80ms);
+  fleet.pause_encoder(1h, leader);
+  run(6s);
+  EXPECT_THAT(missed_since(kLongAgo), IsEmpty());
+}
+
 class TappedWithSound : public Tapped {
  protected:
   TappedWithSound() : Tapped(with_sound(steady_screen(GetParam()))) {}

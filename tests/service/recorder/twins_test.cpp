@@ -1,0 +1,92 @@
+#include "service/recorder/twins.h"
+
+#include "library_rig.h"
+#include "service/access/secrets.h"
+#include "service/recorder/archive_routes.h"
+#include "transport/http/server.h"
+#include "transport/net/addresses.h"
+
+namespace holdfast {
+namespace {
+
+using testing::HasSubstr;
+using testing::Not;
+
+// Recorder 3, which visits recorder 4. The notes that they begin with name neither.
+class TwoRecorders : public OneLibrary {
+ protected:
+  Twins::Report visit() {
+    news.others = {{4, "127.0.0.1:" + std::to_string(server_.port())}};
+    return twins_.visit_all([this] { return news; });
+  }
+  int ask_twin(const std::string& route) {
+    const HttpRequest request{.target = route + "&lecture=" + format_lecture_id(id),
+                              .headers = {{"x-holdfast-command", archive_proof("")}}};
+    return answer_for_archives(twin, "", news, request).status;
+  }
+  void record_live(Library& into, std::uint32_t second) {
+    ArchiveWriter(into.folder_of(id), id).write(std::vector{frame_at(second)});
+    into.adopt({.lecture = id, .stream = "law", .recorders = {4}});
+  }
+
+  RecorderNews news;
+
+ private:
+  HttpServer server_{HttpServerConfig{
+      .listen = parse_address("127.0.0.1:0").value(),
+      .handler = [this](const HttpRequest& request) { return answer_for_archives(twin, "", {}, request); }}};
+  Twins twins_{library, {.id = 3}};
+};
+
+TEST_F(TwoRecorders, JoinThePartsThatTheyHaveThoughNoNoteNamesThem) {
+  record(*library, {frame_at(1)});
+  record(twin, {frame_at(60)});
+  visit();
+  EXPECT_THAT(bytes_on_disk(), HasSubstr("<picture 60>"));
+  EXPECT_THAT(note().recorders, testing::Contains(3));
+}
+
+TEST_F(TwoRecorders, ShareTheAgeOfARecordingThatHasExpiredAtOne) {
+  record();
+  record(twin, {frame_at(1)});
+  twin.grow_older(8 * 24h);
+  twin.find(id)->expire();
+  visit();
+  tidy(9);
+  EXPECT_FALSE(note().is_deleted);
+  tidy(7);
+  EXPECT_TRUE(note().is_deleted);
+}
+
+TEST_F(TwoRecorders, OneKeepsTheDeletionOfWhatOnlyTheOtherHas) {
+  record();
+  news.has_ended = [](LectureId /*lecture*/) { return true; };
+  EXPECT_EQ(ask_twin("/archives/delete?elsewhere=1"), 200);
+  visit();
+  EXPECT_TRUE(note().is_deleted);
+}
+
+TEST_F(TwoRecorders, DeleteAPausedRecordingWhileItsLectureGoesOn) {
+  record_live(*library, 1);
+  record_live(twin, 1);
+  EXPECT_EQ(ask_twin("/archives/delete?"), 409);
+  twin.find(id)->learn_pauses({{7, {date(5s)}}}, RecordingClock(monotonic_now(), date(9s)));
+  EXPECT_EQ(ask_twin("/archives/delete?"), 200);
+  visit();
+  EXPECT_THAT(bytes_on_disk(), Not(HasSubstr("<picture 1>")));
+  EXPECT_TRUE(note().is_blank());
+}
+
+TEST_F(TwoRecorders, ARetiredOneHasHandedOverOnlyWhenTheOtherHasItsPartOfALiveLecture) {
+  record_live(*library, 1);
+  record_live(twin, 60);
+  news.retired = {3};
+  EXPECT_TRUE(visit().handed_over_with.empty());
+  fetch(*twin.find(id), *library->find(id));
+  EXPECT_EQ(visit().handed_over_with, news.retired);
+  news.retired = {3, 4};
+  EXPECT_TRUE(visit().handed_over_with.empty());
+}
+
+}  // namespace
+}  // namespace holdfast
