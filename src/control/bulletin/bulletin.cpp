@@ -47,6 +47,14 @@ std::vector<std::string> page_entrances(const Bulletin& bulletin) {
   return urls;
 }
 
+std::vector<Address> relays_beside(HostId own, const Bulletin& bulletin) {
+  std::vector<Address> relays;
+  for (const auto& [id, host] : bulletin.hosts) {
+    if (id.kind == HostKind::kRelay && id != own) relays.push_back(host.offer.address);
+  }
+  return relays;
+}
+
 std::size_t Bulletin::lectures_on(HostId host) const {
   return static_cast<std::size_t>(std::ranges::count_if(lectures, [&](const auto& each) {
     const OpenLecture& lecture = each.second;

@@ -88,6 +88,8 @@ struct Bulletin {
 
 // Where a presenter's page may send, each as SCHEME://HOST:PORT.
 std::vector<std::string> page_entrances(const Bulletin& bulletin);
+// The fleet ports of all relays but that host.
+std::vector<Address> relays_beside(HostId own, const Bulletin& bulletin);
 
 // As JSON, whose readers pass over what they do not know.
 std::string write_bulletin(const Bulletin& bulletin);

@@ -108,6 +108,7 @@ struct HostReport {
   std::uint64_t kept = 0;            // of the newest that it both follows and has on its disk
   std::uint64_t revoked = 0;         // the newest stamp among the revocations of its newest
   std::chrono::sys_seconds made_at;  // of its newest
+  std::string signature;             // of its newest
   std::uint64_t clock_ms = 0;        // since 1970
 
   friend bool operator==(const HostReport&, const HostReport&) = default;

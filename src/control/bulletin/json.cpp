@@ -74,6 +74,7 @@ void fields(auto io, Is<HostReport> auto& self) {
   io("kept", self.kept);
   io("revoked", self.revoked);
   io("made_at", self.made_at);
+  io("signature", self.signature);
   io("clock_ms", self.clock_ms);
 }
 

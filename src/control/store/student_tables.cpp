@@ -54,10 +54,16 @@ void StudentTables::note_sign_ins(sys_seconds now, const std::function<void()>& 
   });
 }
 
-bool StudentTables::use_nonce(const std::string& nonce, sys_seconds expires) {
-  const auto added = database_.run(
-      "INSERT INTO nonces VALUES ($1, $2) ON CONFLICT DO NOTHING RETURNING nonce", {nonce, text_of(expires)});
-  return !added.empty();
+bool StudentTables::use_nonce(const std::string& nonce, sys_seconds expires, const std::string& errand) {
+  const auto add = [&](const std::string& text) {
+    return !database_
+                .run("INSERT INTO nonces VALUES ($1, $2) ON CONFLICT DO NOTHING RETURNING nonce",
+                     {text, text_of(expires)})
+                .empty();
+  };
+  if (errand.empty()) return add(nonce);
+  const std::string use = nonce + ' ' + errand;
+  return add(nonce) ? add(use) : !database_.run("SELECT nonce FROM nonces WHERE nonce = $1", {use}).empty();
 }
 
 void StudentTables::note_student(sys_seconds now, const KnownStudent& student) {

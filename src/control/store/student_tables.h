@@ -27,8 +27,8 @@ class StudentTables {
 
   // One sync of the disk serves all the sign-ins that `statements` note.
   void note_sign_ins(sys_seconds now, const std::function<void()>& statements);
-  // False if the nonce has been used. It is remembered until `expires`.
-  bool use_nonce(const std::string& nonce, sys_seconds expires);
+  // False if the nonce has been used, other than on the same `errand`. It is remembered until `expires`.
+  bool use_nonce(const std::string& nonce, sys_seconds expires, const std::string& errand = "");
   void note_student(sys_seconds now, const KnownStudent& student);
   // Gives its stream.
   std::string note_course(const std::string& id, const std::string& title);

@@ -1,6 +1,7 @@
 #include "service/control_link/control_link.h"
 
 #include <boost/asio/ip/host_name.hpp>
+#include <condition_variable>
 #include <fstream>
 #include <mutex>
 #include <sstream>
@@ -21,6 +22,9 @@ constexpr std::size_t kLongestCause = 400;
 constexpr Duration kReportLasts = 2s;
 // A control host of release 0.6.0 takes no lecture back from an older bulletin.
 constexpr Duration kLongestHandingBack = 2s;
+// A bulletin is stored before it is followed, unless the disk takes longer than this.
+constexpr Duration kLongestWaitForDisk = 1s;
+constexpr Duration kDiskFailsAfter = 5s;
 constexpr unsigned kUpToDate = 204;
 constexpr unsigned kUnreadable = 400;
 constexpr unsigned kControlIsBehind = 409;
@@ -39,7 +43,8 @@ const char* certificate_fault(const HostReport& report) {
 }  // namespace
 
 struct ControlLink::Shared {
-  Shared(const ServerSettings& own, HostId id) : settings(own), file(file_of(own, id)) {}
+  Shared(const ServerSettings& own, HostId id)
+      : settings(own), file(file_of(own, id)), is_recorder(id.kind == HostKind::kRecorder) {}
 
   void load() try {
     if (!std::filesystem::exists(file)) return;
@@ -47,7 +52,7 @@ struct ControlLink::Shared {
     text << std::ifstream(file, std::ios::binary).rdbuf();
     newest = std::make_shared<Bulletin>(open_bulletin(text.str(), settings.control_keys));
     set_recalled(true);
-    newest_text = text.str();
+    newest_text = stored_text = std::make_shared<std::string>(text.str());
     stored = followed = newest->revision;
   } catch (const std::exception& error) {
     log_event(LogLevel::kWarn, "stored bulletin not read",
@@ -65,25 +70,31 @@ struct ControlLink::Shared {
     return true;
   }
 
-  // With `disk` locked.
-  void store(const std::string& text, std::uint64_t revision) {
-    std::string fault;
-    try {
-      if (!file.empty())
-        replace_file(file, {reinterpret_cast<const std::uint8_t*>(text.data()), text.size()});
-    } catch (const std::runtime_error& error) {
-      fault = std::string("It cannot store its plans in fleet.state_dir: ") + error.what();
-    }
-    const std::scoped_lock lock(mutex);
-    if (fault.empty()) stored = revision;
+  // Waits a moment for something to store.
+  void store() {
+    std::unique_lock lock(mutex);
+    if (!disk_fault.empty()) changed.wait_for(lock, kHostReportPeriod, [this] { return is_closed; });
+    const auto has_work = [this] { return to_store != nullptr && to_store != stored_text; };
+    changed.wait_for(lock, kHostReportPeriod, [&] { return has_work() || is_closed; });
+    if (!has_work()) return;
+    const auto [text, revision] = std::pair(to_store, revision_to_store);
+    storing_since = monotonic_now();
+    lock.unlock();
+    const std::string fault = write_to_disk(*text);
+    lock.lock();
+    storing_since = kNever;
+    if (fault.empty()) std::tie(stored_text, stored) = std::pair(text, revision);
     if (std::exchange(disk_fault, fault).empty() && !fault.empty())
       log_event(LogLevel::kError, "bulletin not stored", {{"cause", fault}});
+    changed.notify_all();
   }
 
-  void store_again() {
-    if (const std::scoped_lock lock(mutex); disk_fault.empty()) return;
-    const std::scoped_lock disks_turn(disk);
-    store(text(), held()->revision);
+  // Gives why it could not.
+  [[nodiscard]] std::string write_to_disk(const std::string& text) const try {
+    if (!file.empty()) replace_file(file, {reinterpret_cast<const std::uint8_t*>(text.data()), text.size()});
+    return "";
+  } catch (const std::runtime_error& error) {
+    return std::string("It cannot store its plans in fleet.state_dir: ") + error.what();
   }
 
   // Control was restored, and went on before it heard of something. Its next bulletin will have that.
@@ -99,18 +110,35 @@ struct ControlLink::Shared {
            (loses_revocations || handed_back_at > monotonic_now() - kLongestHandingBack);
   }
 
-  // False if it is not newer. One that cannot be stored is still followed.
-  bool take(const std::string& text, Poster& control) {
-    auto bulletin = std::make_shared<const Bulletin>(open_bulletin(text, settings.control_keys));
-    if (hands_back(*bulletin, control)) return false;
-    const std::scoped_lock disks_turn(disk);
-    if (bulletin->revision <= held()->revision) return false;
-    store(text, bulletin->revision);
-    const std::scoped_lock lock(mutex);
+  // False if it is not newer. Of the same one it keeps only the signature.
+  bool take(std::string text, std::shared_ptr<const Bulletin> bulletin, Duration wait_for_disk) {
+    std::unique_lock lock(mutex);
+    const auto is_stale = [&] {
+      return bulletin->revision < newest->revision ||
+             (bulletin->revision == newest->revision && bulletin->made_at != newest->made_at);
+    };
+    if (is_stale() || bulletin->revision < revision_to_store) return false;
+    if (to_store == nullptr || *to_store != text) to_store = std::make_shared<std::string>(std::move(text));
+    const std::shared_ptr<const std::string> own_text = to_store;
+    revision_to_store = bulletin->revision;
+    changed.notify_all();
+    const Instant now = monotonic_now();
+    changed.wait_for(lock, std::min(storing_since, now) + wait_for_disk - now,
+                     [&] { return stored >= bulletin->revision || !disk_fault.empty(); });
+    if (is_stale()) return false;
+    newest_text = own_text;
+    if (bulletin->revision == newest->revision) return false;
     newest = std::move(bulletin);
-    newest_text = text;
     handed_back_at = kNever;
     return true;
+  }
+
+  bool take(std::string text, Poster& control) {
+    auto bulletin = std::make_shared<const Bulletin>(open_bulletin(text, settings.control_keys));
+    // A recorder that begins late has lost the lecture's start.
+    return !hands_back(*bulletin, control) &&
+           take(std::move(text), std::move(bulletin),
+                is_recorder ? kLongestWaitForDisk / 10 : kLongestWaitForDisk);
   }
 
   std::shared_ptr<const Bulletin> held() {
@@ -129,22 +157,24 @@ struct ControlLink::Shared {
     next->revision = newest->revision;
     next->revoked = newest->revocations.newest_stamp();
     next->made_at = newest->made_at;
+    next->signature = newest_text->substr(0, newest_text->find('\n'));
     next->kept = std::min(stored, followed);
     if (next->fault.empty()) next->fault = disk_fault;
+    if (next->fault.empty() && storing_since < monotonic_now() - kDiskFailsAfter)
+      next->fault = "Its disk is too slow to store its plans in fleet.state_dir.";
     if (next->fault.empty()) next->fault = certificate_fault(*next);
     return next;
   }
 
   // Whether it has brought a newer bulletin, or the word that the stored one still holds.
   bool call(const std::string& address, Poster& control) try {
-    store_again();
     const std::optional<HostReport> said = next_report();
     if (!said) return false;
     Poster::Answer reply = control.post("/reports", write_report(*said));
     if (reply.status == kControlIsBehind) reply = control.post("/bulletin", text());
     if (reply.status != 200 && reply.status != kUpToDate)
       throw std::runtime_error(reply.body.substr(0, std::min(reply.body.find('\n'), kLongestCause)));
-    const bool is_newer = reply.status == 200 && take(reply.body, control);
+    const bool is_newer = reply.status == 200 && take(std::move(reply.body), control);
     note(address, "");
     return is_newer || set_recalled(false);
   } catch (const std::exception& error) {
@@ -154,7 +184,7 @@ struct ControlLink::Shared {
 
   std::string text() {
     const std::scoped_lock lock(mutex);
-    return newest_text;
+    return *newest_text;
   }
 
   void note(const std::string& address, const std::string& trouble) {
@@ -170,14 +200,20 @@ struct ControlLink::Shared {
 
   const ServerSettings settings;
   const std::filesystem::path file;
+  const bool is_recorder;
   const std::uint64_t life = draw_seed();
   const std::string machine = boost::asio::ip::host_name();
-  std::mutex disk;
+  std::condition_variable changed;
   std::mutex mutex;  // guards what follows, and is never held while the disk or the network is waited for
   std::optional<HostReport> report;
   Instant reported_at;
   std::shared_ptr<const Bulletin> newest = std::make_shared<Bulletin>();
-  std::string newest_text;
+  std::shared_ptr<const std::string> newest_text = std::make_shared<std::string>();
+  std::shared_ptr<const std::string> to_store;
+  std::uint64_t revision_to_store = 0;
+  Instant storing_since = kNever;
+  bool is_closed = false;
+  std::shared_ptr<const std::string> stored_text;
   std::uint64_t stored = 0;
   std::uint64_t followed = 0;
   std::string disk_fault;
@@ -191,6 +227,10 @@ ControlLink::ControlLink(EventLoop& loop, const ServerSettings& settings, HostId
     : shared_(std::make_shared<Shared>(settings, id)), on_bulletin_(std::move(on_bulletin)) {
   shared_->load();
   bulletin_ = shared_->newest;
+  storer_.emplace(loop, Duration{}, [shared = shared_](bool /*is_asked*/) {
+    shared->store();
+    return SideThread::Sequel();
+  });
   for (const std::string& address : settings.control) {
     callers_.emplace_back(loop, kHostReportPeriod,
                           [this, shared = shared_, address,
@@ -201,7 +241,26 @@ ControlLink::ControlLink(EventLoop& loop, const ServerSettings& settings, HostId
   }
 }
 
-ControlLink::~ControlLink() = default;
+ControlLink::~ControlLink() {
+  const std::scoped_lock lock(shared_->mutex);
+  shared_->is_closed = true;
+  shared_->changed.notify_all();
+}
+
+std::pair<std::uint64_t, std::shared_ptr<const std::string>> ControlLink::signed_bulletin() const {
+  const std::scoped_lock lock(shared_->mutex);
+  return {shared_->newest->revision, shared_->newest_text};
+}
+
+void ControlLink::take_from_peer(std::string signed_text) try {
+  const auto bulletin =
+      std::make_shared<Bulletin>(open_bulletin(signed_text, shared_->settings.control_keys));
+  bulletin->set_recalled(true);
+  if (!forgets_lectures(*bulletin, *bulletin_) && shared_->take(std::move(signed_text), bulletin, {}))
+    follow();
+} catch (const std::invalid_argument& error) {
+  log_event(LogLevel::kWarn, "another relay's bulletin not read", {{"cause", error.what()}});
+}
 
 void ControlLink::follow() {
   if (const std::scoped_lock lock(shared_->mutex);

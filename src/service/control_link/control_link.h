@@ -32,6 +32,10 @@ class ControlLink {
   [[nodiscard]] const Bulletin& bulletin() const { return *bulletin_; }
   // For other threads to keep.
   [[nodiscard]] std::shared_ptr<const Bulletin> share() const { return bulletin_; }
+  // The newest as control signed it, with its revision.
+  [[nodiscard]] std::pair<std::uint64_t, std::shared_ptr<const std::string>> signed_bulletin() const;
+  // Follows it as if it had read it from its own disk, if it is sound and newer.
+  void take_from_peer(std::string signed_text);
   // What it says from now on. It says nothing before the first.
   void report(HostReport report);
   // Why no control host answers. Empty if one does.
@@ -50,6 +54,7 @@ class ControlLink {
   std::shared_ptr<Shared> shared_;
   std::shared_ptr<const Bulletin> bulletin_;
   std::function<void()> on_bulletin_;
+  std::optional<SideThread> storer_;
   std::deque<SideThread> callers_;
 };
 

@@ -55,10 +55,7 @@ void RevocationKeeper::take(const AccessSettings& settings) {
 }
 
 void RevocationKeeper::take(const Bulletin& bulletin) {
-  peers_.clear();
-  for (const auto& [id, host] : bulletin.hosts) {
-    if (id.kind == HostKind::kRelay && id != id_) peers_.push_back(host.offer.address);
-  }
+  peers_ = relays_beside(id_, bulletin);
   of_campus_.forget_lapsed(bulletin.made_at);
   learn(bulletin.revocations);
 }

@@ -100,12 +100,15 @@ HttpResponse ControlApi::hear(const HttpRequest& request) try {
   HostReport report = read_report(request.body);
   const std::uint64_t theirs = report.revision;
   const std::uint64_t revoked = report.revoked;
+  const std::string signature = report.signature;
   const std::optional<Board::Posted> posted = board_.hear(std::move(report));
   if (!posted) return plain(429, "the campus has 1000 hosts already");
   if (posted->revision < theirs) return plain(409, "this host has the newer bulletin");
   if (posted->revision == theirs && posted->revoked != revoked)
     return plain(409, "this host has another bulletin of the same revision");
-  if (posted->revision == theirs) return {.status = 204};
+  // After a change of keys, no host may be left with only the old signature.
+  if (posted->revision == theirs && (theirs == 0 || posted->signed_bulletin->starts_with(signature)))
+    return {.status = 204};
   return {.body = *posted->signed_bulletin};
 } catch (const std::invalid_argument& error) {
   return plain(400, error.what());

@@ -28,10 +28,6 @@ constexpr std::chrono::hours kShortestTicket{4};
 constexpr std::size_t kLecturesOffered = 2;
 constexpr int kAskAnotherHost = 502;
 
-sys_seconds this_second() {
-  return std::chrono::floor<std::chrono::seconds>(std::chrono::system_clock::now());
-}
-
 HttpResponse refuse(int status, const std::string& cause) {
   log_event(LogLevel::kInfo, "launch refused", {{"cause", cause}});
   return refusal_page(status, cause);
@@ -61,26 +57,31 @@ class SignInDesk {
   HttpResponse answer(const HttpRequest& request) {
     const std::size_t line_end = request.body.find('\n');
     const LtiCall call{request.body.substr(line_end + 1), request.body.substr(0, line_end)};
-    return request.query("step") == "login" ? tool_.login(this_second(), call)
-                                            : launch(call, monotonic_now());
+    return request.query("step") == "login" ? tool_.login(board_.view().now, call)
+                                            : launch({call, request.query("errand")}, monotonic_now());
   }
 
  private:
+  struct PassedCall : LtiCall {
+    std::string errand;  // a relay's repeats have the same
+  };
+
   struct Waiting {
     LtiLaunch launch;
+    std::string errand;
     std::promise<HttpResponse> answer;
   };
 
-  HttpResponse launch(const LtiCall& call, Instant came_at) {
+  HttpResponse launch(const PassedCall& call, Instant came_at) {
     const PlatformKeys::Fetched fetched = platform_keys_.newest();
-    auto verified = tool_.launch(this_second(), call, fetched.keys);
-    if (verified) return enqueue(*std::move(verified));
+    auto verified = tool_.launch(board_.view().now, call, fetched.keys);
+    if (verified) return enqueue(*std::move(verified), call.errand);
     if (verified.error().may_need_new_keys && (fetched.asked_at < came_at || fetched.has_failed))
       return await_keys(call, came_at);
     return refuse(verified.error().status, verified.error().cause);
   }
 
-  HttpResponse await_keys(const LtiCall& call, Instant came_at) {
+  HttpResponse await_keys(const PassedCall& call, Instant came_at) {
     if (monotonic_now() > came_at + kLongestWaitForKeys)
       return refuse(503, "The platform's keys could not be fetched from lti.keys_url.");
     platform_keys_.fetch_again(monotonic_now());
@@ -91,10 +92,10 @@ class SignInDesk {
     }};
   }
 
-  HttpResponse enqueue(LtiLaunch launch) {
+  HttpResponse enqueue(LtiLaunch launch, const std::string& errand) {
     const std::scoped_lock lock(mutex_);
     if (waiting_.size() >= kMostLaunchesWaiting) return refuse(503, "Too many are signing in at once.");
-    waiting_.push_back({std::move(launch)});
+    waiting_.push_back({std::move(launch), errand});
     boost::asio::post(thread_, [this] { admit_all(); });
     return once_ready(waiting_.back().answer.get_future());
   }
@@ -104,12 +105,12 @@ class SignInDesk {
     std::vector<Waiting> batch = std::exchange(waiting_, {});
     lock.unlock();
     if (batch.empty()) return;
-    const sys_seconds now = this_second();
+    const sys_seconds now = board_.view().now;
     const std::shared_ptr<const Bulletin> bulletin = board_.view().bulletin;
     std::vector<HttpResponse> answers;
     try {
       catalogue_.students().note_sign_ins(now, [&] {
-        for (const Waiting& each : batch) answers.push_back(admit(now, each.launch, bulletin->revocations));
+        for (const Waiting& each : batch) answers.push_back(admit(now, each, bulletin->revocations));
       });
     } catch (const std::runtime_error& error) {
       log_event(LogLevel::kError, "launches not stored", {{"cause", error.what()}});
@@ -118,9 +119,10 @@ class SignInDesk {
     for (std::size_t at = 0; at < batch.size(); ++at) batch[at].answer.set_value(std::move(answers[at]));
   }
 
-  HttpResponse admit(sys_seconds now, const LtiLaunch& launch, const Revocations& revocations) {
+  HttpResponse admit(sys_seconds now, const Waiting& waiting, const Revocations& revocations) {
+    const LtiLaunch& launch = waiting.launch;
     StudentTables tables = catalogue_.students();
-    if (!tables.use_nonce(launch.nonce, now + 2 * kLongestSignIn))
+    if (!tables.use_nonce(launch.nonce, now + 2 * kLongestSignIn, waiting.errand))
       return refuse(403, "This sign-in has been used already.");
     Ticket ticket{.stream = tables.note_course(launch.course, launch.course_title),
                   .holder = launch.student,

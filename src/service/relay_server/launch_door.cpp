@@ -6,6 +6,7 @@
 
 #include "service/control_link/any_control.h"
 #include "service/server/once_ready.h"
+#include "service/server/server_basics.h"
 #include "transport/net/clock.h"
 
 namespace holdfast::inline service {
@@ -48,7 +49,9 @@ class LaunchDoor {
  private:
   [[nodiscard]] HttpResponse pass_on(const std::string& step, const std::string& call) const try {
     thread_local AnyControl control(settings_);
-    const auto answer = nlohmann::json::parse(control.post("/launches?step=" + step, call).value_or(""));
+    // By this, control tells a repeat of ours from one of the browser's.
+    const std::string path = "/launches?step=" + step + "&errand=" + std::to_string(draw_seed());
+    const auto answer = nlohmann::json::parse(control.post(path, call).value_or(""));
     return {answer.at("status"), answer.at("type"), answer.at("body"), answer.at("headers")};
   } catch (const std::exception&) {
     return unavailable();

@@ -24,6 +24,7 @@ ServedStreams::ServedStreams(const RelaySettings& settings, const ServedStream::
   settings_.access.caption_token = make_secret();
   front_ = std::make_shared<RequestRouter>(settings_, server.basics.clock());
   control_.emplace(server.basics.loop(), settings.server, host_of(server.id), [this] { follow_bulletin(); });
+  courier_.emplace(host_of(server.id), server.driver, *control_);
   switchboard_.connect({front_, std::make_shared<Bulletin>()});
 }
 
@@ -102,8 +103,9 @@ ServedStream* ServedStreams::find(LectureId lecture) {
 void ServedStreams::shut_out_revoked() {
   front_->verifier().refuse(revocations_.all());
   server_.ports->expel_revoked(revocations_.all());
-  switchboard_.hold_viewers(control_ && control_->bulletin().revision > 0 &&
-                            revocations_.is_behind(server_.basics.clock().now()));
+  const Instant now = server_.basics.clock().now();
+  switchboard_.hold_viewers(control_ && courier_ && control_->bulletin().revision > 0 &&
+                            (revocations_.is_behind(now) || courier_->is_behind(now)));
 }
 
 void ServedStreams::keep_seats_for_later(const HostOffer& offer) {
@@ -134,7 +136,9 @@ void ServedStreams::take_attendance(Instant now) {
 void ServedStreams::on_datagram(const Address& from, ByteView datagram) {
   const auto [lecture, rest] = LectureDatagram::open(datagram).value_or(LectureDatagram{});
   if (ServedStream* stream = find(lecture)) return stream->on_datagram(from, datagram);
-  if (lecture == LectureId{}) revocations_.on_message(server_.basics.clock().now(), from, rest);
+  if (lecture != LectureId{}) return;
+  revocations_.on_message(server_.basics.clock().now(), from, rest);
+  if (courier_) courier_->on_message(server_.basics.clock().now(), from, rest);
 }
 
 Instant ServedStreams::poll(Instant machine_now) {
@@ -158,6 +162,7 @@ void ServedStreams::keep_house(Instant now, HostReport report, bool has_lapsed_c
     }
   }
   if (control_) revocations_.keep_house(now, control_->is_current());
+  if (courier_) courier_->keep_house(now);
   shut_out_revoked();
   if (!control_) return;
   take_attendance(now);

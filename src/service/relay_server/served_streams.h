@@ -1,7 +1,7 @@
 #pragma once
 
 #include "core/relay/admission/ledger.h"
-#include "service/control_link/control_link.h"
+#include "service/control_link/bulletin_courier.h"
 #include "service/control_link/revocation_keeper.h"
 #include "service/relay_server/attendance_taker.h"
 #include "service/relay_server/served_stream.h"
@@ -55,6 +55,7 @@ class ServedStreams {
   Address fleet_address_;
   tl::expected<Address, std::string> own_address_;  // as other servers of a campus reach that
   std::optional<ControlLink> control_;
+  std::optional<BulletinCourier> courier_;
   std::optional<AttendanceTaker> attendance_;
   Instant roll_call_at_ = kLongAgo;
   std::optional<SideThread> name_watch_;

@@ -1,0 +1,89 @@
+#include "service/control_link/bulletin_courier.h"
+
+#include <utility>
+
+#include "core/wire/server_messages.h"
+
+namespace holdfast::inline service {
+namespace {
+
+constexpr Duration kCourierPeriod = 1s;
+// With nobody to ask, its disk is all that there is to go by.
+constexpr Duration kLongestSilence = 2s;
+constexpr std::size_t kPieceBytes = 1100;
+
+}  // namespace
+
+struct BulletinCourier::Question {
+  static constexpr std::uint8_t kType = 56;
+  std::uint64_t after = 0;  // a revision
+  std::uint32_t offset = 0;
+
+  static void fields(auto& io, auto& self) {
+    io.number(self.after);
+    io.number(self.offset);
+  }
+};
+
+// With no bytes if it has none that is newer.
+struct BulletinCourier::Piece {
+  static constexpr std::uint8_t kType = 57;
+  std::uint64_t revision = 0;
+  std::uint32_t size = 0;
+  std::uint32_t offset = 0;
+  std::string bytes;
+
+  static void fields(auto& io, auto& self) {
+    io.number(self.revision);
+    io.number(self.size, std::uint32_t{2 * kMaxBulletinBytes});
+    io.number(self.offset);
+    io.text(self.bytes, kPieceBytes);
+  }
+};
+
+void BulletinCourier::ask(const Address& relay) {
+  const Question question{control_.bulletin().revision, static_cast<std::uint32_t>(text_.size())};
+  fleet_.send_to_server(relay, wire::write(question).view(), {});
+}
+
+void BulletinCourier::keep_house(Instant now) {
+  has_heard_control_ = has_heard_control_ || control_.is_current();
+  behind_until_ = std::min(behind_until_, has_heard_control_ ? now : now + kLongestSilence);
+  if (progress_at_ < now - kLongestSilence) text_ = std::string();
+  if (has_heard_control_) return;
+  if (!text_.empty()) return ask(source_);
+  if (now < ask_at_ && !is_behind(now)) return;
+  ask_at_ = now + kCourierPeriod;
+  const std::vector<Address> relays = relays_beside(id_, control_.bulletin());
+  if (!relays.empty()) ask(relays[(id_.number + asked_++) % relays.size()]);
+}
+
+void BulletinCourier::answer(Instant now, const Address& asker, const Question& question) {
+  const auto [revision, text] = control_.signed_bulletin();
+  Piece piece{.revision = revision, .offset = question.offset};
+  if (revision > question.after && question.offset < text->size()) {
+    piece.size = static_cast<std::uint32_t>(text->size());
+    piece.bytes = text->substr(question.offset, kPieceBytes);
+  }
+  if (!piece.bytes.empty() || !is_behind(now)) fleet_.send_to_server(asker, wire::write(piece).view(), {});
+}
+
+void BulletinCourier::take(Instant now, const Address& from, const Piece& piece) {
+  if (piece.bytes.empty() && text_.empty()) behind_until_ = std::min(behind_until_, now);
+  if (has_heard_control_ || piece.bytes.empty() || piece.offset != text_.size()) return;
+  if (text_.empty()) std::tie(source_, revision_) = std::pair(from, piece.revision);
+  if (from != source_ || piece.revision != revision_) return;
+  text_ += piece.bytes;
+  progress_at_ = now;
+  if (is_behind(now)) behind_until_ = now + kLongestSilence;
+  if (text_.size() < piece.size) return ask(from);
+  control_.take_from_peer(std::exchange(text_, {}));
+  behind_until_ = std::min(behind_until_, now);
+}
+
+void BulletinCourier::on_message(Instant now, const Address& from, ByteView message) {
+  wire::dispatch<Question>(message, [&](const Question& question) { answer(now, from, question); });
+  wire::dispatch<Piece>(message, [&](const Piece& piece) { take(now, from, piece); });
+}
+
+}  // namespace holdfast::inline service
