@@ -4,12 +4,10 @@ import json
 import unittest
 
 from course_rig import CourseTest
-from known_issue import known_issue
 from rig import HOLDFAST, write_small_scenario
 
 
 class CampusSwarmTest(CourseTest):
-    @known_issue("unjudged-campus-load", "the lecture that the swarm noted")
     def test_a_swarm_records_a_lecture_by_the_id_that_its_servers_use(self) -> None:
         self.serve_course()
         path = write_small_scenario(self.folder, 2)

@@ -6,12 +6,14 @@ import os
 import signal
 import socket
 import sqlite3
+import subprocess
 import time
+import tomllib
 import unittest
 from concurrent.futures import ThreadPoolExecutor
 
 from control_rig import WRITER, ControlTest, in_seconds
-from rig import until
+from rig import HOLDFAST, until
 
 
 class KeptChangesTest(ControlTest):
@@ -113,6 +115,30 @@ class KeptChangesTest(ControlTest):
         folder.mkdir(exist_ok=True)
         until("the end of it", lambda: "cannot store" not in self.call("/hosts")[1])
         self.assertIn('"lab"', (folder / "relay-1.bulletin").read_text())
+
+    def test_a_host_whose_disk_hangs_follows_the_bulletin_and_says_so(self):
+        self.open_hall()
+        draft = self.folder / "hosts.toml.state" / "relay-1.bulletin.new"
+        until("a pipe in place of its draft", lambda: subprocess.call(["mkfifo", draft]) == 0)
+        self.until_door(self.book("lab")[1], "open")
+        until("its fault", lambda: "too slow" in self.call("/hosts")[1])
+
+    def test_hosts_store_the_signature_of_a_new_key(self):
+        self.open_hall()
+        keys = tomllib.loads(self.run_to_end(HOLDFAST, "secret", "--pair"))
+        for file in (self.config, self.hosts_config):
+            text = file.read_text().replace("public_keys = [", f"public_keys = {keys['public_keys']}"[:-1] + ", ")
+            file.write_text(text.replace(str(self.keys["signing_keys"]), str(keys["signing_keys"])))
+        self.kill(self.relay)
+        self.kill(self.control)
+        disk = self.folder / "hosts.toml.state" / "relay-1.bulletin"
+        old = disk.read_text()
+        # With no write, control can make no new bulletin that would have the new signature anyway.
+        self.run_to_end("sqlite3", self.database(), "CREATE TRIGGER stays BEFORE UPDATE ON revisions "
+                        "WHEN old.name = 'bulletin' BEGIN SELECT RAISE(IGNORE); END")
+        self.serve_control()
+        self.serve_relay(1)
+        until("the new signature", lambda: disk.read_text() != old)
 
 
 if __name__ == "__main__":

@@ -112,6 +112,17 @@ class TwoControlHostsTest(WithPostgresql, CourseTest):
         until(f"a report of {student}", lambda: student in (rows := self.rows())
               and datetime.fromisoformat(rows[student]["last_seen"]).timestamp() > moment)
 
+    def test_a_launch_that_its_relay_repeats_is_not_used_already(self):
+        self.add_platform()
+        self.serve_course()
+        self.api("/courses", {"course": "7", "stream": "algebra"})
+        # The first use outlasts the relay's patience, so that it turns to the other host.
+        self.run_to_end("psql", "-h", self.data, "-U", "holdfast", "postgres", "-c", """
+            CREATE SEQUENCE uses; CREATE FUNCTION stall() RETURNS trigger LANGUAGE plpgsql AS
+            'BEGIN IF nextval(''uses'') = 1 THEN PERFORM pg_sleep(3.2); END IF; RETURN NULL; END';
+            CREATE TRIGGER stalls AFTER INSERT ON nonces EXECUTE FUNCTION stall()""")
+        self.assertIn(self.launch().status, (303, 503))
+
     def test_a_launch_may_begin_at_one_and_end_at_the_other_but_only_once(self):
         self.add_platform()
         self.serve_course()

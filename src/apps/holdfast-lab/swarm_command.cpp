@@ -27,6 +27,7 @@ int run(SwarmFlags& flags) {
   const Scenario scenario = load_scenario(flags.file);
   World world(scenario, flags.seed.value_or(scenario.seeds.front()));
   if (flags.is_at_home) world.leave_core_delay_out();
+  adopt_booked_ids(world, flags.options.swarm.fleet);
   catch_interrupts();
   run_swarm(world, flags.options, std::cout, std::cerr);
   return exit_code_after_interrupt();

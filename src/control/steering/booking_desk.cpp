@@ -116,10 +116,12 @@ BookingOutcome BookingDesk::book(BookedLecture booking, const OmittedFields& omi
     room_.remove(same->second);
   }
   std::string refusal = fit_into(course, booking);
-  if (refusal.empty()) refusal = room_.refusal(now_, booking);
+  if (refusal.empty()) refusal = room_.refusal(now_, booking, is_new ? BookedLecture{} : same->second);
   if (!refusal.empty()) {
     if (!is_new) room_.add(same->second);
-    return {booking, refusal};
+    const bool is_of_a_past_course = booking.until <= now_ && course.name.empty();
+    if (is_of_a_past_course) course.name = booking.stream;
+    return {booking, refusal, false, is_of_a_past_course};
   }
   if (!is_new) course.by_start.erase(same);
   course.name = booking.stream;

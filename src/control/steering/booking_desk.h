@@ -10,6 +10,8 @@ struct BookingOutcome {
   BookedLecture booking;  // with its id, unless it is refused
   std::string refusal;
   bool is_change = false;  // of the timetable
+  // It is past, and its stream was unknown, as after a restore. Its recordings may yet need links.
+  bool is_of_a_past_course = false;
 };
 
 // Decides on new bookings, one after another. It does no I/O.

@@ -8,6 +8,8 @@ namespace {
 using Clock = std::chrono::sys_time<Duration>;
 
 constexpr Duration kClocksAgreeWithin = 5s;
+// So a control host that is cut off is not left alone with its own clock.
+constexpr Duration kClockCountsFor = 1h;
 
 Clock lower_median(std::vector<Clock> clocks) {
   std::ranges::sort(clocks);
@@ -19,7 +21,7 @@ Clock lower_median(std::vector<Clock> clocks) {
 sys_seconds campus_time(Clock own, const HeardHosts& hosts, const std::string& own_machine) {
   std::map<std::string, std::vector<Clock>> by_machine{{own_machine, {own}}};
   for (const auto& [id, host] : hosts) {
-    if (host.report.clock_ms == 0 || host.silence >= kHostLostAfter) continue;
+    if (host.report.clock_ms == 0 || host.silence >= kClockCountsFor) continue;
     const std::string& machine = host.report.offer.machine;
     const Clock clock(std::chrono::milliseconds(host.report.clock_ms) + host.silence);
     by_machine[machine.empty() ? format_host_id(id) : machine].push_back(

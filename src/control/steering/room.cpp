@@ -86,14 +86,22 @@ double Room::part_taken(const Use& use, std::uint32_t open_kbps) {
   return part;
 }
 
-std::string Room::refusal(sys_seconds now, const BookedLecture& booking) {
-  if (relays_.empty()) return "the campus has no relay yet; start the relays first";
-  if (most_lectures_ == 0) return "the campus has no room for an encoder; start the agents first";
-  if (!sites_.contains(booking.site)) return fmt::format("no relay has the site \"{}\"", booking.site);
+std::string Room::refusal(sys_seconds now, const BookedLecture& booking, const BookedLecture& old) {
   const std::uint32_t least_kbps = to_kbps(kLeastDefaultMbps);
-  const std::uint32_t kbps = cap_of(booking) == 0 ? least_kbps : cap_of(booking);
-  for (const auto& [at, use] : steps(std::max(booking.from, now), booking.until)) {
-    if (std::cmp_greater_equal(use.lectures, most_lectures_)) {
+  const auto kbps_of = [&](const BookedLecture& each) {
+    return cap_of(each) == 0 ? least_kbps : cap_of(each);
+  };
+  const std::uint32_t kbps = kbps_of(booking);
+  const bool takes_more = kbps > kbps_of(old) ||
+                          booking.class_size + servers_seats(booking) > old.class_size + servers_seats(old);
+  const auto added = steps(std::max({booking.from, now, takes_more ? now : old.until}), booking.until);
+  if (!added.empty() && relays_.empty()) return "the campus has no relay yet; start the relays first";
+  if (!added.empty() && most_lectures_ == 0)
+    return "the campus has no room for an encoder; start the agents first";
+  if (booking.site != old.site && !sites_.contains(booking.site))
+    return fmt::format("no relay has the site \"{}\"", booking.site);
+  for (const auto& [at, use] : added) {
+    if (at >= old.until && std::cmp_greater_equal(use.lectures, most_lectures_)) {
       return fmt::format("at {} the encoder pool is full: it runs {} at once; add an agent", format_time(at),
                          most_lectures_);
     }

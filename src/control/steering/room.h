@@ -19,8 +19,10 @@ class Room {
 
   void add(const BookedLecture& booking) { change(booking, 1); }
   void remove(const BookedLecture& booking) { change(booking, -1); }
-  // Why it does not fit beside the others from `now` on, with the largest relay lost. Empty if it does.
-  [[nodiscard]] std::string refusal(sys_seconds now, const BookedLecture& booking);
+  // Why it does not fit beside the others from `now` on, with the largest relay lost. Empty if it does. In
+  // place of `old`, which has been removed, it is refused only for what it adds.
+  [[nodiscard]] std::string refusal(sys_seconds now, const BookedLecture& booking,
+                                    const BookedLecture& old = {});
   // For one that has been added: the highest cap that leaves seats to spare at every moment of it, if all the
   // others that have no cap yet take the same.
   [[nodiscard]] std::uint32_t default_kbps(const BookedLecture& booking);

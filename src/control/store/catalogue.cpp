@@ -112,8 +112,11 @@ void Catalogue::store(std::span<const BookedLecture> bookings) {
                     "ON CONFLICT (id) DO UPDATE SET title = excluded.title, ends_at = excluded.ends_at, "
                     "class_size = excluded.class_size, max_kbps = excluded.max_kbps, site = excluded.site, "
                     "input = excluded.input, record = excluded.record");
-  for (const std::string& stream : streams)
-    database_->run("INSERT INTO streams VALUES ($1) ON CONFLICT DO NOTHING", {stream});
+  for (const std::string& stream : streams) note_stream(stream);
+}
+
+void Catalogue::note_stream(const std::string& name) {
+  database_->run("INSERT INTO streams VALUES ($1) ON CONFLICT DO NOTHING", {name});
 }
 
 std::vector<BookingOutcome> Catalogue::book(sys_seconds now, const HeardHosts& hosts,
@@ -137,6 +140,7 @@ std::vector<BookingOutcome> Catalogue::book(sys_seconds now, const HeardHosts& h
     std::map<LectureId, std::size_t> last_change;
     for (const std::size_t at : order) {
       outcomes[at] = desk.book(bookings[at], omitted);
+      if (outcomes[at].is_of_a_past_course) note_stream(bookings[at].stream);
       if (outcomes[at].is_change) last_change[outcomes[at].booking.id] = at;
     }
     std::vector<BookedLecture> changed;
@@ -267,7 +271,7 @@ bool Catalogue::catch_up(const Bulletin& theirs) {
         news.push_back(lecture.booking);
     }
     for (const auto& [id, booking] : next.closed) {
-      if (!own.closed.contains(id)) news.push_back(booking);
+      if (!own.closed.contains(id) || own.closed.at(id) != booking) news.push_back(booking);
     }
     store(news);
     for (const BookedLecture& booking : news) {

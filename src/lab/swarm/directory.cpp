@@ -6,6 +6,7 @@
 #include <nlohmann/json.hpp>
 
 #include "core/base/terms.h"
+#include "core/wire/lecture_id.h"
 #include "transport/net/clock.h"
 
 namespace holdfast::inline lab {
@@ -34,7 +35,32 @@ WebTarget parse_relay(std::string_view text, std::string path) {
   return {or_throw(resolve_address(place), text), place, tls, std::move(path)};
 }
 
+bool is_in_the_clear(const WebTarget& target) {
+  return !target.tls && !is_loopback(target.address);
+}
+
 }  // namespace
+
+void adopt_booked_ids(World& world, const FleetAccess& access) {
+  if (!world.names_lectures() || access.lecture_tickets.size() != world.lectures().size()) return;
+  WebClient client(access.ca_file);
+  for (std::uint32_t lecture = 0; lecture < access.lecture_tickets.size(); ++lecture) {
+    const WebTarget join =
+        parse_relay(access.relays.at(0), "/join?ticket=" + access.lecture_tickets[lecture]);
+    if (is_in_the_clear(join)) return;
+    int status = 0;
+    std::string body;
+    client.get(join, kAnswerTime,
+               [&](int code, const std::string& text) { std::tie(status, body) = std::tie(code, text); });
+    client.run_for(kPatience);
+    if (status == 0) return;
+    if (status != 200) continue;
+    const LectureId id{parse_hex_id(nlohmann::json::parse(body).value("lecture", "")).value_or(0)};
+    // A campus that was made from the scenario has its ids throughout.
+    if (id == LectureId{} || id == world.lectures()[lecture].id) return;
+    world.rename_lecture(lecture, id);
+  }
+}
 
 SwarmDirectory::SwarmDirectory(const World& world, const FleetAccess& access, std::set<RelayId> homes)
     : world_(world),
@@ -100,7 +126,7 @@ SwarmDirectory::SwarmDirectory(const World& world, const FleetAccess& access, st
 }
 
 bool SwarmDirectory::would_expose_ticket(const WebTarget& target) const {
-  return !query_.empty() && !target.tls && !is_loopback(target.address);
+  return !query_.empty() && is_in_the_clear(target);
 }
 
 void SwarmDirectory::ask_some() {

@@ -20,6 +20,9 @@ struct FleetAccess {
   std::vector<std::string> lecture_tickets;
 };
 
+// Gives the world's lectures the ids under which the campus has them open, and its servers record them.
+void adopt_booked_ids(World& world, const FleetAccess& access);
+
 // Where a contact leads.
 struct Destination {
   RelayId relay{};

@@ -137,6 +137,8 @@ class World {
   [[nodiscard]] std::uint32_t position(RelayId id) const { return positions_[raw(id)]; }
   [[nodiscard]] const RelayPlan& relay(RelayId id) const { return relays_[position(id)]; }
 
+  // For a swarm on a campus that has booked the lectures itself.
+  void rename_lecture(std::uint32_t lecture, LectureId id) { lectures_.at(lecture).id = id; }
   // For a swarm whose packets cross the real core network.
   void leave_core_delay_out() { adds_core_delay_ = false; }
   // One way, before queues and jitter.

@@ -200,6 +200,27 @@ TEST_F(KeptChanges, RetiredAgentsGiveNoRoom) {
   EXPECT_THAT(book(lecture_of("e")).refusal, HasSubstr("pool is full"));
 }
 
+TEST_F(KeptChanges, OnACampusThatHasShrunkAChangeIsRefusedOnlyForWhatItAdds) {
+  BookedLecture booking = lecture_of("hall");
+  booking.class_size = 700;
+  booking.record = true;
+  open(booking);
+  for (std::uint32_t number = 3; number <= 5; ++number) hosts[{HostKind::kRelay, number}].is_retired = true;
+  booking.record = false;
+  booking.until -= 10min;
+  EXPECT_TRUE(book(booking).is_change);
+  BookedLecture longer = booking;
+  longer.until += 1min;
+  EXPECT_THAT(book(longer).refusal, HasSubstr("add a relay"));
+  ++booking.class_size;
+  EXPECT_THAT(book(booking).refusal, HasSubstr("add a relay"));
+}
+
+TEST_F(KeptChanges, ATimetableThatIsReadAgainBringsBackTheStreamsOfPastCourses) {
+  EXPECT_THAT(book(lecture_of("history", -2h, -1h)).refusal, HasSubstr("has passed"));
+  EXPECT_TRUE(catalogue.has_stream("history"));
+}
+
 TEST_F(KeptChanges, TheTimeBeforeALectureIsFreeUntilThatHasOpened) {
   open(lecture_of("hall", -50min, 2min));
   const LectureId later = open(lecture_of("hall", 12min, 1h));

@@ -1,0 +1,34 @@
+"""An encoder of the pool does not outlive the input or the secrets with which it started."""
+
+import unittest
+
+from control_rig import SECRET
+from pool_rig import PoolRig
+from rig import until
+
+
+class NewSettingsTest(PoolRig):
+    def test_a_changed_input_takes_the_old_one_off_the_air(self):
+        lecture, _ = self.book("hall")
+        booking = {name: self.api(f"/lectures/{lecture}")[name] for name in ("stream", "from", "until")}
+        film = self.folder / "film.mp4"
+        self.run_to_end("ffmpeg", "-f", "lavfi", "-i", "color=red:s=320x180:r=5:d=300", "-preset", "ultrafast", film)
+        until("its encoders", lambda: len(self.processes(lecture)) == 2)
+        for source, state in ((str(film), "live"), ("", "open")):
+            old = set(self.processes(lecture))
+            until("the change", lambda: self.call("/lectures", booking | {"input": source})[0] == 200)
+            until("their end", lambda: old.isdisjoint(self.processes(lecture)))
+            until(state, lambda: self.api(f"/lectures/{lecture}")["state"] == state)
+
+    def test_an_agent_with_a_new_secret_replaces_the_encoder_that_it_adopts(self):
+        lecture, _ = self.book("hall", 0, 3600, "--input", "test")
+        agent = self.until_pair(lecture)[1]
+        old = self.pid_of(lecture, agent)
+        self.kill(self.agents[agent])
+        self.hosts_config.write_text(self.hosts_config.read_text().replace(SECRET, "n" * 32))
+        self.serve_agent(agent)
+        until("another", lambda: any(pid != old and host == agent for pid, host in self.processes(lecture).items()))
+
+
+if __name__ == "__main__":
+    unittest.main()
