@@ -10,6 +10,8 @@
 
 **Test.** `test_a_name_that_is_loopback_only_on_its_own_host_is_not_told_as_that` in `operations.own_name`.
 
+**What failed.** The first fix did the same for a hall's recorder. There each caller resolves the name itself, so a relay on the same host recorded nothing. An independent test of the fix found that (shelves/02). Such a recorder now listens at every address, which `test_a_halls_recorder_is_reached_by_such_a_name_from_its_own_host_too` shows.
+
 **Not taken.** Telling the name, for each caller to resolve, would change the bulletin and would still leave the agent listening on loopback.
 
-**Cost.** An agent or a recorder whose name is 127.0.1.1, on a host with no route at all, refuses to start.
+**Cost.** A campus's agent or recorder whose name is 127.0.1.1, on a host with no route at all, refuses to start.

@@ -1,13 +1,14 @@
 """Hosts of a campus whose own names do not lead to them, and whose ports a firewall closes."""
 
 import os
+import socket
 import subprocess
 import sys
 import tempfile
 import unittest
 from pathlib import Path
 
-from control_rig import ControlTest
+from control_rig import ADMIN_TOKEN, SECRET, ControlTest
 from rig import until
 
 ADDRESS, NAME = "192.0.2.1", "host.example.edu"
@@ -40,6 +41,15 @@ class OwnNameTest(ControlTest):
         self.until_hosts(3)
         self.assertEqual(self.told("address"),
                          {"relay-1": f"{ADDRESS}:7403", "agent-1": f"{ADDRESS}:7500", "recorder-1": f"{ADDRESS}:7405"})
+
+    def test_a_halls_recorder_is_reached_by_such_a_name_from_its_own_host_too(self):
+        name_leads_to("127.0.1.1")
+        config = self.folder / "hall.toml"
+        config.write_text(f"""fleet = {{secret = "{SECRET}", admin_token = "{ADMIN_TOKEN}"}}
+            recorders.1 = {{address = "{NAME}:7405", advertise = "127.0.0.1"}}""")
+        self.serve("recorder", "--config", config, "--id", 1)
+        for host in (NAME, ADDRESS):
+            socket.create_connection((host, 7405)).close()
 
     def test_a_relay_follows_its_name(self):
         name_leads_to(None)

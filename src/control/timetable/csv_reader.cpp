@@ -25,6 +25,13 @@ std::string_view trimmed(std::string_view text) {
   return text.substr(first, end - first);
 }
 
+// Two of them are sound CSV, for one cell that holds all that lies between.
+bool is_between_ditto_marks(std::string cell, char separator) {
+  std::erase(cell, ' ');
+  const auto parts_cells = [&](char mark) { return mark == separator || mark == '\n'; };
+  return cell.find(separator) != std::string::npos && parts_cells(cell.front()) && parts_cells(cell.back());
+}
+
 }  // namespace
 
 Cells CsvReader::row() {
@@ -53,6 +60,8 @@ std::string CsvReader::quoted_cell() {
     throw std::invalid_argument(
         "a cell goes on after its closing quote; put the whole cell in quotes, and double those within it");
   }
+  if (is_between_ditto_marks(cell, separator_))
+    throw std::invalid_argument("a quote stands alone in its cell; write out what it stands for");
   return std::string(trimmed(cell));
 }
 

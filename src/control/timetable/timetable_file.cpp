@@ -98,7 +98,7 @@ bool spans_lines(std::string_view row) {
   return row.find_first_of("\r\n") < row.find_last_not_of("\r\n");
 }
 
-// Two ditto marks are sound CSV, for one cell that holds the rows between them.
+// As when one row's cell begins with a quote, and a later row's ends with one.
 bool has_swallowed_a_row(std::string cell, char separator) {
   if (cell.find(separator) == std::string::npos) return false;
   std::ranges::replace(cell, '\n', separator);

@@ -18,7 +18,9 @@ tl::expected<Address, std::string> find_own_address(const HostPort& place, const
                                                     const Address& known) {
   auto named = resolve_address(place, known);
   if (!named || !is_loopback(*named) || is_loopback(place)) return named;
-  // The name leads to loopback only on this host.
+  // The name leads to loopback only on this host. In a hall each caller resolves it, here or elsewhere.
+  if (!settings.is_of_campus())
+    return format_ip(*named) == kStandIn ? resolve_address(HostPort{"0.0.0.0", place.port}) : named;
   std::vector<std::string> peers = settings.control;
   if (format_ip(*named) == kStandIn) peers.emplace_back(kAnyOtherHost);
   for (const std::string& peer : peers) {

@@ -5,7 +5,7 @@
 
 namespace holdfast::inline service {
 
-// Where other hosts reach this one, which `place` names. It may block.
+// Where a server must listen for others to reach it by the name in `place`. It may block.
 tl::expected<Address, std::string> find_own_address(const HostPort& place, const ServerSettings& settings,
                                                     const Address& known = {});
 // The same for the HOST:PORT of a setting. Throws with that setting's name and the cause.

@@ -70,7 +70,10 @@ TEST(TimetableFile, IsRefusedIfARowOrACellWouldBeLost) {
   const std::string names = "stream\tfrom\tuntil\tnote\n";
   const std::string row = "hall\t2027-02-01T09:00Z\t2027-02-01T10:00Z\t";
   const std::vector<std::pair<std::string, const char*>> cases{
-      {names + row + "\"\n" + row + "\"\n", "line 2: a quote opens a cell that holds the next rows"},
+      {names + row + "\"\n" + row + "\"\n", "line 2: a quote stands alone"},
+      {names + row + "\"\t\"\n", "line 2: a quote stands alone"},
+      {names + row + "\"\nlaw\t\"\n", "line 2: a quote stands alone"},
+      {names + row + "\"Tis\n" + row + "12\"\n", "line 2: a quote opens a cell that holds the next rows"},
       {names + row + "\"\n" + row + "\"Hamlet\"\n", "line 2: a cell goes on after its closing quote"},
       {names + row + "\"Hamlet\" and its sources\n", "line 2: a cell goes on after its closing quote"},
       {row + '\n' + names + row, "line 1: is a lecture, above the columns' names in line 2"},
