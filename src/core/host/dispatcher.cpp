@@ -30,14 +30,14 @@ bool Dispatcher::Worker::has_room() const {
 SharedBerth Dispatcher::place(LectureId lecture, TabKey tab, WorkerIndex nearest) {
   if (workers_.size() == 1 || tab == TabKey{}) return nullptr;
   const std::scoped_lock lock(mutex_);
-  const auto tabs = tabs_.find(lecture);
-  if (tabs == tabs_.end()) return nullptr;
-  Tab& known = tabs->second[tab];
+  const bool is_carried = carried_.contains(lecture);
+  Tab& known = tabs_[{lecture, tab}];
   known.unused_since = kNever;
-  // While it has any connection, a second section could give it a second seat.
-  if (!known.berth || (known.berth->is_given_up && known.berth.use_count() == 1)) {
+  // While it has any connection, a second section could give it a second seat. That connection may outlast
+  // the lecture's coming or going, so neither is a reason to forget it.
+  if (!known.berth || ((known.berth->is_given_up || !is_carried) && known.berth.use_count() == 1)) {
     known.berth = std::make_shared<Berth>();
-    known.berth->worker = choose(nearest);
+    known.berth->worker = is_carried ? choose(nearest) : 0;
     ++workers_[known.berth->worker].tabs;
   }
   return known.berth;
@@ -57,9 +57,9 @@ WorkerIndex Dispatcher::choose(WorkerIndex nearest) {
 void Dispatcher::set_carried(LectureId lecture, bool is_carried) {
   const std::scoped_lock lock(mutex_);
   if (is_carried) {
-    tabs_.try_emplace(lecture);
+    carried_.insert(lecture);
   } else {
-    tabs_.erase(lecture);
+    carried_.erase(lecture);
   }
 }
 
@@ -84,18 +84,16 @@ void Dispatcher::sweep(Instant now) {
   const std::scoped_lock lock(mutex_);
   for (Worker& worker : workers_) worker.tabs = 0;
   WorkerIndex last_in_use = 0;
-  for (auto& [lecture, tabs] : tabs_) {
-    for (auto each = tabs.begin(); each != tabs.end();) {
-      Tab& tab = each->second;
-      if (tab.berth.use_count() > 1) {
-        ++workers_[tab.berth->worker].tabs;
-      } else {
-        tab.unused_since = std::min(tab.unused_since, now);
-      }
-      const bool is_forgotten = tab.unused_since < now - kTabMemory;
-      if (!is_forgotten) last_in_use = std::max(last_in_use, tab.berth->worker);
-      each = is_forgotten ? tabs.erase(each) : std::next(each);
+  for (auto each = tabs_.begin(); each != tabs_.end();) {
+    Tab& tab = each->second;
+    if (tab.berth.use_count() > 1) {
+      ++workers_[tab.berth->worker].tabs;
+    } else {
+      tab.unused_since = std::min(tab.unused_since, now);
     }
+    const bool is_forgotten = tab.unused_since < now - kTabMemory;
+    if (!is_forgotten) last_in_use = std::max(last_in_use, tab.berth->worker);
+    each = is_forgotten ? tabs_.erase(each) : std::next(each);
   }
   awake_ = last_in_use + 1;
 }

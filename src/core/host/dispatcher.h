@@ -4,6 +4,7 @@
 #include <map>
 #include <memory>
 #include <mutex>
+#include <set>
 #include <vector>
 
 #include "core/relay/relay.h"
@@ -58,7 +59,8 @@ class Dispatcher {
   mutable std::mutex mutex_;
   std::vector<Worker> workers_;
   std::atomic<WorkerIndex> awake_ = 1;
-  std::map<LectureId, std::map<TabKey, Tab>> tabs_;  // trees, because clients choose the keys
+  std::set<LectureId> carried_;
+  std::map<std::pair<LectureId, TabKey>, Tab> tabs_;  // trees, because clients choose the keys
 };
 
 }  // namespace holdfast::inline core

@@ -55,13 +55,21 @@ class RelayStation::Connection final : public EndpointHost {
     // A relay that has lost its bulletin answers that it is behind, which is no refusal.
     is_turned_away = station_.setting().world.names_lectures() && station_.bulletin()->revision == 0;
     if (is_turned_away) return;
-    known_to_core = true;
     // The request that opens a connection names the lecture.
     const World& world = station_.setting().world;
     const LectureId lecture = world.lectures()[world.viewers()[viewer].lecture].id;
+    entrant_.emplace(lecture, station_.crew_->place(lecture, TabKey{viewer + 1}));
+    if (station_.serves_from_ == kForever) enter();
+  }
+
+  // The core hears of it only after the door has chosen its worker.
+  void enter() {
+    if (!entrant_) return;
+    const auto [lecture, berth] = *std::exchange(entrant_, std::nullopt);
+    known_to_core = true;
     station_.on_wanted(lecture);
-    station_.crew_->on_viewer_opened(station_.own_now(), lecture, TabKey{viewer + 1}, ConnectionId{id},
-                                     tcp ? Carrier::kWebSocket : Carrier::kWebTransport);
+    station_.crew_->on_viewer_opened(station_.own_now(), lecture, ConnectionId{id},
+                                     tcp ? Carrier::kWebSocket : Carrier::kWebTransport, berth);
   }
 
   void on_message(ByteView message) override {
@@ -69,6 +77,7 @@ class RelayStation::Connection final : public EndpointHost {
   }
 
   void on_closed() override {
+    entrant_.reset();
     if (std::exchange(known_to_core, false))
       station_.crew_->on_viewer_closed(station_.own_now(), ConnectionId{id});
   }
@@ -87,6 +96,7 @@ class RelayStation::Connection final : public EndpointHost {
  private:
   RelayStation& station_;
   Duration propagation_;
+  std::optional<std::pair<LectureId, SharedBerth>> entrant_;
 };
 
 RelayStation::RelayStation(const Setting& setting, RelayId id)
@@ -135,6 +145,12 @@ void RelayStation::start(std::uint64_t seed, Recorder& log) {
                              listed_contact(setting().world, each.id)});
   }
   start_host(seed, config);
+  serves_from_ = now() + setting().relay_start_up;
+  if (now() >= serves_from_) take_up_lectures();
+}
+
+void RelayStation::take_up_lectures() {
+  serves_from_ = kForever;
   if (setting().world.names_lectures()) return follow_bulletin();
   std::vector<RelayId> ids;
   for (const RelayPlan& each : setting().world.relays()) ids.push_back(each.id);
@@ -224,6 +240,7 @@ void RelayStation::stop() {
 }
 
 void RelayStation::handle(const Packet& packet) {
+  if (serves_from_ != kForever && !packet.is_tcp()) return;
   if (packet.kind == PacketKind::kBetweenServers) {
     PayloadBuffer buffer;
     const std::optional<LectureDatagram> datagram = LectureDatagram::open(packet.payload(buffer));
@@ -281,10 +298,16 @@ void RelayStation::turn_away(const Packet& packet, PacketKind answer) {
 }
 
 TrueTime RelayStation::poll() {
+  if (now() >= serves_from_) {
+    take_up_lectures();
+    for (const auto& connection : connections_) {
+      if (connection) connection->enter();
+    }
+  }
   if (now() >= housekeeping_at_) keep_house();
   run_timers();
   if (const auto budget = cpu_meter_.poll(now(), own_now(), *core_)) crew_->set_cpu_budget(*budget);
-  const TrueTime core_due = std::min(when(crew_->poll(own_now())), housekeeping_at_);
+  const TrueTime core_due = std::min({when(crew_->poll(own_now())), housekeeping_at_, serves_from_});
   return timers_.empty() ? core_due : std::min(core_due, timers_.top().first);
 }
 

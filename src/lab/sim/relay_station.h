@@ -50,6 +50,7 @@ class RelayStation final : public ServerStation, HostDriver {
 
   [[nodiscard]] LecturePlan plan_of_config() const;
   void start_host(std::uint64_t seed, const RelayConfig& config);
+  void take_up_lectures();
   void keep_house();
   void on_wanted(LectureId lecture);
   Connection* find_or_accept(const Packet& packet);
@@ -69,6 +70,7 @@ class RelayStation final : public ServerStation, HostDriver {
   std::optional<Host> core_;
   std::optional<WorkerCrew> crew_;  // viewers reach the core through it
   std::map<LectureId, Carriage> carriages_;
+  TrueTime serves_from_ = kForever;  // while it starts up
   TrueTime housekeeping_at_ = kForever;
   std::uint8_t certificate_ = kAnyCertificate;
   CpuMeter cpu_meter_{setting(), id_, processor()};

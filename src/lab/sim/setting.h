@@ -32,6 +32,7 @@ struct Setting {
   bool real_quic = false;
   decltype(SimulationOptions::gauge_cpu) gauge_cpu;
   std::vector<StuckWorker> stuck_workers;
+  Duration relay_start_up{};
   std::vector<PlacedLecture> timetable = place_timetable(world);
   std::shared_ptr<const Bulletin> first_bulletin = first_simulated_bulletin(world);
 

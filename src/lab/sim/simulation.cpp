@@ -47,7 +47,8 @@ class Simulation final : Observer {
                  network_.least_delay(),
                  options.real_quic,
                  options.gauge_cpu,
-                 options.stuck_workers},
+                 options.stuck_workers,
+                 options.relay_start_up},
         viewers_(world.viewers().size()) {
     place_encoders();
     std::vector<std::vector<const ViewerPlan*>> by_home(world.relays().size());

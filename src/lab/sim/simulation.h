@@ -27,6 +27,8 @@ struct SimulationOptions {
   // Stands in for each relay's gauge of its CPU, ten times a second and on any thread.
   std::function<CpuBudget(RelayId, TrueTime, const RelayStatus&)> gauge_cpu;
   std::vector<StuckWorker> stuck_workers;
+  // For this long after its start, a relay opens WebSockets and does nothing else, as a real one does.
+  Duration relay_start_up{};
 };
 
 // What the records do not say.

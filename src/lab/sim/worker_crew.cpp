@@ -100,10 +100,12 @@ WorkerCrew::WorkerCrew(Instant now, std::uint64_t seed, const HostConfig& config
 
 WorkerCrew::~WorkerCrew() = default;
 
-void WorkerCrew::on_viewer_opened(Instant now, LectureId lecture, TabKey tab, ConnectionId connection,
-                                  Carrier carrier) {
-  const SharedBerth berth =
-      dispatcher_->place(lecture, tab, static_cast<WorkerIndex>(random_.below(dispatcher_->awake())));
+SharedBerth WorkerCrew::place(LectureId lecture, TabKey tab) {
+  return dispatcher_->place(lecture, tab, static_cast<WorkerIndex>(random_.below(dispatcher_->awake())));
+}
+
+void WorkerCrew::on_viewer_opened(Instant now, LectureId lecture, ConnectionId connection, Carrier carrier,
+                                  const SharedBerth& berth) {
   if (!berth || berth->worker == 0) return host_.on_viewer_opened(now, lecture, connection, carrier, berth);
   Thread* const thread = owners_[connection] = threads_.at(berth->worker - 1).get();
   thread->take([=](Worker& worker, Instant then) {

@@ -23,8 +23,10 @@ class WorkerCrew {
              const std::vector<WorkerPause>& pauses);
   ~WorkerCrew();
 
+  [[nodiscard]] SharedBerth place(LectureId lecture, TabKey tab);
   // As the host's own, for a connection on any worker.
-  void on_viewer_opened(Instant now, LectureId lecture, TabKey tab, ConnectionId connection, Carrier carrier);
+  void on_viewer_opened(Instant now, LectureId lecture, ConnectionId connection, Carrier carrier,
+                        const SharedBerth& berth);
   void on_viewer_message(Instant now, ConnectionId connection, ByteView message);
   void on_viewer_closed(Instant now, ConnectionId connection);
   void send_to_worker(Instant now, WorkerIndex worker, ToWorker message);

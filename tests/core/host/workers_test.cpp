@@ -138,6 +138,31 @@ TEST_F(TwoWorkers, NeverHaveConnectionsOfOneTabAtOnce) {
   EXPECT_EQ(dispatcher->place(lecture, TabKey{1}, 0)->worker, 1U);
 }
 
+TEST_F(TwoWorkers, KeepATabTogetherThatCameBeforeItsLecture) {
+  const LectureId botany = first_lecture_of("botany");
+  const SharedBerth early = dispatcher->place(botany, TabKey{1}, 0);
+  host.follow(now, {.id = botany, .stream = "botany", .encoders = {{Address{.ip = {0xfd}, .port = 1}}}});
+  dispatcher->count_seats(0, 10);
+  EXPECT_EQ(dispatcher->place(botany, TabKey{2}, 0)->worker, 1U);
+  EXPECT_EQ(dispatcher->place(botany, TabKey{1}, 0)->worker, 0U);
+}
+
+TEST_F(TwoWorkers, KeepATabTogetherWhileItsLectureGoesAndComesBack) {
+  const SharedBerth on_its_way = dispatcher->place(lecture, TabKey{1}, 0);
+  dispatcher->set_carried(lecture, false);
+  dispatcher->set_carried(lecture, true);
+  dispatcher->count_seats(0, 10);
+  EXPECT_EQ(dispatcher->place(lecture, TabKey{1}, 0)->worker, 0U);
+}
+
+TEST_F(TwoWorkers, SeatAViewerOnceThoughItReachesBoth) {
+  ask(host, 1, 1);
+  ask(worker, 1, 2);
+  settle();
+  EXPECT_EQ(worker.load().seated, 0U);
+  EXPECT_THAT(refusals, ElementsAre(RefusalReason::kUnavailable));
+}
+
 TEST_F(TwoWorkers, BothTellOfTheEnd) {
   ask(host, 1, 1);
   ask(worker, 2, 2);
@@ -148,7 +173,7 @@ TEST_F(TwoWorkers, BothTellOfTheEnd) {
   ask(worker, 3, 3);
   settle();
   EXPECT_EQ(refusals, std::vector(3, RefusalReason::kEnded));
-  EXPECT_EQ(dispatcher->place(lecture, TabKey{1}, 1), nullptr);
+  EXPECT_EQ(dispatcher->place(lecture, TabKey{1}, 1)->worker, 0U);
 }
 
 TEST_F(TwoWorkers, FillOneBeforeTheNextWakesAndKeepEachTabWhereItIs) {

@@ -56,6 +56,22 @@ TEST(Workers, GiveAReloadedPageItsSeatInAFullHouse) {
   EXPECT_EQ(run.events(EventKind::kAdmitted).size(), 45U);
 }
 
+TEST(Workers, SeatNobodyTwiceWhoseWebSocketOpenedWhileTheRelayStartedUp) {
+  const SimulatedRun run(threaded(1, R"([
+    {"at_s": 7, "kind": "kill", "who": {"relay_ids": [0]}, "for_s": 0.8},
+    {"at_s": 13, "kind": "kill", "who": {"relay_ids": [0]}, "for_s": 1.4}])"),
+                         1, {.relay_start_up = 500ms});
+  EXPECT_EQ(run.report.violations(Rule::kUnconfirmed), 0U);
+  for (const StoredLog& log : run.records.logs) {
+    std::set<ViewerId> seated;
+    EventReader reader(log);
+    for (StampedEvent each; reader.next(each);) {
+      if (each.event.kind == EventKind::kReleased) seated.erase(each.event.viewer);
+      EXPECT_TRUE(each.event.kind != EventKind::kAdmitted || seated.insert(each.event.viewer).second);
+    }
+  }
+}
+
 TEST(Workers, SleepWhileTheFirstHasRoom) {
   const auto ample = [](RelayId, TrueTime, const RelayStatus&) { return CpuBudget{.seats = 300}; };
   const SimulatedRun run(threaded(1), 1, {.gauge_cpu = ample});

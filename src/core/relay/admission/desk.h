@@ -15,6 +15,11 @@ struct SeatVerdict {
   [[nodiscard]] bool grants_seat() const { return !refusal && !must_redial; }
 };
 
+struct Occupant {
+  ViewerId viewer{};
+  ViewerId holder{};  // of its pass, which outlasts a reload
+};
+
 // What a section must know of the whole relay's seats.
 struct Vacancy {
   std::uint32_t free_seats = 0;
@@ -33,7 +38,7 @@ class AdmissionDesk {
   virtual std::optional<SeatVerdict> judge(Instant now, ConnectionId connection, const wire::Hello& hello,
                                            SeatPass pass) = 0;
   // A seat that judge() granted.
-  virtual void give_back(ViewerId holder) = 0;
+  virtual void give_back(Occupant occupant) = 0;
   virtual void tell(Note note) = 0;
 
   [[nodiscard]] virtual bool is_closed() const = 0;

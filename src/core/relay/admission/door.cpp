@@ -285,7 +285,7 @@ void Door::unseat(Instant now, ViewerConnection& connection, VisitEnd end) {
   table_.by_viewer.erase(seat.viewer());
   std::erase(table_.seated, &connection);
   std::erase(table_.seats, &seat);
-  admission_.give_back(connection.pass.holder);
+  admission_.give_back({seat.viewer(), connection.pass.holder});
   vacate(connection);
 }
 

@@ -32,7 +32,7 @@ struct TrunkNews {
 
 struct SeatAnswer {
   ConnectionId connection{};
-  ViewerId holder{};  // of the seat, if it grants one
+  Occupant occupant;  // of the seat, if it grants one
   SeatVerdict verdict;
 };
 
@@ -56,7 +56,7 @@ struct SeatRequest {
 };
 
 struct SeatReturn {
-  ViewerId holder{};
+  Occupant occupant;
 };
 
 struct SectionRequests {

@@ -106,7 +106,7 @@ void RemoteSection::use(Instant now, SeatAnswer& answer) {
   answered_.emplace(request.pass, std::move(answer.verdict));
   viewers(now).door().reconsider(now, answer.connection, request.hello);
   if (const auto unused = std::exchange(answered_, std::nullopt); unused && unused->second.grants_seat())
-    give_back(answer.holder);
+    give_back(answer.occupant);
 }
 
 Instant RemoteSection::poll(Instant now) {

@@ -34,7 +34,7 @@ class RemoteSection final : private AdmissionDesk, private Recorder {
 
   std::optional<SeatVerdict> judge(Instant now, ConnectionId connection, const wire::Hello& hello,
                                    SeatPass pass) override;
-  void give_back(ViewerId holder) override { to_trunk_({SeatReturn{holder}}); }
+  void give_back(Occupant occupant) override { to_trunk_({SeatReturn{occupant}}); }
   void tell(Note note) override { to_trunk_({std::move(note)}); }
   [[nodiscard]] bool is_closed() const override { return news_.is_closed; }
   [[nodiscard]] wire::Audience audience() const override { return news_.audience; }

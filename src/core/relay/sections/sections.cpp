@@ -41,7 +41,7 @@ bool Sections::on_message(Instant now, WorkerIndex worker, ToTrunk message) {
     workers_->send_to_section(worker, {std::move(seat)});
   } else if (const auto* seat = std::get_if<SeatReturn>(content)) {
     --link->seated;
-    take_back(worker, seat->holder);
+    take_back(worker, seat->occupant);
   } else if (const auto* note = std::get_if<Note>(content)) {
     (*note)(admission_);
   } else if (const auto& [epoch, requests] = std::get<SectionRequests>(*content);
@@ -59,26 +59,29 @@ std::optional<SeatVerdict> Sections::judge(Instant now, ConnectionId /*connectio
 
 SeatAnswer Sections::answer(Instant now, WorkerIndex worker, const wire::Hello& hello, SeatPass pass) {
   if (workers_ == nullptr) return {.verdict = {admission_.judge(now, hello, pass, seated())}};
-  SeatVerdict verdict;
+  // Only a client that names two tabs gets here.
+  if (viewers_.is_elsewhere(hello.viewer, worker))
+    return {.verdict = {wire::Refusal{RefusalReason::kUnavailable}}};
   // A section looks for the pass among its own seats first.
-  if (const auto found = holders_.find(pass.holder); pass != SeatPass{} && found != holders_.end())
-    verdict.is_pass_in_use = found->second != worker;
+  SeatVerdict verdict{.is_pass_in_use = pass != SeatPass{} && holders_.is_elsewhere(pass.holder, worker)};
   if (verdict.is_pass_in_use) pass = {};
   // One that the section counts must stay with it.
   verdict.must_redial = hello.report.tenure == 0 && admission_.free_seats(seated()) > 0 &&
                         workers_->has_better_worker(worker, pass != SeatPass{});
   if (!verdict.must_redial) verdict.refusal = admission_.judge(now, hello, pass, seated());
+  const Occupant occupant{hello.viewer, holder_of(hello, pass)};
   if (verdict.grants_seat()) {
-    holders_[holder_of(hello, pass)] = worker;
+    viewers_.add(occupant.viewer, worker);
+    holders_.add(occupant.holder, worker);
     workers_->count_seats(worker, 1);
   }
-  return {.holder = holder_of(hello, pass), .verdict = std::move(verdict)};
+  return {.occupant = occupant, .verdict = std::move(verdict)};
 }
 
-void Sections::take_back(WorkerIndex worker, ViewerId holder) {
+void Sections::take_back(WorkerIndex worker, Occupant occupant) {
   if (workers_ == nullptr) return;
-  if (const auto found = holders_.find(holder); found != holders_.end() && found->second == worker)
-    holders_.erase(found);
+  viewers_.remove(occupant.viewer, worker);
+  holders_.remove(occupant.holder, worker);
   workers_->count_seats(worker, -1);
 }
 

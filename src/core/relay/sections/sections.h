@@ -2,6 +2,7 @@
 
 #include "core/relay/section.h"
 #include "core/relay/sections/section_link.h"
+#include "core/relay/sections/whereabouts.h"
 
 namespace holdfast::inline core {
 
@@ -48,7 +49,7 @@ class Sections final : private AdmissionDesk {
  private:
   std::optional<SeatVerdict> judge(Instant now, ConnectionId connection, const wire::Hello& hello,
                                    SeatPass pass) override;
-  void give_back(ViewerId holder) override { take_back(0, holder); }
+  void give_back(Occupant occupant) override { take_back(0, occupant); }
   void tell(Note note) override { note(admission_); }
   [[nodiscard]] bool is_closed() const override { return admission_.is_closed(); }
   [[nodiscard]] double stream_cap_mbps() const override { return admission_.stream_cap_mbps(); }
@@ -57,7 +58,7 @@ class Sections final : private AdmissionDesk {
   [[nodiscard]] std::size_t to_move() const override { return to_move_of(own_.seats().size()); }
 
   SeatAnswer answer(Instant now, WorkerIndex worker, const wire::Hello& hello, SeatPass pass);
-  void take_back(WorkerIndex worker, ViewerId holder);
+  void take_back(WorkerIndex worker, Occupant occupant);
   void write_to(SectionLink& link, Upheaval upheaval, bool wants_answer = false);
   [[nodiscard]] std::size_t waiting() const;
   [[nodiscard]] Hearing hearing_beside(const SectionLink* section) const;
@@ -72,7 +73,8 @@ class Sections final : private AdmissionDesk {
   WorkerPort* workers_;
   Section own_;
   std::vector<SectionLink> links_;
-  boost::unordered_flat_map<ViewerId, WorkerIndex> holders_;  // of the seats
+  Whereabouts viewers_;
+  Whereabouts holders_;
   std::vector<std::pair<WorkerIndex, std::uint32_t>> cited_;  // the views in the last review
   std::shared_ptr<const FleetMap> published_map_;
   Instant lease_end_ = kNever;
