@@ -298,10 +298,9 @@ Tally Children::tally(Instant now, SourceTime source_now, wire::Holdings own, Du
     const bool is_stale = holdings.staleness > lag_limit + kReportInterval;
     // The child's own report, or one that it has merged.
     const bool is_overdue = holdings.staleness > 2 * kReportInterval + child->path().least_round_trip();
-    // While its session lasts, the root declares nothing rather than leave out members that may be well.
-    if ((is_stale || (trails && is_overdue)) && self_ == kRoot && !holdings.abstains &&
-        holdings.slowest != FrameId{} && child->report()->epoch == cache_.epoch() &&
-        common_age < kOldestHeldCommon &&
+    // While its session lasts, nothing is declared without it: its members would count again with no key.
+    if ((is_stale || (trails && is_overdue)) && !holdings.abstains && holdings.slowest != FrameId{} &&
+        child->report()->epoch == cache_.epoch() && common_age < kOldestHeldCommon &&
         cache_.trail(holdings.slowest, source_now) < lag_limit + kLongestHold) {
       tally.holdings = merge(std::move(tally.holdings), {.abstains = false});
     }

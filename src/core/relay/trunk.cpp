@@ -101,7 +101,8 @@ void Trunk::review(Instant now) {
 
 void Trunk::send_report(Instant now) {
   Children& children = tree_.children();
-  const Tally tally = children.tally(now, stream_.clock.at(now), sections_.review(now), stream_.lag_limit);
+  const Tally tally = children.tally(now, stream_.clock.at(now), sections_.review(now), stream_.lag_limit,
+                                     stream_.common_age(now));
   wire::Report report{.epoch = stream_.cache.epoch(), .holdings = tally.holdings};
   // It may be read too late to keep the members, so no declaration may rest on it.
   if (stream_.is_carrying_members && (!tally.cited.empty() || sections_.has_members()))
