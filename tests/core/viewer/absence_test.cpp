@@ -46,6 +46,20 @@ TEST_F(AnAbsence, ShowsWhatComesWhileItsUplinkIsJammedAndIsDarkAgainAfter) {
   EXPECT_EQ(absence.time_left(now), kAnswerDue);
 }
 
+TEST_F(AnAbsence, IsNoneWhilePiecesTrickleIn) {
+  for (int piece = 0; piece < 30; ++piece) absence.on_answered(now += 100ms);
+  EXPECT_TRUE(absence.is_only_slow(now));
+  absence.on_answered(now += 1500ms);
+  EXPECT_FALSE(absence.is_only_slow(now));
+}
+
+TEST_F(AnAbsence, IsNoneBehindAQueueThatStandsUnlikeABacklogThatDrains) {
+  for (Duration waited = 5s; waited > 1s; waited -= 200ms) absence.on_notice(now += 50ms, waited);
+  EXPECT_FALSE(absence.is_only_slow(now));
+  for (int notice = 0; notice < 10; ++notice) absence.on_notice(now += 100ms, 1s);
+  EXPECT_TRUE(absence.is_only_slow(now));
+}
+
 TEST_F(AnAbsence, OfAJoinerIsProlongedOnlyByABlockThatItWasToldOf) {
   absence.on_asked(now);
   const Instant due_at = now + kAnswerDue;

@@ -24,6 +24,12 @@ TEST_P(ThinEncoderLink, CarriesEveryFrameAndEveryJoin) {
 
 INSTANTIATE_TEST_SUITE_P(Mbps, ThinEncoderLink, testing::Values(50, 170));
 
+TEST(ALinkThatDipsOrBloats, HasItsPictureBackWithinHalfASecond) {
+  const SimulatedRun run(load_scenario(HOLDFAST_SOURCE_DIR "/scenarios/dips.json"), 201);
+  EXPECT_EQ(run.failures(), "");
+  EXPECT_LE(run.report.all.net_gap_ms.max, 500);
+}
+
 TEST(Reordering, IsNotTakenForCongestion) {
   const SimulatedRun run(small_scenario(R"({"links": {"plain": {"reorder": {"pct": 50, "ms": 30}}}})"));
   EXPECT_EQ(run.failures(), "");

@@ -11,6 +11,10 @@ constexpr Duration kAway = 1800ms;
 constexpr Duration kReturnExtra = 1500ms;
 // A seat hears from its relay several times as often.
 constexpr Duration kUnserved = 250ms;
+// Even a trickle brings pieces more often.
+constexpr Duration kBreak = 1s;
+// What was held up by a sleep or a break comes in a burst, which is shorter or gains ground.
+constexpr Duration kStandingQueue = 400ms;
 
 }  // namespace
 
@@ -24,6 +28,7 @@ void Absence::on_asked(Instant at, bool holds_refusal) {
 }
 
 void Absence::on_displayed(Instant at) {
+  has_been_fed_ = answered_at_ != kNever;
   dark_from_ = at + kAway;
   served_at_ = at;
   due_at_ = at + kAnswerDue + kReturnExtra;
@@ -39,6 +44,7 @@ void Absence::on_served(Instant now) {
 
 // While its uplink is jammed a viewer shows what little comes. The end of that is the end of a block.
 void Absence::on_answered(Instant now) {
+  if (answered_at_ <= now - kBreak) has_been_fed_ = false;
   if (std::exchange(answered_at_, now) < now - kAway && dark_from_ != asked_at_ && dark_from_ <= now)
     due_at_ = std::max(due_at_, now + kAnswerDue);
 }
@@ -46,6 +52,19 @@ void Absence::on_answered(Instant now) {
 void Absence::on_key_piece(Instant now) {
   if (std::exchange(key_piece_at_, now) < now - kUnserved - round_trip_) key_began_at_ = now;
   if (state(now) == State::kDark) due_at_ = std::max(due_at_, now + kUnserved);
+}
+
+void Absence::on_notice(Instant now, Duration waited) {
+  if (waited < kStandingQueue) return;
+  if (std::exchange(late_until_, now) < now - kStandingQueue || waited < first_wait_ - kStandingQueue) {
+    late_from_ = now;
+    first_wait_ = waited;
+  }
+  if (now - late_from_ > kStandingQueue) queued_at_ = now;
+}
+
+bool Absence::is_only_slow(Instant now) const {
+  return (has_been_fed_ && answered_at_ > now - kBreak) || queued_at_ > now - kAway;
 }
 
 void Absence::on_starved(Instant now) {

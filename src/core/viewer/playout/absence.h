@@ -30,9 +30,14 @@ class Absence {
   void on_answered(Instant now);
   // The promise adds the time that a key takes.
   void on_key_piece(Instant now);
+  // It has `waited` so much longer than the quickest.
+  void on_notice(Instant now, Duration waited);
   void set_round_trip(Duration round_trip) { round_trip_ = round_trip; }
 
   [[nodiscard]] State state(Instant now) const;
+  // Its link has slowed to a trickle, or has a long queue. It has not been away, so its picture is not
+  // hidden.
+  [[nodiscard]] bool is_only_slow(Instant now) const;
   // A joiner's allows only for the blocks that it was told of, since any picture is better than none.
   [[nodiscard]] Instant deadline(Instant now) const;
   // What a relay has for a remedy, from when it hears this.
@@ -54,9 +59,14 @@ class Absence {
   Instant key_began_at_ = kLongAgo;
   Instant key_piece_at_ = kLongAgo;
   Instant starved_at_ = kLongAgo;
+  Instant late_from_ = kLongAgo;  // the first and the last of an unbroken run of late notices
+  Instant late_until_ = kLongAgo;
+  Duration first_wait_{};
+  Instant queued_at_ = kLongAgo;
   Duration starved_for_{};
   Duration search_left_{};
   Duration round_trip_{};
+  bool has_been_fed_ = false;  // with no break since its last picture
   bool holds_refusal_ = false;
 };
 

@@ -19,6 +19,7 @@ void Presenter::on_notice(Instant now, const wire::Notice& notice, Carrier carri
   welcomed_at_ = std::min(welcomed_at_, now);
   set_clock(now, notice.epoch, notice.source_now);
   delay_.on_link(now, notice.round_trip, notice.playout, carrier);
+  absence_.on_notice(now, clock_.at(now) - notice.source_now);
   absence_.set_round_trip(delay_.round_trip());
 }
 
@@ -121,6 +122,7 @@ bool Presenter::is_unseen(Instant now) const {
   const Duration oldest = displayed_ == FrameId{}
                               ? wire::kOldestKey + absence_.key_time() + delay_.round_trip() + kFreeze
                               : wire::kAlwaysReplayed * 2 / 3;
+  if (displayed_ != FrameId{} && absence_.is_only_slow(now)) return false;
   return absence_.state(now) == Absence::State::kDark && lateness(now, first()) > oldest + shift_.value();
 }
 
