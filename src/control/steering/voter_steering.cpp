@@ -52,9 +52,11 @@ bool are_former_voters_unasked(const HeardHosts& hosts, const OpenLecture& lectu
 bool is_change_due(const HeardHosts& hosts, const wire::Voters& wanted, const LecturePlan& plan) {
   // Two voters are no better than three of which one is down, and may come back.
   const bool has_enough = wanted.size() >= kFewestRelaysOfALecture;
+  const auto is_lost = [&](RelayId voter) { return heard_of(hosts, host_of(voter)).is_lost(); };
+  // But any are better than those of which too few are left to consent to a key.
+  const bool lacks_majority = 2 * std::ranges::count_if(plan.voters, is_lost) >= std::ssize(plan.voters);
   const auto is_replaced = [&](RelayId voter) {
-    const HeardHost& host = heard_of(hosts, host_of(voter));
-    return host.is_retired || (has_enough && host.is_lost());
+    return heard_of(hosts, host_of(voter)).is_retired || ((has_enough || lacks_majority) && is_lost(voter));
   };
   // One that has not heard of the lecture may never, if control stops.
   const auto is_ready = [&](RelayId voter) {
