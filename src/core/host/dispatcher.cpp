@@ -73,6 +73,11 @@ void Dispatcher::count_seats(WorkerIndex worker, int change) {
   workers_.at(worker).seated += change;
 }
 
+std::size_t Dispatcher::seated(WorkerIndex worker) const {
+  const std::scoped_lock lock(mutex_);
+  return static_cast<std::size_t>(workers_.at(worker).seated);
+}
+
 bool Dispatcher::has_better_worker(WorkerIndex worker, bool for_watcher) const {
   const std::scoped_lock lock(mutex_);
   const Worker& own = workers_.at(worker);

@@ -35,6 +35,7 @@ class Dispatcher {
   void set_carried(LectureId lecture, bool is_carried);
   void set_capacity(WorkerIndex worker, std::uint32_t seats);
   void count_seats(WorkerIndex worker, int change);
+  [[nodiscard]] std::size_t seated(WorkerIndex worker) const;
   [[nodiscard]] bool has_better_worker(WorkerIndex worker, bool for_watcher) const;
   // About once a second.
   void sweep(Instant now);

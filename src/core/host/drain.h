@@ -20,6 +20,8 @@ class Drain {
     ends_at_ = now + timeout;
   }
 
+  void put_off(Instant until) { ends_at_ = std::max(ends_at_, until); }
+
   // At the deadline. It is empty when nobody would lose anything if it stopped.
   void look(Instant now, bool is_empty) {
     empty_since_ = is_empty ? std::min(empty_since_, now) : kNever;

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "core/base/neighbours.h"
+#include "core/base/saturating.h"
 #include "core/fleet/fleet_map.h"
 #include "core/fleet/holdings.h"
 #include "core/fleet/lecture_port.h"
@@ -18,6 +19,7 @@ namespace {
 
 constexpr Duration kSharingPeriod = 250ms;
 constexpr Duration kRetryAfter = 3s;
+constexpr Duration kLastHandover = 5s;
 // A trunk forks its seed by lower numbers.
 constexpr std::uint64_t kFirstSectionFork = 100;
 
@@ -31,7 +33,7 @@ std::vector<Address> encoders_of(const LecturePlan& plan) {
   return encoders;
 }
 
-// Its relays book equal parts of the class.
+// Until they have a map, its relays book equal parts of the class.
 std::uint32_t booked_here(const LecturePlan& plan, std::size_t listed) {
   const auto relays = static_cast<std::uint32_t>(plan.relays.empty() ? listed : plan.relays.size());
   return relays == 0 ? 0 : plan.booked_seats / relays + (plan.booked_seats % relays == 0 ? 0 : 1);
@@ -40,6 +42,11 @@ std::uint32_t booked_here(const LecturePlan& plan, std::size_t listed) {
 // Every lecture reports the same room as free, so that is not added.
 void add_lecture(RelayStatus& sum, const RelayStatus& more) {
   add_totals(sum, more);
+  ThreadLoad mean{.seated = sum.own.members + sum.own.guests, .stream_cap_mbps = sum.stream_cap_mbps};
+  if (mean.seated == 0 && more.own.members + more.own.guests > 0) sum.host_capacity = more.host_capacity;
+  mean.add({.seated = more.own.members + more.own.guests, .stream_cap_mbps = more.stream_cap_mbps});
+  sum.stream_cap_mbps = mean.stream_cap_mbps;
+  sum.census += more.census;
   sum.own.members += more.own.members;
   sum.own.guests += more.own.guests;
   sum.own.lossy += more.own.lossy;
@@ -85,6 +92,14 @@ class Host::Attachment final : private RelayHost, private WorkerPort {
     relay_.open_section(worker);
   }
 
+  // The host goes on running, so a watcher who finds no other seat keeps this one.
+  void look_at_drain(Instant now) {
+    const RelayStatus status = relay_.status(now);
+    const bool has_watchers = status.own.members + status.own.guests > 0;
+    if (has_watchers) drain.put_off(now + kLastHandover);
+    drain.look(now, status.drained && !has_watchers);
+  }
+
   [[nodiscard]] Relay& relay() { return relay_; }
 
   const LectureId id;
@@ -120,6 +135,14 @@ class Host::Attachment final : private RelayHost, private WorkerPort {
   }
   [[nodiscard]] bool has_better_worker(WorkerIndex worker, bool for_watcher) const override {
     return host_.config_.dispatcher->has_better_worker(worker, for_watcher);
+  }
+  [[nodiscard]] std::size_t crowded(WorkerIndex worker, std::size_t own_seated) const override {
+    const CpuBudget budget = host_.budgets_.at(worker).value_or(CpuBudget{});
+    const std::size_t all = host_.config_.dispatcher->seated(worker);
+    // The last watcher whom the dispatcher lets in is no excess.
+    const bool is_thinning = budget.deepest_level < kDeepestLevel;
+    if (!is_overfull(minus_or_zero(all, is_thinning ? 0 : 1), budget.seats, is_thinning)) return 0;
+    return part_of(all - budget.seats, own_seated, all);
   }
 
   Host& host_;
@@ -183,12 +206,15 @@ void Host::apply_plan(Instant now, Lecture& lecture) {
   if (!lecture.attachment && is_planned_here(plan) && !drain_.has_begun()) attach(now, lecture);
   if (!lecture.attachment) return;
   Relay& relay = wake(*lecture.attachment);
-  relay.set_booked_seats(booked_here(plan, config_.relay.listed.size()));
+  relay.set_booked_seats(booked_here(plan, config_.relay.listed.size()), plan.booked_seats);
   relay.set_voters(plan.round());
   relay.set_listed_relays(neighbours_in(plan));
   if (!is_planned_here(plan) && !lecture.attachment->drain.has_begun()) {
     lecture.attachment->drain.begin(now, config_.drain_timeout);
     relay.drain(now, config_.drain_timeout);
+  } else if (is_planned_here(plan) && lecture.attachment->drain.has_begun() && !drain_.has_begun()) {
+    lecture.attachment->drain = {};
+    relay.call_off_drain(now);
   }
 }
 
@@ -242,7 +268,7 @@ void Host::attach(Instant now, Lecture& lecture) {
 void Host::detach(Instant now, Lecture& lecture) {
   const std::unique_ptr<Attachment> attachment = std::move(lecture.attachment);
   const LectureId id = attachment->id;
-  for (const Visit& visit : attachment->relay().open_visits(now)) driver_.visit_ended(visit);
+  attachment->relay().end_visits(now);
   add_totals(detached_, attachment->relay().status(now));
   driver_.on_detached(id);
   turns_.erase(attachment->turn);
@@ -385,7 +411,7 @@ void Host::run(Instant now, LectureId id) {
   Lecture& lecture = lectures_.at(id);
   Attachment& attachment = *lecture.attachment;
   attachment.is_woken = false;
-  if (now >= attachment.drain.deadline()) attachment.drain.look(now, attachment.relay().status(now).drained);
+  if (now >= attachment.drain.deadline()) attachment.look_at_drain(now);
   if (now < lecture.ends_at && !attachment.drain.is_over()) {
     const Instant due =
         std::min({attachment.relay().poll(now), lecture.ends_at, attachment.drain.deadline()});
@@ -425,8 +451,9 @@ void Host::set_cpu_budget(CpuBudget budget, WorkerIndex worker) {
   cpu_budget_ = budget;
   for (WorkerIndex each = 1; each < budgets_.size(); ++each) {
     // One that has never been woken has measured nothing.
-    const CpuBudget other = budgets_[each].value_or(budget);
-    config_.dispatcher->set_capacity(each, other.seats);
+    const CpuBudget measured = budgets_[each].value_or(budget);
+    config_.dispatcher->set_capacity(each, measured.seats);
+    const CpuBudget other = measured.at_cap(budget.stream_cap_mbps);
     add(cpu_budget_.seats, other.seats);
     add(cpu_budget_.seats_for_now, other.seats_for_now);
     cpu_budget_.deepest_level = std::max(cpu_budget_.deepest_level, other.deepest_level);
@@ -471,6 +498,7 @@ RelayStatus Host::status(Instant now) const {
   RelayStatus sum = each.front();
   for (const RelayStatus& other : std::span(each).subspan(1)) add_lecture(sum, other);
   add_totals(sum, detached_);
+  sum.capacity = sum.host_capacity;
   sum.draining = drain_.has_begun();
   sum.drained = sum.drained && sum.draining;
   return sum;

@@ -68,7 +68,8 @@ class Host {
   void begin_drain(Instant now);
   [[nodiscard]] const Drain& drain() const { return drain_; }
 
-  // Its counts are sums over all lectures, and the rest is of the first that has its encoder.
+  // Its counts and its capacity are the whole host's, and its cap that of the mean seat. The rest is of the
+  // first that has its encoder.
   [[nodiscard]] RelayStatus status(Instant now) const;
   [[nodiscard]] std::vector<LectureId> carried() const;
   // A few other relays that carry it, those of this site first.

@@ -86,10 +86,7 @@ void Worker::open(Lecture& lecture, RelayConfig config) {
 
 void Worker::close(Instant now, Lecture& lecture, const wire::Refusal& refusal) {
   const LectureId id = lecture.id;
-  if (lecture.section) {
-    for (const Seat* seat : lecture.section->seats())
-      driver_.visit_ended(seat->visit(now, VisitEnd::kStopped));
-  }
+  if (lecture.section) lecture.section->end_visits(now);
   std::vector<ConnectionId> left;
   for (const auto& [connection, known] : connections_) {
     if (known.lecture == &lecture) left.push_back(connection);

@@ -6,6 +6,16 @@
 
 namespace holdfast::inline core {
 
+CpuBudget CpuBudget::at_cap(double mbps) const {
+  if (stream_cap_mbps == 0 || mbps == 0) return *this;
+  const double ratio = seat_cost(stream_cap_mbps, has_sound) / seat_cost(mbps, has_sound);
+  CpuBudget other = *this;
+  other.stream_cap_mbps = mbps;
+  for (std::uint32_t* count : {&other.seats, &other.seats_for_now})
+    *count = static_cast<std::uint32_t>(std::min<double>(*count * ratio, UINT32_MAX));
+  return other;
+}
+
 Relay::Relay(Instant now, const RelayConfig& config, RelayHost& host, Recorder& recorder, WorkerPort* workers)
     : trunk_(std::make_unique<Trunk>(now, config, host, recorder, workers)) {}
 
@@ -44,8 +54,9 @@ void Relay::set_cpu_budget(CpuBudget budget, std::uint8_t own_deepest_level) {
   trunk_->admission().set_cpu_budget(budget);
 }
 
-void Relay::set_booked_seats(std::uint32_t seats) {
-  trunk_->config().booked_seats = seats;
+void Relay::set_booked_seats(std::uint32_t here, std::uint32_t in_fleet) {
+  trunk_->config().booked_seats = here;
+  trunk_->config().booked_in_fleet = in_fleet;
 }
 
 void Relay::set_link_part(Instant now, double part) {
@@ -101,6 +112,10 @@ void Relay::drain(Instant now, Duration timeout) {
   trunk_->drain(now, timeout);
 }
 
+void Relay::call_off_drain(Instant now) {
+  trunk_->call_off_drain(now);
+}
+
 RelayStatus Relay::status(Instant now) const {
   return trunk_->status(now);
 }
@@ -118,6 +133,10 @@ std::vector<Visit> Relay::open_visits(Instant now) const {
   for (const Seat* seat : trunk_->sections().own().seats())
     visits.push_back(seat->visit(now, VisitEnd::kStopped));
   return visits;
+}
+
+void Relay::end_visits(Instant now) const {
+  trunk_->sections().own().end_visits(now);
 }
 
 std::pair<Epoch, SourceTime> Relay::source_time(Instant now) const {

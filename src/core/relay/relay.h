@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cmath>
 #include <functional>
 #include <memory>
 #include <optional>
@@ -53,6 +54,7 @@ struct RelayConfig {
   std::shared_ptr<LinkGauge> link_gauge;
   std::shared_ptr<TokenBucket> link;  // from LinkShare::whole_link()
   std::uint32_t booked_seats = 0;     // no other lecture's newcomer takes them
+  std::uint32_t booked_in_fleet = 0;  // of which those are this relay's even part
   std::uint32_t planned_kbps = 0;     // the stream's cap, if a plan gives it
   std::uint32_t most_seats = UINT32_MAX;
 };
@@ -62,18 +64,26 @@ struct CpuBudget {
   std::uint8_t deepest_level = kDeepestLevel;  // of the frames that there is time to send now
   double busy = 0;  // the share of its time that the relay's thread works or waits for a core
   std::uint32_t seats_for_now = UINT32_MAX;  // newcomers beyond these wait for the next measurement
+  // Of the stream that those seats are counted for. With no cap, they hold for any.
+  double stream_cap_mbps = 0;
+  bool has_sound = false;
+
+  // The same CPU, counted in the seats of another stream.
+  [[nodiscard]] CpuBudget at_cap(double mbps) const;
 };
 
 // What one thread's budget is measured against.
 struct ThreadLoad {
   std::uint32_t seated = 0;
   std::uint64_t sent_bytes = 0;  // to viewers, so far
-  double stream_cap_mbps = 0;
+  double stream_cap_mbps = 0;    // of the mean seat
   bool has_sound = false;
 
   void add(const ThreadLoad& lecture) {
     seated += lecture.seated;
-    stream_cap_mbps = std::max(stream_cap_mbps, lecture.stream_cap_mbps);
+    stream_cap_mbps =
+        seated == 0 ? std::max(stream_cap_mbps, lecture.stream_cap_mbps)
+                    : std::lerp(stream_cap_mbps, lecture.stream_cap_mbps, 1.0 * lecture.seated / seated);
     has_sound = has_sound || lecture.has_sound;
   }
 };
@@ -90,7 +100,8 @@ struct RelayStatus {
   Address parent_address;
   SourceState source{};
   Duration common_age{};
-  Capacity capacity;
+  Capacity capacity;                     // what the host's other lectures leave
+  Capacity host_capacity;                // for the viewers of all its lectures, mixed as they are
   std::uint32_t held_seats = 0;          // of its free ones, those that no newcomer may take
   std::optional<double> slow_link_mbps;  // what its link carries, if that is less than it was told
   bool may_be_viewers_link = false;      // that figure may be of a link that all its viewers share
@@ -136,7 +147,7 @@ class Relay {
   // this one may have time for fewer frames than the budget says.
   void set_cpu_budget(CpuBudget budget, std::uint8_t own_deepest_level = kDeepestLevel);
   // From a newer plan.
-  void set_booked_seats(std::uint32_t seats);
+  void set_booked_seats(std::uint32_t here, std::uint32_t in_fleet);
   void set_voters(const wire::VoterRound& planned);
   // What it is sure of, from 0 to 1, while other lectures want the link too. The parts follow link_need().
   void set_link_part(Instant now, double part);
@@ -161,6 +172,7 @@ class Relay {
   // Hands child relays over, and asks the root for a permit. Once it has one, or `timeout` is near, it admits
   // nobody more and hands its viewers over. status() says when that is done.
   void drain(Instant now, Duration timeout = {});
+  void call_off_drain(Instant now);
 
   [[nodiscard]] RelayStatus status(Instant now) const;
 
@@ -169,6 +181,8 @@ class Relay {
   [[nodiscard]] std::vector<ConnectionId> seats() const;
   // The visits on this thread that would end if it stopped now.
   [[nodiscard]] std::vector<Visit> open_visits(Instant now) const;
+  // Ends those, just before it goes from a host that stays.
+  void end_visits(Instant now) const;
   [[nodiscard]] std::pair<Epoch, SourceTime> source_time(Instant now) const;
   // Outside any session. The relay then sends that much less of its own, so the caller must keep to a few a
   // second.

@@ -312,6 +312,11 @@ void Seat::send(ByteView head, ByteView body) {
   context_.host.send_to_viewer(connection_, head, body);
 }
 
+void Seat::end_visit(Instant now, VisitEnd end) const {
+  context_.recorder.record({.kind = EventKind::kReleased, .viewer = viewer(), .count = raw(end)});
+  context_.host.visit_ended(visit(now, end));
+}
+
 Visit Seat::visit(Instant now, VisitEnd end) const {
   return {.viewer = pass_.holder,
           .connection = connection_,

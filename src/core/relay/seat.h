@@ -84,6 +84,8 @@ class Seat final : private PieceSink {
   // The viewer takes its frames from another relay as soon as one seats it.
   void ask_to_leave(bool leave) { is_asked_to_leave_ = leave; }
   [[nodiscard]] Visit visit(Instant now, VisitEnd end) const;
+  // Tells the records and the host.
+  void end_visit(Instant now, VisitEnd end) const;
 
  private:
   [[nodiscard]] bool is_link_full() const;

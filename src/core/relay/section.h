@@ -31,6 +31,10 @@ class Section {
   void replan(Instant now) { viewers_.attendance().replan(now); }
   void on_sound(Instant now);
   void on_upheaval(Instant now, Upheaval upheaval);
+  // Just before it goes.
+  void end_visits(Instant now) const {
+    for (const Seat* seat : seats()) seat->end_visit(now, VisitEnd::kStopped);
+  }
 
   // To the trunk. This one demotes and promotes, and returns what the new view holds.
   wire::Holdings review(Instant now, Hearing others);

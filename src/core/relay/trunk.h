@@ -17,6 +17,7 @@ class Trunk final : private TreeNode::Listener {
   void on_server_message(Instant now, const Address& from, ByteView message);
   void on_section_message(Instant now, WorkerIndex worker, ToTrunk message);
   void drain(Instant now, Duration timeout);
+  void call_off_drain(Instant now) { box_office_.call_off_drain(now); }
   Instant poll(Instant now);
   void set_own_deepest_level(std::uint8_t level) { own_deepest_level_ = level; }
 

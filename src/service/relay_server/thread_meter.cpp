@@ -28,13 +28,16 @@ void ThreadMeter::measure(WorkerPorts& ports, const ThreadLoad& own, const HostS
                          .sent_bytes = own.sent_bytes,
                          .handshakes = quic.handshakes + unusual_answers_ / kAnswersOfAHandshake,
                          .viewers = own.seated,
-                         .stream_cap_mbps = std::max(own.stream_cap_mbps, host.stream_cap_mbps),
+                         .stream_cap_mbps = own.seated > 0 ? own.stream_cap_mbps : host.stream_cap_mbps,
                          .has_sound = own.has_sound,
                          .connections = quic.sessions};
-  // The relay's seats and its link are this thread's in proportion to its viewers.
+  // The relay's seats and its link are this thread's in proportion to its viewers, and to their caps.
   const double part = std::min((own.seated + 1.0) / (host.seated + 1.0), 1.0);
+  const double dearness = std::min(sample.stream_cap_mbps, host.stream_cap_mbps) > 0
+                              ? sample.stream_cap_mbps / host.stream_cap_mbps
+                              : 1;
   governor_.add(sample, std::min(static_cast<std::uint32_t>(host.seats * part), governor_.gauge().seats()),
-                part);
+                std::min(part * dearness, 1.0));
   figures_ = {governor_.gauge().busy(), governor_.wire_mbps(), quic.handshakes, quic.shed_handshakes,
               ports.endpoint().udp_counters().unsent_packets};
   log_event(LogLevel::kDebug, "cpu",

@@ -5,6 +5,7 @@
 #include <set>
 
 #include "core/fleet/lecture_port.h"
+#include "core/relay/admission/passes.h"
 #include "core/relay/link_share.h"
 #include "core/wire/lecture_id.h"
 
@@ -153,6 +154,33 @@ TEST_F(HostTest, LeavesAndRejoinsALectureByItsNewestPlan) {
   again.revision = 2;
   host.follow(now, again);
   EXPECT_THAT(host.carried(), ElementsAre(with.id));
+}
+
+TEST_F(HostTest, KeepsAWatcherWhoHasNowhereToGoThoughItsPlanNoLongerNamesIt) {
+  LecturePlan with = plan_of("algebra", {1, 2, 3});
+  host.follow(now, with);
+  run(1s);
+  host.on_viewer_opened(now, with.id, kAnn, Carrier::kWebTransport);
+  const RelayConfig issuer{.stream = with.stream, .lecture = with.id};
+  wire::Hello hello{.stream = with.stream, .viewer = ViewerId{1}, .pass = Passes(issuer).issue(ViewerId{1})};
+  const auto watch = [&](Duration span) {
+    for (const Instant end = now + span; now < end; run(100ms)) {
+      ++hello.report.number;
+      host.on_viewer_message(now, kAnn, wire::write(hello).view());
+    }
+  };
+  watch(1s);
+  LecturePlan without = plan_of("algebra", {2, 3, 4});
+  without.revision = 1;
+  host.follow(now, without);
+  watch(1min);
+  ASSERT_EQ(host.load().seated, 1U);
+  EXPECT_EQ(host.status(now).own.free_seats, 0U);
+
+  with.revision = 2;
+  host.follow(now, with);
+  watch(1s);
+  EXPECT_GT(host.status(now).own.free_seats, 0U);
 }
 
 TEST_F(HostTest, ADrainingHostTakesNoNewLecture) {

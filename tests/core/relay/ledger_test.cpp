@@ -75,6 +75,61 @@ TEST_F(SharedHost, KeepsBookedSeatsForAClassThatComesLate) {
   EXPECT_EQ(seated(maths), 3U);
 }
 
+TEST_F(SharedHost, KeepsTheSeatsThatAFailedRelaysWatchersTookFromABookingElsewhere) {
+  for (int count = 0; count < 3; ++count) {
+    const auto ledger = std::make_shared<Ledger>();
+    physics.add_relay(0, {.max_viewers = 8, .ledger = ledger, .booked_seats = 1, .booked_in_fleet = 3});
+    maths.add_relay(0, {.max_viewers = 8, .ledger = ledger, .booked_seats = 4, .booked_in_fleet = 12});
+  }
+  run(3s);
+  send_in(physics, 20);
+  run(8s);
+  physics.tamper = maths.tamper = [](Packet& packet) { return packet.from != 3 && packet.to != 3; };
+  run(8s);
+  physics.tamper = maths.tamper = [](Packet& /*packet*/) { return true; };
+  run(25s);
+  send_in(maths, 12);
+  run(8s);
+  EXPECT_EQ(maths.encoder().status(maths.now()).fleet.members, 12U);
+}
+
+TEST_F(SharedHost, KeepsNoSeatForAClassThatHasAllComeToAnotherRelay) {
+  for (int count = 0; count < 2; ++count) {
+    const auto ledger = std::make_shared<Ledger>();
+    physics.add_relay(0, {.max_viewers = 6, .ledger = ledger});
+    maths.add_relay(0, {.max_viewers = 6, .ledger = ledger, .booked_seats = 3, .booked_in_fleet = 6});
+  }
+  run(3s);
+  send_in(maths, 6);
+  run(3s);
+  send_in(physics, 6);
+  run(3s);
+  EXPECT_EQ(physics.encoder().status(physics.now()).fleet.members, 6U);
+}
+
+TEST_F(SharedHost, MovesItsExcessOnceAndNotOnceForEachLecture) {
+  start({.max_viewers = 100});
+  for (MiniFleet* lecture : {&physics, &maths}) {
+    lecture->add_relay();
+    send_in(*lecture, 10);
+  }
+  run(8s);
+  for (MiniFleet* lecture : {&physics, &maths}) lecture->relay(1).set_cpu_budget({.seats = 12});
+  run(6s);
+  EXPECT_GE(seated(physics) + seated(maths), 10U);
+  EXPECT_LE(seated(physics) + seated(maths), 12U);
+}
+
+TEST_F(SharedHost, LetsOneRushInByStepsThoughItIsOfTwoLectures) {
+  start({.max_viewers = 100});
+  for (MiniFleet* lecture : {&physics, &maths}) {
+    lecture->relay(1).set_cpu_budget({.seats = 20, .seats_for_now = 10});
+    send_in(*lecture, 10);
+  }
+  run(1s);
+  EXPECT_EQ(seated(physics) + seated(maths), 10U);
+}
+
 TEST_F(SharedHost, KeepsALectureUnderItsCeiling) {
   start({.max_viewers = 5, .most_seats = 2});
   send_in(physics, 4);

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <utility>
+
 namespace holdfast {
 namespace {
 
@@ -94,6 +96,38 @@ TEST_F(ALinkGauge, BelievesItsFigureFourTimesAsLongAfterEachTryThatFails) {
   sample = {.arrived_bytes = 600'000};
   hear(10);
   EXPECT_EQ(gauge.figure(), LinkGauge::Figure{});
+}
+
+TEST_F(ALinkGauge, LetsNewcomersTryALinkThatServesEveryoneAgain) {
+  hear(4);
+  EXPECT_FALSE(gauge.try_one_more(now, 4));
+  const LinkGauge::Sample jam = std::exchange(
+      sample, {.viewer_queues = {1ms, 1ms, 1ms, 1ms}, .arrived_bytes = 300'000, .whole_viewers = 1});
+  hear(30);
+  ASSERT_TRUE(gauge.was_full_lately(now));
+  EXPECT_TRUE(gauge.try_one_more(now, 4));
+  EXPECT_FALSE(gauge.try_one_more(now, 8));
+  hear(30);
+  EXPECT_TRUE(gauge.try_one_more(now, 8));
+  sample = jam;
+  hear(1);
+  EXPECT_FALSE(gauge.try_one_more(now, 9));
+}
+
+TEST_F(ALinkGauge, PutsAGuessToTheTestEverMoreSeldomAndDropsItForOneWholeNewcomer) {
+  sample.upward_queue = {};
+  sample.short_viewers = 4;
+  hear(40);
+  std::size_t viewers = 4;
+  for (int second = 0; second < 600; ++second) {
+    while (gauge.try_one_more(now, viewers)) ++viewers;
+    hear(10);
+  }
+  EXPECT_EQ(viewers, 16 + 6 * 4);
+  sample.viewer_queues.push_back(1ms);
+  sample.whole_viewers = 1;
+  hear(10);
+  EXPECT_FALSE(gauge.mbps(now));
 }
 
 TEST_F(ALinkGauge, SumsWhatAllTheLecturesOfAHostHear) {

@@ -224,6 +224,7 @@ std::size_t MiniFleet::add_relay(std::size_t parent, const RelayConfig& limits, 
                                                      .unix_time = [this] { return wall_clock_ahead; },
                                                      .ledger = limits.ledger,
                                                      .booked_seats = limits.booked_seats,
+                                                     .booked_in_fleet = limits.booked_in_fleet,
                                                      .most_seats = limits.most_seats}));
   return number;
 }

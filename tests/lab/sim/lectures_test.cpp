@@ -80,6 +80,11 @@ TEST(Lectures, AViewerIsSentOnFromAHomeThatDoesNotCarryIts) {
   EXPECT_FALSE(run.events(EventKind::kRedirected).empty());
 }
 
+TEST(Lectures, TheSeatsOfOneThatEndsAreRecordedAsFree) {
+  EXPECT_EQ(calm_run().events(EventKind::kAdmitted).size() - calm_run().events(EventKind::kReleased).size(),
+            14U);
+}
+
 TEST(Lectures, ThreadsDoNotChangeTheResult) {
   const SimulatedRun threaded(timetable(), 1, {.threads = 3});
   EXPECT_EQ(threaded.report.events, calm_run().report.events);

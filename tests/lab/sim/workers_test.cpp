@@ -61,7 +61,7 @@ TEST(Workers, SeatNobodyTwiceWhoseWebSocketOpenedWhileTheRelayStartedUp) {
     {"at_s": 7, "kind": "kill", "who": {"relay_ids": [0]}, "for_s": 0.8},
     {"at_s": 13, "kind": "kill", "who": {"relay_ids": [0]}, "for_s": 1.4}])"),
                          1, {.relay_start_up = 500ms});
-  EXPECT_EQ(run.report.violations(Rule::kUnconfirmed), 0U);
+  EXPECT_EQ(run.report.violations(Rule::kUnconfirmedReference), 0U);
   for (const StoredLog& log : run.records.logs) {
     std::set<ViewerId> seated;
     EventReader reader(log);
@@ -85,6 +85,18 @@ TEST(Workers, SeatWhatEachCanCarry) {
   std::array<int, 3> members{};
   for (const auto& [at, event] : run.events(EventKind::kPromoted)) ++members.at(event.count);
   EXPECT_THAT(members, ElementsAre(7, 7, 7));
+}
+
+TEST(Workers, OneThatLosesItsCpuMovesItsExcessThoughTheOthersSleep) {
+  Scenario scenario = threaded(3);
+  scenario.cohorts.front().relays = {0, 0};
+  std::uint32_t seated = 0;
+  const auto gauge = [&](RelayId relay, TrueTime at, const RelayStatus& status) {
+    if (relay == RelayId{0}) seated = status.own.members + status.own.guests;
+    return CpuBudget{.seats = relay == RelayId{0} && at > 10s ? 54U : 300U};
+  };
+  SimulatedRun(scenario, 1, {.gauge_cpu = gauge}).expect_all_checks();
+  EXPECT_THAT(seated, testing::AllOf(testing::Ge(18U), testing::Le(20U)));
 }
 
 TEST(Workers, OneThatIsBrieflyLateKeepsItsMembers) {

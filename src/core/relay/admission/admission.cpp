@@ -12,15 +12,17 @@ namespace {
 constexpr Duration kRetryAfter = 3s;
 // Of the last review's refusals, in the running figure.
 constexpr double kNewsWeight = 0.1;
-// Capacity leaves more slack than this, so a figure that wavers moves nobody.
-constexpr double kToleratedExcess = 1.1;
-// Nor does a figure for the CPU that dips for less than this.
+// A figure for the CPU that dips for less than this moves nobody.
 constexpr Duration kToleratedDip = 1s;
 constexpr double kTooBusyToLend = 0.95;
 constexpr Duration kJam = 60ms;
 constexpr std::ptrdiff_t kWitnessesOfAJam = 3;
 constexpr Duration kJamMemory = 5s;
 constexpr double kBytesPerMbit = 1e6 / 8;
+
+Signposts::Seats seats_open_to(bool is_watcher) {
+  return is_watcher ? &wire::MapRow::free_seats : &wire::MapRow::open_seats;
+}
 
 }  // namespace
 
@@ -44,9 +46,10 @@ std::optional<wire::Refusal> Admission::judge(Instant now, const wire::Hello& he
   if (is_owed_to_others && hello.borrows) return wire::Refusal{RefusalReason::kUnavailable};
   const bool is_owed = is_watcher && !hello.by_choice && !is_owed_to_others;
   const std::uint32_t closed = is_watcher ? reservations_.closed_to(pass.holder) : 0;
-  if (free_seats(seated) <= closed + (is_owed ? 0 : held_seats(seated)))
+  if (free_seats(seated) <= closed + (is_owed ? 0 : held_seats(seated)) &&
+      !may_try_link(now, hello, is_watcher, seated))
     return hello.by_choice ? wire::Refusal{RefusalReason::kUnavailable} : turn_away(now, hello, is_watcher);
-  if (!is_watcher && (must_newcomers_wait(now) || seated >= cpu_.seats_for_now))
+  if (!is_watcher && (must_newcomers_wait(now) || is_rush_ahead_of_gauge(seated)))
     return wire::Refusal{RefusalReason::kUnavailable, kRetryAfter};
   open_seats_ = minus_or_zero(open_seats_, 1);
   if (has_seat_elsewhere(hello) && is_watcher) {
@@ -54,14 +57,38 @@ std::optional<wire::Refusal> Admission::judge(Instant now, const wire::Hello& he
   } else {
     reservations_.on_admitted(now, pass.holder, is_watcher);
   }
+  booked_.on_admitted(now);
   post(seated + 1);
   return std::nullopt;
+}
+
+// Only the figure for its link stands in the way, and the student has nowhere else to go.
+bool Admission::may_try_link(Instant now, const wire::Hello& hello, bool is_watcher, std::size_t seated) {
+  if (!slow_link_mbps() || free_seats(seated) > 0 || hello.by_choice || has_seat_elsewhere(hello) ||
+      deepest_level() < kDeepestLevel || seats_elsewhere(seats_open_to(is_watcher)) > 0)
+    return false;
+  const auto as_told = [&](Ledger::Rank rank) {
+    return capacity_on(config_.egress_mbps, children_, rank).seats;
+  };
+  const bool has_room =
+      is_watcher ? seated < as_told(Ledger::Rank::kOwed)
+                 : stream_.stream_status.fleet.seatless == 0 &&
+                       seated + reservations_.named() <
+                           std::min(as_told(Ledger::Rank::kOwed),
+                                    std::max(as_told(Ledger::Rank::kBooked), booked_.assured(now, seated)));
+  return has_room && link_->try_one_more(now, seated_on_host(seated));
+}
+
+bool Admission::is_rush_ahead_of_gauge(std::size_t seated) const {
+  const double others =
+      static_cast<double>(account_.others(Ledger::Rank::kTaken).cpu) / Ledger::Claim::kWholeCpu;
+  return static_cast<double>(seated) + others * cpu().seats >= cpu().seats_for_now;
 }
 
 // With no offers it says that the whole fleet is full, which only a fresh map can show.
 wire::Refusal Admission::turn_away(Instant now, const wire::Hello& hello, bool is_watcher) {
   const wire::StreamStatus& stream_status = stream_.stream_status;
-  const Signposts::Seats seats = is_watcher ? &wire::MapRow::free_seats : &wire::MapRow::open_seats;
+  const Signposts::Seats seats = seats_open_to(is_watcher);
   wire::Refusal refusal{.reason = capacity().limit, .retry_after = kRetryAfter, .audience = audience()};
   const double seekers = is_watcher ? stream_status.fleet.seatless : seekers_;
   if (hello.was_refused && seats_elsewhere(seats) > 0 && map_.is_fresh(now) &&
@@ -104,8 +131,10 @@ void Admission::measure_link(Instant now, const LinkGauge::Sample& sample) {
   link_->add(now, sample, cpu_.busy, this);
 }
 
-void Admission::review(Instant now, std::size_t seated, std::size_t lossy, std::size_t children) {
+void Admission::review(Instant now, std::size_t seated, std::size_t lossy, std::size_t children,
+                       std::size_t crowded) {
   lossy_ = lossy;
+  crowded_ = static_cast<std::uint32_t>(crowded);
   children_ = children;
   if (seated > 0) reservations_.on_viewer_heard(now);
   if (seated == 0 || stream_.is_starved(now) || stream_.stream_status.source != SourceState::kLive)
@@ -118,7 +147,9 @@ void Admission::review(Instant now, std::size_t seated, std::size_t lossy, std::
       4 * seekers_ + 10);
   seekers_ = std::lerp(seekers_, news, kNewsWeight);
   reviewed_at_ = now;
-  if (excess(seated) == 0) fitted_at_ = now;
+  if (excess(seated) == 0 && crowded_ == 0) fitted_at_ = now;
+  if (!stream_.is_cut_off(now))
+    booked_.review(now, map_.rows(), stream_.stream_status.fleet, seated, free_seats(seated));
   if (!reservations_.is_blind()) open_seats_ = free_seats(seated) - held_seats(seated);
   const auto whole_host = account_.lock();
   post(seated);
@@ -128,17 +159,37 @@ void Admission::review(Instant now, std::size_t seated, std::size_t lossy, std::
 // booking.
 std::uint32_t Admission::booked_by_others(std::size_t seated) const {
   const std::uint32_t unbooked = capacity_with(children_, Ledger::Rank::kBooked).seats;
-  return minus_or_zero(free_seats(seated), minus_or_zero(std::max(unbooked, config_.booked_seats), seated));
+  return minus_or_zero(free_seats(seated),
+                       minus_or_zero(std::max(unbooked, booked_.assured(reviewed_at_, seated)), seated));
+}
+
+Ledger::Claim Admission::seat_claim() const {
+  return {.seats = 1,
+          .bytes_per_s = std::llround(stream_cap_mbps() * kSeatToCap * kBytesPerMbit),
+          .cpu = Ledger::Claim::kWholeCpu / std::max(cpu().seats, 1U)};
+}
+
+void Admission::post_leaving(std::size_t seated, bool awaits_turn, bool gives_way) {
+  const auto seats = static_cast<std::int64_t>(seated);
+  account_.post_leaving({{seats, seats * seat_claim().bytes_per_s}, awaits_turn ? 1 : 0, gives_way ? 1 : 0});
+}
+
+// It cannot know whether seats or bytes run out first at the others.
+std::uint32_t Admission::seats_for_all_leaving() const {
+  const Ledger::Claim all = all_leaving().seated;
+  return static_cast<std::uint32_t>(std::max(all.seats, all.bytes_per_s / seat_claim().bytes_per_s));
+}
+
+std::size_t Admission::seated_on_host(std::size_t seated) const {
+  return seated + account_.others(Ledger::Rank::kTaken).seats;
 }
 
 void Admission::post(std::size_t seated) {
-  account_.post({.seat = {.seats = 1,
-                          .bytes_per_s = std::llround(stream_cap_mbps() * kSeatToCap * kBytesPerMbit),
-                          .cpu = Ledger::Claim::kWholeCpu / std::max(cpu_.seats, 1U)},
+  account_.post({.seat = seat_claim(),
                  .trunks = static_cast<std::uint32_t>(children_),
                  .seated = static_cast<std::uint32_t>(seated),
                  .owed = owed_here(seated),
-                 .booked = closed_ ? 0 : config_.booked_seats});
+                 .booked = closed_ ? 0 : booked_.kept()});
 }
 
 // Until the root has told it, it is taken to be the plan's, or else the default.
@@ -155,17 +206,38 @@ double Admission::mbps_for_children(std::size_t seated) const {
                   each * static_cast<double>(std::max<std::size_t>(children_, 1)));
 }
 
-// The host's limits, less what its other lectures claim.
 Capacity Admission::capacity_with(std::size_t children, Ledger::Rank yields_to) const {
+  return capacity_on(slow_link_mbps().value_or(config_.egress_mbps), children, yields_to);
+}
+
+// The host's limits, less what its other lectures claim.
+Capacity Admission::capacity_on(double link_mbps, std::size_t children, Ledger::Rank yields_to) const {
   const Ledger::Claim others = account_.others(yields_to);
   const std::uint32_t most = std::min(minus_or_zero(config_.max_viewers, others.seats), config_.most_seats);
   const double cpu_left = std::max(1 - static_cast<double>(others.cpu) / Ledger::Claim::kWholeCpu, 0.0);
-  const double link_mbps = slow_link_mbps().value_or(config_.egress_mbps);
   return capacity_of({.max_viewers = closed_ ? 0 : most,
-                      .cpu_seats = static_cast<std::uint32_t>(cpu_.seats * cpu_left),
+                      .cpu_seats = static_cast<std::uint32_t>(cpu().seats * cpu_left),
                       .egress_mbps = link_mbps - static_cast<double>(others.bytes_per_s) / kBytesPerMbit,
                       .stream_cap_mbps = stream_cap_mbps(),
                       .children = children});
+}
+
+Capacity Admission::host_capacity(std::size_t seated) const {
+  const Ledger::Claim others = account_.others(Ledger::Rank::kTaken);
+  if (others.seats == 0) return capacity();
+  const Ledger::Claim seat = seat_claim();
+  const auto own = static_cast<std::int64_t>(seated);
+  const auto mean = [&](std::int64_t sum) {
+    return static_cast<double>(sum) / static_cast<double>(others.seats + own);
+  };
+  const double bytes = mean(others.bytes_per_s - others.trunk_bytes_per_s + own * seat.bytes_per_s);
+  const double cpu = std::max(mean(others.cpu + own * seat.cpu), 1.0);
+  const double trunks_mbps =
+      static_cast<double>(others.trunk_bytes_per_s + children_ * seat.bytes_per_s) / kBytesPerMbit;
+  return capacity_of({.max_viewers = config_.max_viewers,
+                      .cpu_seats = static_cast<std::uint32_t>(Ledger::Claim::kWholeCpu / cpu),
+                      .egress_mbps = slow_link_mbps().value_or(config_.egress_mbps) - trunks_mbps,
+                      .stream_cap_mbps = bytes / kBytesPerMbit / kSeatToCap});
 }
 
 std::uint32_t Admission::free_seats(std::size_t seated) const {
@@ -179,24 +251,28 @@ bool Admission::has_room_for_child(std::size_t seated) const {
 }
 
 std::uint32_t Admission::surplus(std::size_t seated) const {
-  const bool may_be_dip =
-      capacity().limit == RefusalReason::kCpu && reviewed_at_ - fitted_at_ <= kToleratedDip;
-  return may_be_dip ? 0 : excess(seated);
+  if (fitted_at_ + kToleratedDip < reviewed_at_) return std::max(excess(seated), crowded_);
+  return !closed_ && host_capacity(seated).limit == RefusalReason::kCpu ? 0 : excess(seated);
 }
 
+// Its own part of the host's, which all the lectures see.
 std::uint32_t Admission::excess(std::size_t seated) const {
-  const std::uint32_t seats = capacity().seats;
-  const double tolerated = seats * (deepest_level() < kDeepestLevel ? 1 : kToleratedExcess);
-  return static_cast<double>(seated) > tolerated ? minus_or_zero(seated, seats) : 0;
+  if (closed_) return static_cast<std::uint32_t>(seated);
+  const std::size_t all = seated_on_host(seated);
+  const std::uint32_t seats = host_capacity(seated).seats;
+  if (!is_overfull(all, seats, deepest_level() < kDeepestLevel)) return 0;
+  return static_cast<std::uint32_t>(part_of(all - seats, seated, all));
 }
 
 // No more are sent looking than its share of the seats that there are to find.
 std::size_t Admission::to_move(std::size_t seated) const {
   const std::uint32_t over = surplus(seated);
+  if (over == 0) return 0;
   const Load& fleet = stream_.stream_status.fleet;
-  return closed_
-             ? over
-             : static_cast<std::size_t>(std::ceil(over * chance_of_a_try(fleet.free_seats, fleet.displaced)));
+  // Its other threads' seats are no place to move to.
+  const std::uint32_t elsewhere = minus_or_zero(fleet.free_seats, free_seats(seated));
+  return closed_ ? over
+                 : static_cast<std::size_t>(std::ceil(over * chance_of_a_try(elsewhere, fleet.displaced)));
 }
 
 // From newcomers only. Losses waver, and one who was watching must find the seat that it had.

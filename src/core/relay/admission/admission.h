@@ -3,6 +3,7 @@
 #include <optional>
 
 #include "core/fleet/fleet_map.h"
+#include "core/relay/admission/booked_seats.h"
 #include "core/relay/admission/capacity.h"
 #include "core/relay/admission/ledger.h"
 #include "core/relay/admission/link_gauge.h"
@@ -30,17 +31,23 @@ class Admission {
   void on_turned_away() { ++refusals_; }
   [[nodiscard]] Reservations& reservations() { return reservations_; }
 
-  // `children` are all the relays that it feeds.
-  void review(Instant now, std::size_t seated, std::size_t lossy, std::size_t children);
+  // `children` are all the relays that it feeds. The `crowded` are more than their own threads can carry.
+  void review(Instant now, std::size_t seated, std::size_t lossy, std::size_t children, std::size_t crowded);
   void measure_link(Instant now, const LinkGauge::Sample& sample);
   void set_cpu_budget(CpuBudget budget) { cpu_ = budget; }
   void set_reachable(bool is_reachable) { is_reachable_ = is_reachable; }
   // For a drain.
   void set_closed(bool is_closed) { closed_ = is_closed; }
   [[nodiscard]] bool is_closed() const { return closed_; }
+  void post_leaving(std::size_t seated, bool awaits_turn, bool gives_way);
+  [[nodiscard]] Ledger::Leaving all_leaving() const { return account_.all_leaving(); }
+  // What all who are leaving the host need elsewhere, in this lecture's seats.
+  [[nodiscard]] std::uint32_t seats_for_all_leaving() const;
+  [[nodiscard]] std::size_t seated_on_host(std::size_t seated) const;
 
   [[nodiscard]] double stream_cap_mbps() const;
   [[nodiscard]] Capacity capacity() const { return capacity_with(children_); }
+  [[nodiscard]] Capacity host_capacity(std::size_t seated) const;
   [[nodiscard]] std::optional<double> slow_link_mbps() const { return link_->mbps(reviewed_at_); }
   [[nodiscard]] bool may_be_viewers_link() const { return link_->may_be_viewers(); }
   [[nodiscard]] std::uint32_t free_seats(std::size_t seated) const;
@@ -63,6 +70,11 @@ class Admission {
  private:
   [[nodiscard]] Capacity capacity_with(std::size_t children,
                                        Ledger::Rank yields_to = Ledger::Rank::kTaken) const;
+  [[nodiscard]] Capacity capacity_on(double link_mbps, std::size_t children, Ledger::Rank yields_to) const;
+  [[nodiscard]] CpuBudget cpu() const { return cpu_.at_cap(stream_cap_mbps()); }
+  [[nodiscard]] Ledger::Claim seat_claim() const;
+  [[nodiscard]] bool is_rush_ahead_of_gauge(std::size_t seated) const;
+  [[nodiscard]] bool may_try_link(Instant now, const wire::Hello& hello, bool is_watcher, std::size_t seated);
   [[nodiscard]] std::uint32_t booked_by_others(std::size_t seated) const;
   void post(std::size_t seated);
   wire::Refusal turn_away(Instant now, const wire::Hello& hello, bool is_watcher);
@@ -84,11 +96,13 @@ class Admission {
   Signposts signposts_;
   Ledger::Account account_;
   Reservations reservations_;
+  BookedSeats booked_{config_};
   CpuBudget cpu_;
   std::shared_ptr<LinkGauge> link_;
   Instant jammed_at_ = kLongAgo;  // the way out of its site
   std::size_t children_ = 0;
   std::size_t lossy_ = 0;
+  std::uint32_t crowded_ = 0;
   Instant reviewed_at_ = kLongAgo;
   Instant fitted_at_ = kLongAgo;
   std::uint32_t open_seats_ = 0;  // to newcomers, when it last knew

@@ -17,7 +17,7 @@ constexpr Duration kNothingToServeAfter = 3s;
 void BoxOffice::review(Instant now) {
   map_.add({config_.id, locate(config_.site, {}).site, config_.contact});
   close_if_permitted(now);
-  admission_.review(now, seated(), own_load(now).lossy, tree_.children().list().size());
+  admission_.review(now, seated(), own_load(now).lossy, tree_.children().list().size(), sections_.crowded());
   update_welcome(now);
 }
 
@@ -45,9 +45,9 @@ void BoxOffice::tell_of_seats(Instant now) {
   own.from_root_ms =
       static_cast<std::uint16_t>(std::min<Duration>(map_.here().from_root, 1s) / kStep * kStep / 1ms);
   own.is_starved = stream_.may_lack_lecture(now);
-  if (is_draining()) {
+  if (is_draining() && (admission_.is_closed() || admission_.all_leaving().giving_way == 0)) {
     own.drain = admission_.is_closed() ? wire::Drain::kUnderWay : wire::Drain::kAsked;
-    own.seated = static_cast<std::uint32_t>(seated());
+    own.seated = admission_.seats_for_all_leaving();
   }
   tree_.uplink().send_map_page(now, tree_.children().rows(now, {own}));
 }
@@ -61,9 +61,18 @@ void BoxOffice::fill_in(Instant now, wire::Report& report) const {
 
 void BoxOffice::drain(Instant now, Duration timeout) {
   closes_at_ = std::min(closes_at_, now + timeout - kLastCall);
-  close_if_permitted(now);
+  post_turn(now, admission_.is_closed());
+  // The host's other lectures may not have been told yet.
+  if (admission_.seated_on_host(0) == 0) close_if_permitted(now);
   update_welcome(now);
   tree_.children().ask_relays_to_move();
+}
+
+void BoxOffice::call_off_drain(Instant now) {
+  closes_at_ = kNever;
+  admission_.set_closed(false);
+  admission_.post_leaving(0, false, false);
+  update_welcome(now);
 }
 
 void BoxOffice::close_if_permitted(Instant now) {
@@ -71,7 +80,25 @@ void BoxOffice::close_if_permitted(Instant now) {
   const wire::MapRow* own = map_.row(config_.id);
   const bool is_permitted =
       admission_.is_closed() || (own != nullptr && own->drain == wire::Drain::kPermitted);
-  admission_.set_closed(now >= closes_at_ || ((is_permitted || seated() == 0) && !is_last_to_serve(now)));
+  post_turn(now, is_permitted);
+  const bool has_turn = admission_.is_closed() ||
+                        ((is_permitted || seated() == 0) && admission_.all_leaving().awaiting_turn == 0);
+  admission_.set_closed(now >= closes_at_ || (has_turn && !is_last_to_serve(now)));
+}
+
+// Each lecture's root gives its own permit, and a host needs them all. Two hosts may each get some, so the
+// one of the higher id stops asking until the other has begun.
+void BoxOffice::post_turn(Instant now, bool is_permitted) {
+  const wire::MapRow* own = map_.row(config_.id);
+  const bool lacks_permit = !is_permitted && seated() > 0 && !stream_.is_cut_off(now);
+  const bool is_unheard = own == nullptr || own->drain == wire::Drain::kNone;
+  const auto has_turn = [](const wire::MapRow& row) { return row.drain > wire::Drain::kAsked; };
+  const auto goes_first = [&](const wire::MapRow& row) {
+    return row.drain == wire::Drain::kPermitted && row.relay < config_.id;
+  };
+  admission_.post_leaving(seated(),
+                          lacks_permit && (is_unheard || std::ranges::any_of(map_.rows(), has_turn)),
+                          lacks_permit && std::ranges::any_of(map_.rows(), goes_first));
 }
 
 // The relays that were to take its viewers have failed since, or drain too.
@@ -93,6 +120,7 @@ Load BoxOffice::own_load(Instant now) const {
 
 void BoxOffice::describe(Instant now, RelayStatus& status) const {
   status.capacity = admission_.capacity();
+  status.host_capacity = admission_.host_capacity(seated());
   status.slow_link_mbps = admission_.slow_link_mbps();
   status.may_be_viewers_link = admission_.may_be_viewers_link();
   status.own = own_load(now);

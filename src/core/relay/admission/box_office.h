@@ -29,11 +29,13 @@ class BoxOffice {
   void tell_of_seats(Instant now);
   void fill_in(Instant now, wire::Report& report) const;
   void drain(Instant now, Duration timeout);
+  void call_off_drain(Instant now);
   // After the tree and the sections have described themselves.
   void describe(Instant now, RelayStatus& status) const;
 
  private:
   void close_if_permitted(Instant now);
+  void post_turn(Instant now, bool is_permitted);
   [[nodiscard]] bool is_last_to_serve(Instant now) const;
   [[nodiscard]] bool is_draining() const { return closes_at_ != kNever; }
   [[nodiscard]] Load own_load(Instant now) const;

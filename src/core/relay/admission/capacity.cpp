@@ -14,8 +14,12 @@ constexpr double kFewestCpuSeats = 16;
 
 }  // namespace
 
+double seat_cost(double stream_cap_mbps, bool has_sound) {
+  return viewer_cost(has_sound) + stream_cap_mbps * 1e6 / 8 * kSentPerStreamByte * kByteCost;
+}
+
 std::uint32_t cpu_seats(double threads, double stream_cap_mbps, bool has_sound, double slowness) {
-  const double viewer = viewer_cost(has_sound) + stream_cap_mbps * 1e6 / 8 * kSentPerStreamByte * kByteCost;
+  const double viewer = seat_cost(stream_cap_mbps, has_sound);
   return static_cast<std::uint32_t>(
       std::clamp(kTargetBusy * threads / (viewer * slowness), kFewestCpuSeats, 1e6));
 }

@@ -18,8 +18,21 @@ constexpr double viewer_cost(bool has_sound) {
   return kViewerCost + (has_sound ? kSoundCost : 0);
 }
 
+// Of a viewer of a stream at its cap.
+double seat_cost(double stream_cap_mbps, bool has_sound);
+
 // How many viewers of a stream at its cap keep the threads that busy, on a host `slowness` times as slow.
 std::uint32_t cpu_seats(double threads, double stream_cap_mbps, bool has_sound = true, double slowness = 1);
+
+// Seats leave more slack than a tenth, so a figure that wavers moves nobody.
+constexpr bool is_overfull(std::size_t seated, std::uint32_t seats, bool leaves_frames_out) {
+  return static_cast<double>(seated) > seats * (leaves_frames_out ? 1 : 1.1);
+}
+
+// What falls on `some` of `all`, rounded up.
+constexpr std::size_t part_of(std::size_t count, std::size_t some, std::size_t all) {
+  return all == 0 ? 0 : (count * some + all - 1) / all;
+}
 
 struct Limits {
   std::uint32_t max_viewers = 0;

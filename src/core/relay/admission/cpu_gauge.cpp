@@ -125,9 +125,12 @@ double CpuGauge::work(double viewers, double bytes_per_s, double handshakes_per_
          threads_;
 }
 
+double CpuGauge::stream_cap_mbps() const {
+  return last_.stream_cap_mbps > 0 ? last_.stream_cap_mbps : kDefaultMaxMbps;
+}
+
 std::uint32_t CpuGauge::seats() const {
-  const double cap_mbps = last_.stream_cap_mbps > 0 ? last_.stream_cap_mbps : kDefaultMaxMbps;
-  return cpu_seats(threads_, cap_mbps, last_.has_sound, planned_slowness_);
+  return cpu_seats(threads_, stream_cap_mbps(), last_.has_sound, planned_slowness_);
 }
 
 std::uint32_t CpuGauge::seats_for_now() const {

@@ -32,6 +32,9 @@ class CpuGauge {
   void add(const CpuSample& sample);
 
   [[nodiscard]] std::uint32_t seats() const;
+  // Of the stream that they are counted for.
+  [[nodiscard]] double stream_cap_mbps() const;
+  [[nodiscard]] bool has_sound() const { return last_.has_sound; }
   // How many may be seated before the next sample. Only a load shows what a viewer costs, so a rush comes in
   // by steps.
   [[nodiscard]] std::uint32_t seats_for_now() const;

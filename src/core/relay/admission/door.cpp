@@ -277,8 +277,7 @@ void Door::release(Instant now, ViewerConnection& connection, VisitEnd end) {
 
 void Door::unseat(Instant now, ViewerConnection& connection, VisitEnd end) {
   Seat& seat = *connection.seat;
-  context_.recorder.record({.kind = EventKind::kReleased, .viewer = seat.viewer(), .count = raw(end)});
-  context_.host.visit_ended(seat.visit(now, end));
+  seat.end_visit(now, end);
   // A viewer that is done with its seat says so.
   if (end == VisitEnd::kSilent || end == VisitEnd::kClosed)
     tell(&Reservations::on_vanished, now, connection.pass.holder, now - seat.admitted_at());

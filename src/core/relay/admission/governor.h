@@ -23,7 +23,9 @@ class Governor {
     return {.seats = gauge_.seats(),
             .deepest_level = dropper_.deepest_level(),
             .busy = gauge_.pressed(),
-            .seats_for_now = gauge_.seats_for_now()};
+            .seats_for_now = gauge_.seats_for_now(),
+            .stream_cap_mbps = gauge_.stream_cap_mbps(),
+            .has_sound = gauge_.has_sound()};
   }
   [[nodiscard]] const CpuGauge& gauge() const { return gauge_; }
   [[nodiscard]] double wire_mbps() const { return gauge_.sent_mbps() * kWirePerMessageByte; }

@@ -10,7 +10,7 @@ namespace {
 
 Ledger::Claim plus(const Ledger::Claim& claim, std::int64_t times, const Ledger::Claim& more) {
   return {claim.seats + times * more.seats, claim.bytes_per_s + times * more.bytes_per_s,
-          claim.cpu + times * more.cpu};
+          claim.cpu + times * more.cpu, claim.trunk_bytes_per_s + times * more.trunk_bytes_per_s};
 }
 
 }  // namespace
@@ -19,7 +19,8 @@ Ledger::Account::Account(std::shared_ptr<Ledger> ledger)
     : ledger_(ledger ? std::move(ledger) : std::make_shared<Ledger>()) {}
 
 void Ledger::Account::post(const Entry& entry) {
-  const Claim trunks{.bytes_per_s = entry.trunks * entry.seat.bytes_per_s};
+  const std::int64_t trunk_bytes = entry.trunks * entry.seat.bytes_per_s;
+  const Claim trunks{.bytes_per_s = trunk_bytes, .trunk_bytes_per_s = trunk_bytes};
   const std::uint32_t with_owed = entry.seated + entry.owed;
   const std::array seats{entry.seated, with_owed, std::max(with_owed, entry.booked)};
   const auto held = lock();
@@ -28,6 +29,20 @@ void Ledger::Account::post(const Entry& entry) {
     Claim& total = ledger_->totals_.at(rank);
     total = plus(plus(total, 1, claim), -1, std::exchange(own_.at(rank), claim));
   }
+}
+
+void Ledger::Account::post_leaving(const Leaving& leaving) {
+  const auto held = lock();
+  const Leaving before = std::exchange(own_leaving_, leaving);
+  Leaving& total = ledger_->leaving_;
+  total.seated = plus(plus(total.seated, 1, leaving.seated), -1, before.seated);
+  total.awaiting_turn += leaving.awaiting_turn - before.awaiting_turn;
+  total.giving_way += leaving.giving_way - before.giving_way;
+}
+
+Ledger::Leaving Ledger::Account::all_leaving() const {
+  const auto held = lock();
+  return ledger_->leaving_;
 }
 
 Ledger::Claim Ledger::Account::others(Rank rank) const {

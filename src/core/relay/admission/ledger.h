@@ -24,6 +24,7 @@ class Ledger {
     std::int64_t seats = 0;
     std::int64_t bytes_per_s = 0;
     std::int64_t cpu = 0;
+    std::int64_t trunk_bytes_per_s = 0;  // those of the bytes that go to other relays
   };
 
   // One lecture's needs.
@@ -35,6 +36,13 @@ class Ledger {
     std::uint32_t booked = 0;  // with those that are seated and owed
   };
 
+  // Of the lectures that are handing their viewers over.
+  struct Leaving {
+    Claim seated;
+    int awaiting_turn = 0;  // lectures whose root lets another relay drain first
+    int giving_way = 0;     // those of them in which that relay has the lower id, and has not begun
+  };
+
   // A lecture's line, which lasts as long as this does.
   class Account {
    public:
@@ -42,10 +50,16 @@ class Ledger {
     explicit Account(std::shared_ptr<Ledger> ledger);
     Account(const Account&) = delete;
     Account& operator=(const Account&) = delete;
-    ~Account() { post({}); }
+    ~Account() {
+      post({});
+      post_leaving({});
+    }
 
     void post(const Entry& entry);
     [[nodiscard]] Claim others(Rank rank) const;
+    void post_leaving(const Leaving& leaving);
+    // With its own.
+    [[nodiscard]] Leaving all_leaving() const;
     // Held from a look at the room to the post that takes it, so that two threads cannot give one seat.
     [[nodiscard]] std::unique_lock<std::recursive_mutex> lock() const {
       return std::unique_lock(ledger_->mutex_);
@@ -54,11 +68,13 @@ class Ledger {
    private:
     std::shared_ptr<Ledger> ledger_;
     std::array<Claim, 3> own_{};  // by rank
+    Leaving own_leaving_;
   };
 
  private:
   std::recursive_mutex mutex_;
   std::array<Claim, 3> totals_{};  // by rank
+  Leaving leaving_;
 };
 
 }  // namespace holdfast::inline core

@@ -30,6 +30,11 @@ constexpr double kLongerBy = 4;
 constexpr std::uint32_t kMostFailedTries = 6;
 constexpr Duration kDoubling = 15s;
 constexpr double kMostDoublings = 16;
+// A newcomer's first picture, and the time that it takes to tell whether that viewer is whole.
+constexpr Duration kTrialTakes = 3s;
+constexpr std::size_t kServedSamples = 28;
+// Fewer may well be early students who each have a poor link.
+constexpr std::size_t kTellingAudience = 16;
 
 bool is_queued(const LinkGauge::Sample& sample) {
   const auto queued =
@@ -65,6 +70,9 @@ void LinkGauge::judge(Instant now, const Sample& sample, double cpu_busy) {
   queued_ = has_time && is_queued(sample) ? queued_ + 1 : 0;
   short_ = has_time && is_short(sample) ? short_ + 1 : 0;
   calm_ = queued_ + short_ == 0 ? calm_ + 1 : 0;
+  const bool are_served = sample.short_viewers * 8 <= sample.viewer_queues.size() &&
+                          (sample.whole_viewers > 0 || sample.viewer_queues.size() < kFewestViewers);
+  served_ = calm_ > 0 && are_served ? served_ + 1 : 0;
   if (queued_ >= kJamSamples || short_ >= kShortSamples) {
     const double carried =
         queued_ >= kJamSamples ? arrived_mbps(kJamSamples) : arrived_mbps(kShortSamples, kShortageLag);
@@ -74,7 +82,19 @@ void LinkGauge::judge(Instant now, const Sample& sample, double cpu_busy) {
     note_full(now, figure_.mbps, sample.viewer_queues.size());
   } else if (calm_ >= kCalmSamples && has_recovered(now, sample)) {
     figure_ = {};
+    trial_ = {};
   }
+}
+
+bool LinkGauge::try_one_more(Instant now, std::size_t viewers) {
+  if (!figure_.may_be_viewers && served_ < kServedSamples) return false;
+  if (viewers < trial_.viewers && (figure_.may_be_viewers || figure_.full_at < trial_.at)) return true;
+  const bool has_failed = trial_.at != kLongAgo && figure_.full_at > trial_.at;
+  const int failures = std::min(trial_.failures + (has_failed ? 1 : 0), static_cast<int>(kMostDoublings));
+  if (now < trial_.at + kTrialTakes * (has_failed ? 1 << failures : 1)) return false;
+  const std::size_t more = viewers + std::max(kFewestViewers, has_failed ? 0 : viewers / 4);
+  trial_ = {now, figure_.may_be_viewers ? std::max(more, kTellingAudience) : more, failures};
+  return true;
 }
 
 void LinkGauge::note_full(Instant now, double carried_mbps, std::size_t viewers) {
@@ -101,7 +121,10 @@ bool LinkGauge::was_full_lately(Instant now) const {
 // A calm screen proves no rate. But a guess must not turn students away once those who were short are whole.
 bool LinkGauge::has_recovered(Instant now, const Sample& sample) const {
   const bool have_most_stayed = 4 * sample.viewer_queues.size() >= 3 * figure_.viewers;
-  return (figure_.may_be_viewers && sample.short_viewers == 0 && have_most_stayed) ||
+  const bool is_one_whole_among_as_many =
+      sample.whole_viewers > 0 && sample.viewer_queues.size() > figure_.viewers;
+  return (figure_.may_be_viewers &&
+          ((sample.short_viewers == 0 && have_most_stayed) || is_one_whole_among_as_many)) ||
          arrived_mbps(kCalmSamples) > kDisproof * mbps(now).value_or(figure_.mbps);
 }
 

@@ -44,6 +44,9 @@ class LinkGauge {
   // Nothing while it has no reason to doubt what it was told.
   [[nodiscard]] std::optional<double> mbps(Instant now) const;
   [[nodiscard]] bool was_full_lately(Instant now) const;
+  // Whether a host with so many `viewers` may seat one more in spite of the figure, since nothing else could
+  // disprove it. Each such trial that leaves the link full makes the next wait twice as long.
+  bool try_one_more(Instant now, std::size_t viewers);
   // No queue has shown that the figure is of its own link, and not of one that all its viewers share.
   [[nodiscard]] bool may_be_viewers() const { return figure_.may_be_viewers; }
 
@@ -51,6 +54,12 @@ class LinkGauge {
   struct Reading {
     Instant at;
     double arrived_bytes;
+  };
+
+  struct Trial {
+    Instant at = kLongAgo;
+    std::size_t viewers = 0;  // that it allows
+    int failures = 0;         // before it
   };
 
   void judge(Instant now, const Sample& sample, double cpu_busy);
@@ -67,7 +76,9 @@ class LinkGauge {
   std::size_t queued_ = 0;
   std::size_t short_ = 0;
   std::size_t calm_ = 0;
+  std::size_t served_ = 0;  // calm, and with nobody who is seen to lack frames
   Figure figure_;
+  Trial trial_;
 };
 
 }  // namespace holdfast::inline core

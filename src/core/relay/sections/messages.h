@@ -82,6 +82,8 @@ class WorkerPort {
   virtual void count_seats(WorkerIndex worker, int change) = 0;
   // That worker has no CPU for one more seat, and another has.
   [[nodiscard]] virtual bool has_better_worker(WorkerIndex worker, bool for_watcher) const = 0;
+  // How many of a section's `seated` are more than its worker has CPU for.
+  [[nodiscard]] virtual std::size_t crowded(WorkerIndex worker, std::size_t seated) const = 0;
 };
 
 }  // namespace holdfast::inline core

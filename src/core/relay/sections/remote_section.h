@@ -18,6 +18,7 @@ class RemoteSection final : private AdmissionDesk, private Recorder {
   void on_viewer_message(Instant now, ConnectionId connection, ByteView message);
   void on_viewer_closed(Instant now, ConnectionId connection);
   Instant poll(Instant now);
+  void end_visits(Instant now) const { section_.end_visits(now); }
 
   void set_deepest_level(std::uint8_t level) { stream_.deepest_level = level; }
   [[nodiscard]] double stream_cap_mbps() const override { return news_.stream_cap_mbps; }

@@ -133,7 +133,7 @@ void Sections::write_to(SectionLink& link, Upheaval upheaval, bool wants_answer)
                  .stream_cap_mbps = stream_cap_mbps(),
                  .audience = audience(),
                  .room = room_beside(link.waiting()),
-                 .to_move = to_move_of(link.seated)};
+                 .to_move = to_move_of(link.worker(), link.seated)};
   if (link.address(news, stream_.cache))
     workers_->send_to_section(link.worker(), {std::make_unique<TrunkNews>(std::move(news))});
 }
@@ -220,9 +220,22 @@ Vacancy Sections::room_beside(std::size_t own_waiting) const {
   return {admission_.free_seats(seated()), waiting() - own_waiting};
 }
 
-std::size_t Sections::to_move_of(std::size_t own_seated) const {
-  const std::size_t all = seated();
-  return all == 0 ? 0 : (admission_.to_move(all) * own_seated + all - 1) / all;
+std::size_t Sections::crowded() const {
+  if (workers_ == nullptr) return 0;
+  std::size_t sum = workers_->crowded(0, own_.seats().size());
+  for (const SectionLink& link : links_) sum += workers_->crowded(link.worker(), link.seated);
+  return sum;
+}
+
+// The crowded go first.
+std::size_t Sections::to_move_of(WorkerIndex worker, std::size_t own_seated) const {
+  const std::size_t moving = admission_.to_move(seated());
+  if (moving == 0 || workers_ == nullptr) return moving;
+  const std::size_t own_crowded = workers_->crowded(worker, own_seated);
+  const std::size_t all_crowded = crowded();
+  const std::size_t first = std::min(moving, all_crowded);
+  return std::min(own_seated, part_of(first, own_crowded, all_crowded) +
+                                  part_of(moving - first, own_seated - own_crowded, seated() - all_crowded));
 }
 
 void Sections::add_load(Load& load) const {

@@ -39,6 +39,8 @@ class Sections final : private AdmissionDesk {
   [[nodiscard]] bool has_members();
   [[nodiscard]] wire::Requests requests() const;
   [[nodiscard]] std::size_t seated() const;
+  // Those of them for whom their own thread has no CPU. A seat never changes its thread.
+  [[nodiscard]] std::size_t crowded() const;
   [[nodiscard]] std::vector<ConnectionId> seats() const;
   // Of the lecture's part of the link.
   [[nodiscard]] double own_share() const;
@@ -55,7 +57,7 @@ class Sections final : private AdmissionDesk {
   [[nodiscard]] double stream_cap_mbps() const override { return admission_.stream_cap_mbps(); }
   [[nodiscard]] wire::Audience audience() const override { return admission_.audience(); }
   [[nodiscard]] Vacancy room() const override { return room_beside(own_.waiting()); }
-  [[nodiscard]] std::size_t to_move() const override { return to_move_of(own_.seats().size()); }
+  [[nodiscard]] std::size_t to_move() const override { return to_move_of(0, own_.seats().size()); }
 
   SeatAnswer answer(Instant now, WorkerIndex worker, const wire::Hello& hello, SeatPass pass);
   void take_back(WorkerIndex worker, Occupant occupant);
@@ -63,7 +65,7 @@ class Sections final : private AdmissionDesk {
   [[nodiscard]] std::size_t waiting() const;
   [[nodiscard]] Hearing hearing_beside(const SectionLink* section) const;
   [[nodiscard]] Vacancy room_beside(std::size_t own_waiting) const;
-  [[nodiscard]] std::size_t to_move_of(std::size_t own_seated) const;
+  [[nodiscard]] std::size_t to_move_of(WorkerIndex worker, std::size_t own_seated) const;
   [[nodiscard]] double share_of(std::size_t own_seated, std::size_t own_waiting) const;
 
   const Stream& stream_;
