@@ -70,7 +70,7 @@ constexpr const char* kFleet = R"({
       "down": {"mbps": [16, 40], "queue_ms": 100, "loss": {"model": "bernoulli", "pct": [8, 8]}},
       "up": {"mbps": [3, 10], "queue_ms": 100, "loss": {"model": "bernoulli", "pct": [8, 8]}},
       "mtu_bytes": 1280}},
-  "checks": {}})";
+  "checks": {"refusals": "none"}})";
 
 constexpr const char* kCohort = R"({"count": 4, "relays": [0, 4], "zipf": 0,
     "joins": [{"from_s": 3, "to_s": 5, "count": 3}, {"from_s": 6, "to_s": 22, "count": 1}]})";

@@ -70,9 +70,11 @@ class RelayStation::Connection final : public EndpointHost {
     station_.on_wanted(lecture);
     station_.crew_->on_viewer_opened(station_.own_now(), lecture, ConnectionId{id},
                                      tcp ? Carrier::kWebSocket : Carrier::kWebTransport, berth);
+    for (const Bytes& message : std::exchange(unread_, {})) on_message(message);
   }
 
   void on_message(ByteView message) override {
+    if (entrant_) unread_.emplace_back(message.begin(), message.end());
     if (known_to_core) station_.crew_->on_viewer_message(station_.own_now(), ConnectionId{id}, message);
   }
 
@@ -97,6 +99,7 @@ class RelayStation::Connection final : public EndpointHost {
   RelayStation& station_;
   Duration propagation_;
   std::optional<std::pair<LectureId, SharedBerth>> entrant_;
+  std::vector<Bytes> unread_;
 };
 
 RelayStation::RelayStation(const Setting& setting, RelayId id)

@@ -57,10 +57,11 @@ TEST(Workers, GiveAReloadedPageItsSeatInAFullHouse) {
 }
 
 TEST(Workers, SeatNobodyTwiceWhoseWebSocketOpenedWhileTheRelayStartedUp) {
-  const SimulatedRun run(threaded(1, R"([
+  Scenario scenario = threaded(1, R"([
     {"at_s": 7, "kind": "kill", "who": {"relay_ids": [0]}, "for_s": 0.8},
-    {"at_s": 13, "kind": "kill", "who": {"relay_ids": [0]}, "for_s": 1.4}])"),
-                         1, {.relay_start_up = 500ms});
+    {"at_s": 13, "kind": "kill", "who": {"relay_ids": [0]}, "for_s": 1.4}])");
+  scenario.sites.front().max_viewers = 60;
+  const SimulatedRun run(scenario, 1, {.relay_start_up = 800ms});
   EXPECT_EQ(run.report.violations(Rule::kUnconfirmedReference), 0U);
   for (const StoredLog& log : run.records.logs) {
     std::set<ViewerId> seated;

@@ -13,6 +13,7 @@ constexpr Duration kFrameInterval = 33ms;
 constexpr Duration kReplayInterval = 50ms;
 constexpr Duration kReserve = 200ms;
 constexpr Duration kHoleWait = 40ms;
+constexpr Duration kOldestOnSlowLink = 2 * wire::kAlwaysReplayed;
 }  // namespace
 
 void Presenter::on_notice(Instant now, const wire::Notice& notice, Carrier carrier) {
@@ -121,8 +122,8 @@ bool Presenter::is_unseen(Instant now) const {
   // hand, which nothing can follow yet.
   const Duration oldest = displayed_ == FrameId{}
                               ? wire::kOldestKey + absence_.key_time() + delay_.round_trip() + kFreeze
-                              : wire::kAlwaysReplayed * 2 / 3;
-  if (displayed_ != FrameId{} && absence_.is_only_slow(now)) return false;
+                          : absence_.is_only_slow(now) ? kOldestOnSlowLink
+                                                       : wire::kAlwaysReplayed * 2 / 3;
   return absence_.state(now) == Absence::State::kDark && lateness(now, first()) > oldest + shift_.value();
 }
 
