@@ -172,7 +172,21 @@ TEST_F(KeptChanges, AChangeThatAnOpenLectureCannotTakeIsRefused) {
   EXPECT_THAT(refusal_with("", 0), HasSubstr("is lost"));
 }
 
-TEST_F(KeptChanges, ALectureGetsARelayOfItsSiteHoweverBookedAndHoweverLate) {
+TEST_F(KeptChanges, LecturesGetARelayOfTheirSiteUntilThatIsFull) {
+  const HostId relay{HostKind::kRelay, 6};
+  hosts[relay] = {{{.id = relay, .site = "annex", .max_viewers = 100, .egress_mbps = 1000}}};
+  for (auto& [id, host] : hosts) host.report.offer.max_viewers = 100;
+  for (int count = 0; count < 8; ++count) {
+    BookedLecture booking = lecture_of("course-" + std::to_string(count));
+    booking.site = "annex";
+    booking.class_size = 24;
+    booking.max_kbps = 3200;
+    open(booking);
+  }
+  EXPECT_EQ(turn().lectures_on(relay), 8U) << "they take over half of it";
+}
+
+TEST_F(KeptChanges, ALectureGetsARelayOfItsSiteHoweverLateItNamesThat) {
   hosts[{HostKind::kRelay, 6}] = {
       {{.id = {HostKind::kRelay, 6}, .site = "annex", .max_viewers = 100, .egress_mbps = 1000}}, 1min};
   BookedLecture booking = lecture_of("hall");
