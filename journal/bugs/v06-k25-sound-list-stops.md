@@ -10,4 +10,6 @@
 
 **Test.** `input.PlaylistJoint.AtWhichALiveListsSoundStopsLetsThePicturesGoOnUntilItIsBack`.
 
+**What failed.** The first test passed without the fix, since its sound reached just as far as the picture that it waited for. The corrected one showed that the first segment of returning sound was lost.
+
 **Cost.** The picture stands once, for about 2.5 s. Sound that is listed later than that is left out.

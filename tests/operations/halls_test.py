@@ -1,6 +1,7 @@
 """Halls that present by RTMP, RTMPS and WHIP."""
 
 import os
+import re
 import signal
 import socket
 import ssl
@@ -11,6 +12,7 @@ import urllib.request
 from pathlib import Path
 
 from hall_rig import HallRig
+from known_issue import known_issue
 from pool_rig import runs
 from rig import free_port, until
 
@@ -87,6 +89,19 @@ class HallsTest(HallRig):
         until("the next call", lambda: self.ingest.log.read_text().count("is copied to") >= 4)
         self.until_pair(lecture)
         self.watch(lecture, ticket)
+
+    @known_issue("whip-asks-for-keys", "needless keys")
+    def test_a_browser_that_loses_nothing_is_asked_for_no_keys(self):
+        self.open_doors("whip")
+        browser = self.present_by_whip(self.book("hall-a", 3600, 7200)[0])
+
+        def after_six_seconds():
+            counts = [(int(keys), int(ms))
+                      for keys, ms in re.findall(r"asked: (\d+) at (\d+)\D", browser.log.read_text())]
+            return counts and counts[-1][1] - counts[0][1] > 6000 and counts
+        (first, began_ms), *_, (last, ended_ms) = until("six seconds of the call", after_six_seconds)
+        self.assertLess(last - first, (ended_ms - began_ms) / 1000)
+        self.assertEqual(last - first, 0, "needless keys")
 
     def test_mediamtx_ends_with_its_ingest_and_a_port_that_is_taken_is_named(self):
         self.open_doors("rtmps", "whip")

@@ -1,6 +1,8 @@
 """What a standby shows the class when its input is not the same live picture as the leader's."""
 
+import itertools
 import json
+import os
 import re
 import resource
 import signal
@@ -9,6 +11,7 @@ import time
 import unittest
 from pathlib import Path
 
+from known_issue import known_issue
 from rig import HOLDFAST, PATIENCE_S, ProcessTest, free_port, get, until
 
 RECORDING_S = 12
@@ -103,6 +106,24 @@ class StandbyInputTest(ProcessTest):
         encoders[leader].send_signal(signal.SIGSTOP)
         until("the source to be missed", lambda: self.status(3 - leader)["source"] == "disconnected")
         self.assertEqual(self.frames_of(3 - leader), frames)
+
+    @known_issue("pipes-out-of-step", "seconds are repeated", sometimes=True)
+    def test_one_whose_pipe_is_behind_repeats_nothing(self):
+        encoders, saved = {}, self.folder / "saved.ivf"
+        for number, flags in ((1, ()), (2, ("--save-stream", saved))):
+            os.mkfifo(pipe := self.folder / f"pipe-{number}")
+            # Its brightness rises by two a second.
+            self.start("ffmpeg", "-v", "error", "-re", "-f", "lavfi", "-i", "color=s=64x64:r=30,geq=16+2*T:128:128",
+                       "-t", 100, "-c:v", "libx264", "-tune", "zerolatency", "-f", "mpegts", "-y", pipe)
+            encoders[number] = self.serve("encoder", number, "--input", pipe, *flags)
+            until("three more seconds", lambda number=number: self.frames_of(1) > 3 * number * FPS)
+        encoders[1].kill()
+        until("the takeover", lambda: self.frames_of(2) > FPS)
+        self.run_to_end("ffmpeg", "-v", "quiet", "-i", saved, "-vf", "extractplanes=y,crop=1:1", "-fps_mode",
+                        "passthrough", "-f", "rawvideo", levels := self.folder / "levels")
+        repeated = max(early - late for early, late in itertools.pairwise(levels.read_bytes())) / 2
+        self.assertLess(repeated, 20)
+        self.assertLess(repeated, 1.5, "seconds are repeated")
 
     def test_the_test_picture_is_no_source_beside_a_real_input(self):
         first = self.serve("encoder", 1, "--input", "lavfi:testsrc=s=160x90:r=30")

@@ -184,8 +184,9 @@ bool SegmentFeed::begin_next_run() {
   part_.reset();
   header_.reset();
   given_ = 0;
-  has_segment_ = is_run_over_ = is_first_run_ = false;
-  return !is_at_end();
+  has_segment_ = is_first_run_ = false;
+  is_run_over_ = is_at_end();
+  return !is_run_over_;
 }
 
 bool SegmentFeed::is_at_end() const {

@@ -278,9 +278,9 @@ TEST_F(PlaylistJoint, AtWhichALiveListsSoundStopsLetsThePicturesGoOnUntilItIsBac
                    "-c:v libx264 -tune zerolatency -output_ts_offset " + std::to_string(from));
   };
   const std::string v = pictures(4) + larger(4);
-  const std::string s = sound(4);
+  const std::string s = sound(2);
   const std::string more_pictures = larger(9) + kEnd;
-  const std::string more_sound = sound(10, "-output_ts_offset 4") + kEnd;
+  const std::string more_sound = sound(12, "-output_ts_offset 2") + kEnd;
   list("v", v);
   list("s", s);
   ASSERT_EQ(driver.open({.url = server.url + "all.m3u8"}), "");
