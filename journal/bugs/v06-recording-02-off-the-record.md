@@ -14,6 +14,16 @@ A frame that is coded as a change of a private picture goes too, since its bytes
 | Relays refuse recorders during a pause. | A site that is cut off has its relays with it, and a resumed feed brings the backlog anyway. |
 | Compare control's dates with the recorder's clock. | A clock that is two minutes wrong would keep the private part and erase a public one. So a date is clamped to the time since control last had nothing newer. |
 
-Up to a second is lost at each edge, and the picture begins with a checkpoint. A recorder that both missed the switch and has a wrong clock still misplaces the pause.
+An independent test of the first version broke it in five ways:
+
+| what it found | what was changed |
+|---|---|
+| A lecture that 0.6.0 had paused was taken to have opened unrecorded, and **its first half was erased**. | Only control's own opening of a lecture makes a pause from the beginning, and no recorder lets such a pause cover what it has. |
+| A switch was lost while control did not steer. | The booking's own transaction lists it. |
+| A control host with no database said that nothing was new, so the clamp shrank the pause. | It no longer tells a recorder so. |
+| The last words of a pause were still in SRT's buffer. | A pause ends 2 s later. |
+| What 0.6.0 had taken after a pause was dated by its arrival. | Such entries are dated again by their epoch. |
+
+Up to a second is lost before a pause and 3 s after it, and the picture begins with a checkpoint. A recorder that both missed the switch and has a wrong clock still misplaces the pause.
 
 **Tests.** `operations.off_the_record`, `OffTheRecord.*`, `Timekeeper.*`, `RecordingPauses.*` and `Tapped.TakesNothingFromAPause…`.

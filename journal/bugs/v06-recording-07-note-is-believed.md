@@ -6,6 +6,6 @@ An independent test of the recorders found it, and a review of the design the lo
 
 **Cause.** Nothing read an ended recording again.
 
-**Fix.** A thread reads each archive after a start, when its files have changed, and weekly, at up to 16 MB/s, and checks that the copy's files are there. A lost note is rebuilt from the ledger and the archive. A damaged head no longer hides its file. A folder that cannot be opened is the host's fault. Changed bytes within a copy's segment are still not found.
+**Fix.** A thread reads each archive after a start, when its files have changed, and weekly, at up to 16 MB/s, and checks that the copy's files are there. A lost note is rebuilt from the ledger and the archive. A damaged head no longer hides its file. A folder that cannot be opened is the host's fault. A second test cut a segment short, which went unseen, so a finished copy now has a checksum. Those of 0.6.0 have none.
 
 **Tests.** `Upkeep.*` and `operations.second_copies`.

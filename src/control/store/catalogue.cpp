@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "control/bulletin/merging.h"
+#include "control/steering/recording_pauses.h"
 #include "core/wire/lecture_id.h"
 
 namespace holdfast::inline control {
@@ -146,8 +147,24 @@ std::vector<BookingOutcome> Catalogue::book(sys_seconds now, const HeardHosts& h
     std::vector<BookedLecture> changed;
     for (const auto& [id, at] : last_change) changed.push_back(outcomes[at].booking);
     store(changed);
+    publish_switches(now, stored, changed);
   });
   return outcomes;
+}
+
+// A pause counts from when it was confirmed, even if no control host steers just then.
+void Catalogue::publish_switches(sys_seconds now, const Bulletin& stored,
+                                 std::span<const BookedLecture> changed) {
+  Bulletin next = stored;
+  for (const BookedLecture& booking : changed) {
+    if (next.lectures.contains(booking.id)) next.lectures.at(booking.id).booking.record = booking.record;
+  }
+  if (next.lectures == stored.lectures) return;
+  note_pauses(now, stored, next);
+  ++next.revision;
+  next.made_at = now;
+  // If another has published meanwhile, steering lists it.
+  replace("bulletin", stored.revision, next.revision, write_bulletin(next));
 }
 
 void Catalogue::raise_state(LectureId id, BookedLecture::State state) {

@@ -70,6 +70,7 @@ class Catalogue {
   std::vector<BookedLecture> select(const std::string& condition, const Database::Row& values);
   void change_bookings(const std::function<void()>& statements);
   void store(std::span<const BookedLecture> bookings);
+  void publish_switches(sys_seconds now, const Bulletin& stored, std::span<const BookedLecture> changed);
   void note_stream(const std::string& name);
   void raise_state(LectureId id, BookedLecture::State state);
   bool replace(const std::string& name, std::uint64_t seen, std::uint64_t revision,

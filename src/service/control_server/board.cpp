@@ -21,6 +21,7 @@ void Board::post(CampusView view) {
     posted = {view.bulletin->revision, std::make_shared<std::string>(sign_bulletin(*view.bulletin, key_)),
               view.bulletin->revocations.newest_stamp()};
   }
+  if (view.database_fault.empty()) posted.read_at = monotonic_now();
   const std::scoped_lock lock(mutex_);
   posted_ = std::move(posted);
   roll_.note_posted(posted_.revision);

@@ -27,7 +27,8 @@ class Board {
   struct Posted {
     std::uint64_t revision = 0;
     std::shared_ptr<const std::string> signed_bulletin;
-    std::uint64_t revoked = 0;  // as in a HostReport
+    std::uint64_t revoked = 0;   // as in a HostReport
+    Instant read_at = kLongAgo;  // when the database last had none newer
   };
 
   explicit Board(const ControlKey& key);

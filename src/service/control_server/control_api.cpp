@@ -101,11 +101,15 @@ HttpResponse ControlApi::hear(const HttpRequest& request) try {
   const std::uint64_t theirs = report.revision;
   const std::uint64_t revoked = report.revoked;
   const std::string signature = report.signature;
+  const bool is_recorder = report.offer.id.kind == HostKind::kRecorder;
   const std::optional<Board::Posted> posted = board_.hear(std::move(report));
   if (!posted) return plain(429, "the campus has 1000 hosts already");
   if (posted->revision < theirs) return plain(409, "this host has the newer bulletin");
   if (posted->revision == theirs && posted->revoked != revoked)
     return plain(409, "this host has another bulletin of the same revision");
+  // A recorder takes "nothing new" as proof that no recording has been turned off.
+  if (is_recorder && posted->revision == theirs && posted->read_at < monotonic_now() - 3s)
+    return plain(503, "it cannot read its database");
   // After a change of keys, no host may be left with only the old signature.
   if (posted->revision == theirs && (theirs == 0 || posted->signed_bulletin->starts_with(signature)))
     return {.status = 204};

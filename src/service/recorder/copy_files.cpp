@@ -1,11 +1,38 @@
 #include "service/recorder/copy_files.h"
 
+#define XXH_INLINE_ALL
+#include <xxhash.h>
+
 #include <fstream>
+#include <optional>
+#include <sstream>
+
+#include "control/plan/durable_file.h"
 
 namespace holdfast::inline service {
 namespace {
 
 constexpr const char* kPlaylist = "index.m3u8";
+constexpr const char* kChecksumFile = "checksum";
+
+// Nothing if the playlist has no end, or a file is missing.
+std::optional<std::string> checksum_of(const std::filesystem::path& folder) {
+  constexpr std::string_view kHeader = "#EXT-X-MAP:URI=\"";
+  std::uint64_t checksum = 0;
+  const auto add = [&](const std::string& name) {
+    const std::string bytes = (std::ostringstream() << std::ifstream(folder / name).rdbuf()).str();
+    checksum = XXH3_64bits_withSeed(bytes.data(), bytes.size(), checksum);
+    return !bytes.empty();
+  };
+  if (!add(kPlaylist) || !add("captions.vtt") || !add("slides.vtt")) return std::nullopt;
+  std::ifstream lines(folder / kPlaylist);
+  for (std::string line; std::getline(lines, line);) {
+    if (line == "#EXT-X-ENDLIST") return std::to_string(checksum);
+    if (line.starts_with(kHeader)) line = line.substr(kHeader.size(), line.size() - kHeader.size() - 1);
+    if (!line.starts_with('#') && !add(line)) break;
+  }
+  return std::nullopt;
+}
 
 }  // namespace
 
@@ -19,19 +46,24 @@ double seconds_of_copy(const std::filesystem::path& folder) {
   return sum;
 }
 
-bool is_copy_whole(const std::filesystem::path& folder) {
-  constexpr std::string_view kHeader = "#EXT-X-MAP:URI=\"";
-  const auto has = [&](const std::string& name) {
-    std::error_code absent;
-    return std::filesystem::file_size(folder / name, absent) > 0 && !absent;
-  };
-  std::ifstream lines(folder / kPlaylist);
-  for (std::string line; std::getline(lines, line);) {
-    if (line == "#EXT-X-ENDLIST") return has("captions.vtt") && has("slides.vtt");
-    if (line.starts_with(kHeader)) line = line.substr(kHeader.size(), line.size() - kHeader.size() - 1);
-    if (!line.starts_with('#') && !has(line)) return false;
+std::uint64_t bytes_of_copy(const std::filesystem::path& folder) {
+  std::uint64_t bytes = 0;
+  std::error_code gone;
+  for (const std::filesystem::directory_entry& each : std::filesystem::directory_iterator(folder, gone)) {
+    if (const std::uint64_t size = each.file_size(gone); !gone) bytes += size;
   }
-  return false;
+  return bytes;
+}
+
+void seal_copy(const std::filesystem::path& folder) {
+  if (const std::optional<std::string> checksum = checksum_of(folder))
+    replace_file(folder / kChecksumFile, Bytes(checksum->begin(), checksum->end()));
+}
+
+bool is_copy_whole(const std::filesystem::path& folder) {
+  const std::optional<std::string> checksum = checksum_of(folder);
+  std::string sealed;
+  return checksum && (!(std::ifstream(folder / kChecksumFile) >> sealed) || sealed == checksum);
 }
 
 }  // namespace holdfast::inline service

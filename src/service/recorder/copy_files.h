@@ -6,7 +6,10 @@
 namespace holdfast::inline service {
 
 double seconds_of_copy(const std::filesystem::path& folder);
-// Its playlist has an end, and every file that a player needs is there.
+std::uint64_t bytes_of_copy(const std::filesystem::path& folder);
+// Notes the checksum of a finished copy's files. Throws std::runtime_error.
+void seal_copy(const std::filesystem::path& folder);
+// Its playlist has an end, and every file that a player needs is there, and as it was sealed, if it was.
 bool is_copy_whole(const std::filesystem::path& folder);
 
 }  // namespace holdfast::inline service

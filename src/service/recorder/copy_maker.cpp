@@ -81,6 +81,7 @@ bool CopyMaker::poll(Instant now, bool may_start) {
       served_.reset();
       failures_ = 0;
       sync_files(recording_->copy_folder(copy));
+      seal_copy(recording_->copy_folder(copy));
       recording_->serve_copy(outcome == Copy::kWhole ? copy : 0, *outcome, repairs);
     } else if (slot == &served_) {
       recording_->serve_copy(copy, Copy::kUnfinished, repairs);

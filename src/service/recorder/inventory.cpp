@@ -25,10 +25,25 @@ std::vector<std::uint64_t> unpack(std::string_view bytes) {
 
 }  // namespace
 
+void Inventory::note_origin(const ArchiveEntry& entry) {
+  const Duration origin = entry.received.time_since_epoch() - entry.captured;
+  Duration& least = origins_.try_emplace(entry.epoch, origin).first->second;
+  least = std::min(least, origin);
+}
+
+void Inventory::redate(ArchiveWallTime upgraded_at) {
+  upgraded_at_ = upgraded_at;
+  ArchiveFiles(files_).scan([this](const ArchiveEntry& entry, EntryPlace /*place*/) {
+    if (entry.kind == EntryKind::kFrame && entry.received < upgraded_at_) note_origin(entry);
+  });
+}
+
 const Inventory::Totals& Inventory::refresh() {
-  files_.scan([this](const ArchiveEntry& entry, EntryPlace place) {
+  files_.scan([this](ArchiveEntry entry, EntryPlace place) {
     totals_.bytes += place.size;
     if (entry.kind == EntryKind::kBlank) return;
+    if (entry.received < upgraded_at_ && entry.captured > 0us && origins_.contains(entry.epoch))
+      entry.received = ArchiveWallTime(origins_.at(entry.epoch) + entry.captured);
     const Stretch stretch = static_cast<std::uint64_t>(entry.captured / kStretch) << 32 | entry.epoch;
     Items& items = stretches_[entry.kind == EntryKind::kCaption ? kCaptions : stretch];
     const std::uint64_t identity = entry.identity();
@@ -41,9 +56,7 @@ const Inventory::Totals& Inventory::refresh() {
     items.digest += identity;
     totals_.digest += identity;
     if (entry.kind == EntryKind::kCaption) return;
-    const Duration origin = entry.received.time_since_epoch() - entry.captured;
-    Duration& least = origins_.try_emplace(entry.epoch, origin).first->second;
-    least = std::min(least, origin);
+    note_origin(entry);
     totals_.first = std::min(totals_.first, entry.received);
     totals_.last = std::max(totals_.last, entry.received);
   });

@@ -23,6 +23,8 @@ class Inventory {
 
   explicit Inventory(const std::filesystem::path& folder) : files_({folder}) {}
 
+  // For entries that came before `upgraded_at`, it finds the date of the capture. Call it first.
+  void redate(ArchiveWallTime upgraded_at);
   // Takes in what has been written since the last call.
   const Totals& refresh();
 
@@ -56,11 +58,13 @@ class Inventory {
     ArchiveWallTime last;
   };
 
+  void note_origin(const ArchiveEntry& entry);
   void blank_if(const std::function<bool(const Item&)>& goes);
 
   ArchiveFiles files_;
   std::map<Stretch, Items> stretches_;
   std::map<std::uint32_t, Duration> origins_;  // the date at which each epoch's clock began
+  ArchiveWallTime upgraded_at_;
   Totals totals_;
 };
 

@@ -18,6 +18,7 @@ constexpr const char* kAgesFile = "ages";
 // A large library's file is written more seldom.
 constexpr Duration kAgesPeriod = 1min;
 constexpr Duration kAgesPeriodForEach = 5ms;
+constexpr Duration kPausesHeardWithin = 7 * 24h;
 
 // An age is of one life.
 std::string name_in_ages(const RecordingNote& note) {
@@ -138,7 +139,10 @@ void Library::read_folder(const fs::path& folder, const std::optional<Ledger::Ma
   // Release 0.6.0 kept no ledger, and called a lecture unplayable for one frame of the test picture.
   if (note.format == 0 && !ledger) mark = Ledger::Mark{};
   if (note.format == 0 && note.copy_state == RecordingNote::Copy::kImpossible) note.copy_state = {};
-  if (is_restored(folder, note, mark)) {
+  if (note.format == 0 && ages[name_in_ages(note)] * 1s < kPausesHeardWithin && has_archive(folder))
+    note.upgraded_at = std::chrono::ceil<std::chrono::seconds>(archive_wall_now());
+  // With neither a note nor an end, it is one that a full disk or a crash kept out of the ledger.
+  if ((stored || mark || note.has_ended) && is_restored(folder, note, mark)) {
     log_event(LogLevel::kInfo, "recording restored", {{"lecture", format_lecture_id(id)}});
     note.life = life_after(std::max(note.life, mark ? mark->life : 0));
     note.is_deleted = note.has_expired = false;

@@ -15,6 +15,8 @@ using std::chrono::seconds;
 using Copy = RecordingNote::Copy;
 
 constexpr Duration kWrittenWithin = 3s;
+// A pause that stands for a deletion has a key above any revision of the bulletin.
+constexpr std::uint64_t kFirstDeletion = std::uint64_t{1} << 52;
 constexpr Duration kRestAfter = 1min;
 // A fifth of a second of sound or inner frames is not worth coding a lecture again.
 constexpr std::size_t kTrifle = 10;
@@ -115,6 +117,7 @@ Inventory& Recording::inventory() {
   commons_->lively.add(note_.lecture);
   if (!inventory_) {
     auto fresh = std::make_unique<Inventory>(folder_);
+    if (note_.upgraded_at != std::chrono::sys_seconds{}) fresh->redate(note_.upgraded_at);
     compare_with_note(fresh->refresh());
     inventory_ = std::move(fresh);
   }
@@ -156,6 +159,7 @@ void Recording::blank_pauses() {
     fit_from_ = repairs_.load();
     note_.copy = 0;
     note_.seconds = 0;
+    remove_copies_but({});  // first, since on a full disk the note could not be written
     publish();
   };
   withdraw_if_copied();  // before a crash can make it forget why
@@ -196,7 +200,15 @@ void Recording::learn_pauses(const Pauses& pauses, const RecordingClock& clock) 
 void Recording::learn_pauses(const Pauses& pauses, std::string_view summary) {
   const std::scoped_lock lock(mutex_);
   if (note_.is_deleted) return;
-  merge_pauses(note_.pauses, pauses, inventory().lead_over(summary));
+  const Duration lead = inventory().lead_over(summary);
+  // What it has recorded shows that the lecture did not open with a pause, whatever the other was told.
+  Pauses told = pauses;
+  for (auto& [revision, pause] : told) {
+    if (revision < kFirstDeletion && pause.from == Pause::Time{} && note_.digest != 0 &&
+        note_.from + kWrittenWithin - lead < pause.until)
+      pause.from = note_.until + 1s - lead;
+  }
+  merge_pauses(note_.pauses, told, lead);
   inventory();
   publish();
 }
@@ -227,6 +239,12 @@ void Recording::read_again() {
   publish();
 }
 
+void Recording::take_as_whole() {
+  const std::scoped_lock lock(mutex_);
+  note_.sound_digest = note_.sound_bytes = 0;
+  publish();
+}
+
 std::uint32_t Recording::number_next_copy() {
   const std::scoped_lock lock(mutex_);
   // A backup may lack the mark, and the copy would then wait for more.
@@ -250,8 +268,7 @@ void Recording::erase(std::uint64_t life) {
 
 void Recording::erase_so_far() {
   const std::scoped_lock lock(mutex_);
-  // No bulletin has so high a revision.
-  note_.pauses[life_after(0)] = {.until = date_now()};
+  note_.pauses[kFirstDeletion + life_after(0)] = {.until = date_now()};
   inventory();
   publish();
 }

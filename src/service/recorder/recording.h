@@ -42,6 +42,8 @@ class Recording {
   void review();
   // The same, when the files are no longer what they were.
   void read_again();
+  // It has all that an undamaged twin has, though that is not exactly what it had.
+  void take_as_whole();
   std::uint32_t number_next_copy();
   void remove_copies_but(const std::set<std::filesystem::path>& used) const;
   void serve_copy(std::uint32_t number, RecordingNote::Copy state, std::uint32_t repairs_at_start);

@@ -49,8 +49,9 @@ void Scrubber::examine(Instant now, Recording& recording) {
   const std::uint64_t files = mark_of_files(recording.folder());
   Reading& last = readings_[note.lecture];
   if (last.files == files && now < last.due_at) return;
+  const std::uint64_t bytes = note.bytes + bytes_of_copy(recording.copy_folder(note.copy));
   // Small ones share a step.
-  rested_at_ = std::max(rested_at_, now - 1s) + Duration(note.bytes / kBytesInAMicrosecond);
+  rested_at_ = std::max(rested_at_, now - 1s) + Duration(bytes / kBytesInAMicrosecond);
   if (!fs::exists(recording.folder()) || Inventory(recording.folder()).refresh().digest != note.digest)
     recording.read_again();
   if (note.copy_state == RecordingNote::Copy::kWhole && !is_copy_whole(recording.copy_folder(note.copy)))

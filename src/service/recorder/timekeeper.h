@@ -28,6 +28,7 @@ class Timekeeper {
  private:
   RecordingClock clock_;
   Pauses pauses_;
+  ArchiveWallTime first_entry_ = ArchiveWallTime::max();
 };
 
 }  // namespace holdfast::inline service

@@ -158,6 +158,8 @@ void Twins::compare(Twin& twin, RecordingNote theirs, bool is_taped) {
     if (is_final) twin.exhausted[theirs.lecture] = digests();
   }
   if (!is_final && digests().first == digests().second) twin.holdings.spanned.insert(theirs.lecture);
+  // Recorders may differ by a moment on where a pause lies.
+  if (is_final && own.is_damaged() && !theirs.is_damaged() && !own.pauses.empty()) recording->take_as_whole();
   theirs.has_ended = is_final && !is_taped;
   if (theirs.has_ended && !own.has_ended) recording->learn(theirs);
 }

@@ -47,6 +47,8 @@ std::string write_notes(const std::vector<RecordingNote>& notes) {
                     {"format", note.format}});
     if (note.sound_digest != 0) list.back()["sound_digest"] = note.sound_digest;
     if (note.sound_bytes != 0) list.back()["sound_bytes"] = note.sound_bytes;
+    if (note.upgraded_at != std::chrono::sys_seconds{})
+      list.back()["upgraded_at"] = note.upgraded_at.time_since_epoch().count();
     for (const auto& [revision, pause] : note.pauses) {
       json& written = list.back()["pauses"].emplace_back(
           json{{"revision", revision}, {"from", pause.from.time_since_epoch().count()}});
@@ -85,6 +87,7 @@ std::vector<RecordingNote> read_notes(std::string_view text) try {
                        .pauses = read_pauses(each.value("pauses", json::array())),
                        .sound_digest = number("sound_digest"),
                        .sound_bytes = number("sound_bytes"),
+                       .upgraded_at = time("upgraded_at"),
                        .format = number("format")};
     for (const json& recorder : each.value("recorders", json::array()))
       note.recorders.insert(static_cast<std::uint32_t>(recorder.get_ref<const std::uint64_t&>()));

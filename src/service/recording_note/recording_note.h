@@ -44,6 +44,7 @@ struct RecordingNote {
   // What the archive had, for as long as it lacks some of that.
   std::uint64_t sound_digest = 0;
   std::uint64_t sound_bytes = 0;
+  std::chrono::sys_seconds upgraded_at;  // entries from before then are dated by their arrival, as 0.6.0 did
   std::uint64_t format = kFormat;
 
   friend bool operator==(const RecordingNote&, const RecordingNote&) = default;

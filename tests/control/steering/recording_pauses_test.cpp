@@ -18,7 +18,6 @@ TEST(RecordingPauses, AreListedFromTheOpeningAndForSomeDaysAfterTheEnd) {
     bulletin = next;
   };
   turn(0s, false);
-  EXPECT_TRUE(bulletin.pauses.empty());
   turn(10s, true);
   turn(20s, false);
   turn(30s, true);
@@ -26,9 +25,21 @@ TEST(RecordingPauses, AreListedFromTheOpeningAndForSomeDaysAfterTheEnd) {
   turn(24h, std::nullopt);
   EXPECT_EQ(
       read_bulletin(write_bulletin(bulletin)).pauses.at(kLecture),
-      (std::vector<RecordingPause>{{2, {}, kNoon + 11s}, {3, kNoon + 20s, kNoon + 31s}, {5, kNoon + 40s}}));
+      (std::vector<RecordingPause>{{1, {}, kNoon + 11s}, {3, kNoon + 20s, kNoon + 31s}, {5, kNoon + 40s}}));
   turn(5 * 24h, std::nullopt);
   EXPECT_TRUE(bulletin.pauses.empty());
+}
+
+TEST(RecordingPauses, NeverReachBackOverWhatAnEarlierReleaseMayHaveRecorded) {
+  constexpr sys_seconds kNoon{1'800'000'000s};
+  const Bulletin old{.revision = 4, .lectures = {{LectureId{5}, {}}}};
+  Bulletin next = old;
+  note_pauses(kNoon, old, next);
+  EXPECT_EQ(next.pauses[LectureId{5}], (std::vector<RecordingPause>{{5, kNoon}}));
+  next = old;
+  next.lectures.begin()->second.booking.record = true;
+  note_pauses(kNoon, old, next);
+  EXPECT_TRUE(next.pauses.empty());
 }
 
 }  // namespace

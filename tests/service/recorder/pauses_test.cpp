@@ -39,6 +39,21 @@ TEST_F(OffTheRecord, IsNotFetchedFromATwinWhateverItsClock) {
   EXPECT_EQ(giver->note().digest, note().digest);
 }
 
+TEST_F(OffTheRecord, WhatRelease060GotAfterAPauseIsJudgedByItsCapture) {
+  RecordingNote old = record(*library, {frame_at(1), frame_at(10, 10s), frame_at(20)})->note();
+  old.format = 0;
+  std::ofstream(folder / kNoteFile) << write_notes({old});
+  restart();
+  library->find(id)->learn_pauses({{7, {date(5s), date(15s)}}}, RecordingClock());
+  EXPECT_THAT(bytes_on_disk(), AllOf(Not(HasSubstr("<picture 10>")), HasSubstr("<picture 20>")));
+}
+
+TEST_F(OffTheRecord, ATwinThatTakesTheLectureToHaveOpenedSoErasesNothing) {
+  const auto recording = record();
+  recording->learn_pauses({{7, {.until = date(15s)}}}, recording->summary());
+  EXPECT_THAT(bytes_on_disk(), HasSubstr("<picture 3>"));
+}
+
 TEST_F(OffTheRecord, PausesOutliveARestart) {
   const Pauses pauses{{7, {date(5s), date(15s)}}, {9, {date(25s)}}};
   record()->learn_pauses(pauses, RecordingClock());
@@ -57,7 +72,7 @@ TEST(Timekeeper, PlacesAPauseThatItHearsOfAtOnceThoughItsClockIsWrong) {
     times.follow(kStart + 10s, kNoon + 10s + error, kStart + 9500ms, bulletin, kLecture);
     bulletin.pauses[kLecture][0].until = kNoon + 41s;
     times.follow(kStart + 41s, kNoon + 41s + error, kStart + 40s, bulletin, kLecture);
-    for (const auto& [at, is_off] : {std::pair{9s, false}, {10s, true}, {39s, true}, {41s, false}})
+    for (const auto& [at, is_off] : {std::pair{9s, false}, {10s, true}, {41s, true}, {43s, false}})
       EXPECT_EQ(is_off_the_record(times.pauses(), times.clock().at(kStart + at)), is_off);
   }
 }
@@ -66,14 +81,14 @@ TEST(Timekeeper, PlacesAPauseThatItHasMissedByItsDates) {
   Timekeeper times(kStart, kNoon + 60s, {});
   times.follow(kStart, kNoon + 60s, kLongAgo, {.pauses = {{kLecture, {{7, kNoon + 10s, kNoon + 41s}}}}},
                kLecture);
-  EXPECT_EQ(times.pauses(), (Pauses{{7, {kNoon + 10s, kNoon + 41s}}}));
+  EXPECT_EQ(times.pauses(), (Pauses{{7, {kNoon + 10s, kNoon + 43s}}}));
 }
 
 TEST(Timekeeper, EndsAPauseThatControlHasForgotten) {
   Timekeeper times(kStart, kNoon, {.pauses = {{7, {kNoon - 10s}}}});
   times.follow(kStart, kNoon, kStart, {.revision = 8, .lectures = {{kLecture, {{.record = true}}}}},
                kLecture);
-  EXPECT_FALSE(is_off_the_record(times.pauses(), kNoon));
+  EXPECT_FALSE(is_off_the_record(times.pauses(), kNoon + 2s));
 }
 
 TEST(Timekeeper, NeverRunsBackWithinARecording) {

@@ -3,6 +3,7 @@
 #include "library_rig.h"
 #include "service/access/secrets.h"
 #include "service/recorder/archive_routes.h"
+#include "service/recorder/copy_files.h"
 #include "service/recorder/scrubber.h"
 #include "service/recorder/second_copies.h"
 
@@ -54,6 +55,15 @@ TEST_F(Upkeep, ACopyThatLacksAFileIsNotCalledWhole) {
     EXPECT_EQ(note().copy_state, state);
     fs::remove(folder / "copy-1/0.m4s");
   }
+}
+
+TEST_F(Upkeep, ACopyWithAChangedByteIsNotWhole) {
+  record();
+  serve_whole_copy();
+  seal_copy(folder / "copy-1");
+  EXPECT_TRUE(is_copy_whole(folder / "copy-1"));
+  std::ofstream(folder / "copy-1/0.m4s") << 2;
+  EXPECT_FALSE(is_copy_whole(folder / "copy-1"));
 }
 
 TEST_F(Upkeep, WhatRelease060CalledUnplayableIsJudgedAgainOnce) {
