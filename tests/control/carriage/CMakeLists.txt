@@ -1,0 +1,1 @@
+holdfast_test(holdfast_carriage holdfast_known_kit)
