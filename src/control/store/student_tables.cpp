@@ -67,9 +67,11 @@ bool StudentTables::use_nonce(const std::string& nonce, sys_seconds expires, con
 }
 
 void StudentTables::note_student(sys_seconds now, const KnownStudent& student) {
-  database_.insert("students", {{student.id, student.name, student.email, text_of(now)}},
-                   "ON CONFLICT (id) DO UPDATE SET name = excluded.name, email = excluded.email, "
-                   "seen_at = excluded.seen_at");
+  database_.insert(
+      "students", {{student.id, student.name, student.email, text_of(now)}},
+      "ON CONFLICT (id) DO UPDATE SET name = COALESCE(NULLIF(excluded.name, ''), students.name), "
+      "email = COALESCE(NULLIF(excluded.email, ''), students.email), "
+      "seen_at = excluded.seen_at");
 }
 
 std::string StudentTables::note_course(const std::string& id, const std::string& title) {

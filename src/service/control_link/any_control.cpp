@@ -18,6 +18,7 @@ AnyControl::AnyControl(const ServerSettings& settings) {
 }
 
 std::optional<std::string> AnyControl::post(const std::string& path, const std::string& body) {
+  refusal_.clear();
   for (std::size_t tried = 0; tried < hosts_.size(); ++tried, ++next_) {
     Poster& host = hosts_[next_ % hosts_.size()];
     const Instant asked_at = monotonic_now();
@@ -25,6 +26,7 @@ std::optional<std::string> AnyControl::post(const std::string& path, const std::
     // Only its use shows that the host has closed an idle connection.
     if (answer.status == 0 && monotonic_now() < asked_at + 1s) answer = try_to_post(host, path, body);
     if (answer.status / 100 == 2) return std::move(answer.body);
+    if (!answer.body.empty()) refusal_ = std::move(answer.body);
   }
   return std::nullopt;
 }

@@ -14,10 +14,13 @@ class AnyControl {
 
   // Blocks. Gives the body, or nothing if no host has done as it was asked.
   std::optional<std::string> post(const std::string& path, const std::string& body);
+  // The body of that call's last refusal which had one.
+  [[nodiscard]] const std::string& refusal() const { return refusal_; }
 
  private:
   std::deque<Poster> hosts_;
   std::size_t next_ = 0;
+  std::string refusal_;
 };
 
 }  // namespace holdfast::inline service

@@ -26,6 +26,7 @@ constexpr Duration kLongestWaitForKeys = 2500ms;
 // Time enough for a recording, or for a lecture that is made longer.
 constexpr std::chrono::hours kShortestTicket{4};
 constexpr std::size_t kLecturesOffered = 2;
+constexpr std::size_t kAllLectures = INT32_MAX;
 constexpr int kAskAnotherHost = 502;
 
 HttpResponse refuse(int status, const std::string& cause) {
@@ -37,10 +38,13 @@ HttpResponse refuse(int status, const std::string& cause) {
 HttpResponse for_relay(const HttpResponse& response) {
   if (response.later) return {.later = [later = response.later] { return for_relay(later()); }};
   if (response.status == kAskAnotherHost) return response;
-  return api_response({{"status", response.status},
-                       {"type", response.content_type},
-                       {"headers", response.headers},
-                       {"body", response.body}});
+  HttpResponse wrapped = api_response({{"status", response.status},
+                                       {"type", response.content_type},
+                                       {"headers", response.headers},
+                                       {"body", response.body}});
+  // The relay shows this host's own trouble only if no other host does better.
+  if (response.status == 503) wrapped.status = kAskAnotherHost;
+  return wrapped;
 }
 
 class SignInDesk {
@@ -49,7 +53,7 @@ class SignInDesk {
              const Board& board)
       : fleet_secret_(settings.server.fleet_secret),
         key_(settings.signing_keys.front()),
-        tool_(settings.lti, settings.page_url, settings.signing_keys.front()),
+        tool_(settings.lti, settings.page_url, settings.server.fleet_secret),
         platform_keys_(loop, settings.lti.keys_url),
         board_(board),
         catalogue_(database) {}
@@ -77,18 +81,18 @@ class SignInDesk {
     auto verified = tool_.launch(board_.view().now, call, fetched.keys);
     if (verified) return enqueue(*std::move(verified), call.errand);
     if (verified.error().may_need_new_keys && (fetched.asked_at < came_at || fetched.has_failed))
-      return await_keys(call, came_at);
+      return await_keys(call, came_at, fetched.asked_at);
     return refuse(verified.error().status, verified.error().cause);
   }
 
-  HttpResponse await_keys(const PassedCall& call, Instant came_at) {
+  // `tried` is the `asked_at` of the keys that did not do.
+  HttpResponse await_keys(const PassedCall& call, Instant came_at, Instant tried) {
     if (monotonic_now() > came_at + kLongestWaitForKeys)
       return refuse(503, "The platform's keys could not be fetched from lti.keys_url.");
     platform_keys_.fetch_again(monotonic_now());
-    return {.later = [this, call, came_at] {
-      const PlatformKeys::Fetched fetched = platform_keys_.newest();
-      return fetched.asked_at < came_at || fetched.has_failed ? await_keys(call, came_at)
-                                                              : launch(call, came_at);
+    return {.later = [this, call, came_at, tried] {
+      return platform_keys_.newest().asked_at == tried ? await_keys(call, came_at, tried)
+                                                       : launch(call, came_at);
     }};
   }
 
@@ -137,8 +141,8 @@ class SignInDesk {
     if (is_revoked(ticket, revocations))
       return refuse(403, "Your access has been withdrawn by whoever runs this course.");
     tables.note_student(now, {launch.student, launch.name, launch.email});
-    std::vector<BookedLecture> coming =
-        catalogue_.list({.stream = ticket.stream, .ends_after = now, .most = 16});
+    std::vector<BookedLecture> coming = catalogue_.list(
+        {.stream = ticket.stream, .ends_after = now, .most = launch.is_instructor ? kAllLectures : 16});
     std::erase_if(coming, [now](const BookedLecture& each) { return each.is_over(now); });
     if (!coming.empty()) ticket.expires = std::max(ticket.expires, coming.front().until);
     const std::string link = tool_.url() + "/#ticket=" + sign_ticket(ticket, key_);

@@ -51,7 +51,8 @@ class LaunchDoor {
     thread_local AnyControl control(settings_);
     // By this, control tells a repeat of ours from one of the browser's.
     const std::string path = "/launches?step=" + step + "&errand=" + std::to_string(draw_seed());
-    const auto answer = nlohmann::json::parse(control.post(path, call).value_or(""));
+    const std::optional<std::string> body = control.post(path, call);
+    const auto answer = nlohmann::json::parse(body.value_or(control.refusal()));
     return {answer.at("status"), answer.at("type"), answer.at("body"), answer.at("headers")};
   } catch (const std::exception&) {
     return unavailable();
