@@ -95,6 +95,31 @@ class ShuttingOutTest(CourseTest):
                 self.assertIn("needs fleet.secret", server.log.read_text())
 
 
+class OldDiskTest(CourseTest):
+    def setUp(self):
+        super().setUp()
+        self.fleet_ports = {number: free_port() for number in (1, 2)}
+
+    def serve_relay(self, number):
+        return super().serve_relay(number, "--fleet-listen", f"127.0.0.1:{self.fleet_ports[number]}")
+
+    def test_a_relay_with_an_old_disk_admits_nobody_until_it_has_heard_the_others(self):
+        self.serve_course()
+        ada, grace = self.tickets("ada", "grace")
+        until("the lecture on its disk", lambda: self.disk(1).exists() and self.lecture in self.disk(1).read_text())
+        old = self.disk(1).read_bytes()
+        revocation = self.holdfast("revoke", "--student", "ada").split()[0]
+        until("that on the other's disk", lambda: revocation in self.disk(2).read_text())
+        for server in (*self.controls, *self.relays.values()):
+            self.kill(server)
+        self.disk(1).write_bytes(old)
+        self.serve_relay(1)
+        self.assertEqual([self.door(ada), self.door(ada)], ["behind"] * 2)
+        self.serve_relay(2)
+        self.assertEqual(until("the news", lambda: self.door(ada).replace("behind", "")), "revoked")
+        self.assertEqual(self.door(grace), "open")
+
+
 class SilentControlTest(CourseTest):
     def test_a_relay_stores_a_stay_without_waiting_for_control(self):
         silent = [self.enterContext(socket.create_server(("127.0.0.1", free_port()))) for _ in range(4)]

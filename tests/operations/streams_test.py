@@ -8,6 +8,7 @@ import signal
 import unittest
 
 from control_rig import FIRST_PORT, READER, ControlTest, own_loopback
+from refusals_test import UPGRADE
 from rig import HOLDFAST, SWARM_SIZE, get, until, write_small_scenario
 
 
@@ -148,6 +149,26 @@ class StreamsTest(ControlTest):
         self.until_members(2 * SWARM_SIZE)
 
     def test_a_voter_that_starts_from_its_disk_counts_only_once_it_has_caught_up(self):
+        self.serve_campus(relays=4)
+        lecture, ticket = self.open("algebra")
+        until("its encoder", lambda: self.api(f"/lectures/{lecture}")["encoders"])
+        voters = self.plan(lecture)["voters"]
+        self.assertEqual(len(voters), 3, "the fourth relay stays, and tells them what is revoked")
+        for server in (self.control, *(self.relays[each] for each in voters)):
+            self.kill(server)
+        os.killpg(self.agent.pid, signal.SIGKILL)
+        self.relays = {}
+        for number in voters[:2]:
+            self.add_relay(number)
+        self.add_agent(1, 4)
+        swarm = self.watch(ticket, voters[:2])
+        until("refusals", lambda: f"0 watching, {SWARM_SIZE} refused" in swarm.log.read_text())
+        self.assertEqual(self.figure(voters[0], "members") + self.figure(voters[1], "members"), 0)
+        self.serve_control()
+        self.until_members(SWARM_SIZE)
+        self.assertIsNone(swarm.poll())
+
+    def test_relays_that_cannot_learn_what_is_revoked_seat_nobody_until_they_can(self):
         self.serve_campus(relays=3)
         lecture, ticket = self.open("algebra")
         until("its encoder", lambda: self.api(f"/lectures/{lecture}")["encoders"])
@@ -158,10 +179,13 @@ class StreamsTest(ControlTest):
         for number in (1, 2):
             self.add_relay(number)
         self.add_agent(1, 4)
-        swarm = self.watch(ticket, [1, 2])
-        until("refusals", lambda: f"0 watching, {SWARM_SIZE} refused" in swarm.log.read_text())
-        self.assertEqual(self.figure(1, "members") + self.figure(2, "members"), 0)
+        for relay in (1, 2):
+            self.assertEqual(self.door(ticket, relay), "behind")
+            self.assertEqual(get(self.viewer_port[relay], f"/watch?ticket={ticket}", UPGRADE)[0], 503)
         self.serve_control()
+        for relay in (1, 2):
+            self.until_door(ticket, "open", relay)
+        swarm = self.watch(ticket, [1, 2])
         self.until_members(SWARM_SIZE)
         self.assertIsNone(swarm.poll())
 

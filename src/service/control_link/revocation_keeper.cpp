@@ -8,8 +8,6 @@ namespace {
 
 constexpr Duration kAskPeriod = 1s;
 constexpr std::size_t kAskedAtOnce = 3;
-// With nobody to ask, its disk is all that there is to go by.
-constexpr Duration kLongestCatchUp = 2s;
 constexpr std::size_t kWordsInAMessage = 40;
 
 struct RevocationQuestion {
@@ -23,6 +21,7 @@ struct RevocationQuestion {
 struct RevocationNews {
   static constexpr std::uint8_t kType = 59;
   std::vector<Revocation> words;
+  bool is_behind = false;  // the sender is
 
   static void fields(auto& io, auto& self) {
     io.list(self.words, kWordsInAMessage, [&](auto& word) {
@@ -31,6 +30,7 @@ struct RevocationNews {
       io.number(word.until);
       io.flags(word.is_undone);
     });
+    io.tagged(1, self.is_behind);
   }
 };
 
@@ -55,6 +55,7 @@ void RevocationKeeper::take(const AccessSettings& settings) {
 }
 
 void RevocationKeeper::take(const Bulletin& bulletin) {
+  has_bulletin_ = bulletin.revision > 0;
   peers_ = relays_beside(id_, bulletin);
   of_campus_.forget_lapsed(bulletin.made_at);
   learn(bulletin.revocations);
@@ -77,7 +78,9 @@ void RevocationKeeper::ask(const Address& relay) {
 }
 
 void RevocationKeeper::keep_house(Instant now, bool is_current) {
-  behind_until_ = std::min(behind_until_, is_current ? now : now + kLongestCatchUp);
+  const auto is_heard_out = [this](const Address& relay) { return heard_out_.contains(relay); };
+  if (is_current || (has_bulletin_ && std::ranges::all_of(peers_, is_heard_out)))
+    behind_until_ = std::min(behind_until_, now);
   if (is_current || (now < ask_at_ && !is_behind(now))) return;
   ask_at_ = now + kAskPeriod;
   for (std::size_t count = std::min(kAskedAtOnce, peers_.size()); count > 0; --count)
@@ -86,15 +89,18 @@ void RevocationKeeper::keep_house(Instant now, bool is_current) {
 
 void RevocationKeeper::on_message(Instant now, const Address& from, ByteView message) {
   wire::dispatch<RevocationQuestion>(message, [&](const RevocationQuestion& question) {
-    const RevocationNews news = news_after(question.after, of_campus_);
-    if (!news.words.empty() || !is_behind(now)) fleet_.send_to_server(from, wire::write(news).view(), {});
+    RevocationNews news = news_after(question.after, of_campus_);
+    news.is_behind = is_behind(now) || !has_bulletin_;
+    fleet_.send_to_server(from, wire::write(news).view(), {});
   });
   wire::dispatch<RevocationNews>(message, [&](const RevocationNews& news) {
-    if (news.words.empty()) behind_until_ = std::min(behind_until_, now);
+    if (is_behind(now) && news.words.empty()) {
+      heard_out_.insert(from);
+      if (!news.is_behind) behind_until_ = now;
+    }
     if (news.words.empty() || news.words.back().stamp <= of_campus_.newest_stamp()) return;
     learn(Revocations(news.words));
     ask(from);
-    if (is_behind(now)) behind_until_ = now + kLongestCatchUp;
   });
 }
 

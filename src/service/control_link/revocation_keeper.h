@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <set>
 
 #include "control/bulletin/bulletin.h"
 #include "core/fleet/lecture_port.h"
@@ -23,7 +24,7 @@ class RevocationKeeper {
 
   // Another object after each change.
   [[nodiscard]] const std::shared_ptr<const Revocations>& all() const { return all_; }
-  // It has just started, and may yet hear of some.
+  // Since its start it has heard neither control, nor a relay that is not behind, nor all the relays.
   [[nodiscard]] bool is_behind(Instant now) const { return now < behind_until_; }
 
  private:
@@ -40,6 +41,8 @@ class RevocationKeeper {
   std::size_t asked_ = 0;
   Instant ask_at_ = kLongAgo;
   Instant behind_until_ = kNever;
+  bool has_bulletin_ = false;
+  std::set<Address> heard_out_;  // relays that have told it all that they know
 };
 
 }  // namespace holdfast::inline service
