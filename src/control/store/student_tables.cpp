@@ -49,7 +49,6 @@ void StudentTables::create() {
 void StudentTables::note_sign_ins(sys_seconds now, const std::function<void()>& statements) {
   database_.transact([&] {
     database_.run("DELETE FROM nonces WHERE expires_at < $1", {text_of(now)});
-    database_.run("DELETE FROM students WHERE seen_at < $1", {text_of(now - kNameKeptFor)});
     statements();
   });
 }
@@ -133,8 +132,23 @@ void StudentTables::add_stays(std::vector<Stay> stays) {
   });
 }
 
-void StudentTables::forget_stays_before(sys_seconds oldest) {
-  database_.run("DELETE FROM stays WHERE starts_at < $1", {text_of(oldest)});
+void StudentTables::forget_expired(sys_seconds now, std::chrono::days keeps_attendance) {
+  database_.run("DELETE FROM students WHERE seen_at < $1", {text_of(now - kNameKeptFor)});
+  if (keeps_attendance.count() > 0) {
+    database_.run(
+        "INSERT INTO revisions VALUES ('attendance_days', $1, '') ON CONFLICT (name) "
+        "DO UPDATE SET revision = excluded.revision",
+        {std::to_string(keeps_attendance.count())});
+  }
+  for (const Database::Row& row :
+       database_.run("SELECT revision FROM revisions WHERE name = 'attendance_days'", {})) {
+    // By its last stay, since the first may be that of a relay with a wrong clock.
+    database_.run(
+        "DELETE FROM stays WHERE lecture IN (SELECT lecture FROM stays WHERE lecture IN "
+        "(SELECT lecture FROM stays WHERE starts_at < $1) GROUP BY lecture "
+        "HAVING max(starts_at) < CAST($1 AS BIGINT))",
+        {text_of(now - std::chrono::days(std::stoi(row[0])))});
+  }
 }
 
 std::string StudentTables::attendance(const BookedLecture& lecture) {

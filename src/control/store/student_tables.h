@@ -42,7 +42,9 @@ class StudentTables {
   [[nodiscard]] std::vector<std::string> ids_behind(const std::vector<std::string>& texts);
 
   void add_stays(std::vector<Stay> stays);
-  void forget_stays_before(sys_seconds oldest);
+  // Names, and whole lectures' attendance. With zero days, what was taken is kept for as long as was last
+  // set.
+  void forget_expired(sys_seconds now, std::chrono::days keeps_attendance);
   [[nodiscard]] std::string attendance(const BookedLecture& lecture);
 
  private:

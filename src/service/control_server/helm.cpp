@@ -105,7 +105,7 @@ void Helm::sweep_stays(sys_seconds now) {
   if (stays_swept_at_ > monotonic_now() - kSweepPeriod) return;
   stays_swept_at_ = monotonic_now();
   const sys_seconds crept = catalogue_.creep_toward(now, 10 * kSweepPeriod);
-  if (keeps_attendance_.count() > 0) catalogue_.students().forget_stays_before(crept - keeps_attendance_);
+  catalogue_.students().forget_expired(crept, keeps_attendance_);
 }
 
 void Helm::steer_students(sys_seconds now, const HeardHosts& hosts, Bulletin& next) {

@@ -1,0 +1,51 @@
+#include <gmock/gmock.h>
+
+#include "control/store/catalogue.h"
+
+namespace holdfast {
+namespace {
+
+using namespace std::chrono;
+using testing::HasSubstr;
+using testing::Not;
+
+constexpr sys_seconds kMonday = sys_days(2027y / 2 / 1);
+
+class StudentsData : public testing::Test {
+ protected:
+  StudentsData() {
+    tables.add_stays(
+        {{lecture.id, "ada", kMonday, kMonday + 1h}, {lecture.id, "grace", kMonday + 30min, kMonday + 1h}});
+  }
+
+  Catalogue catalogue{":memory:"};
+  StudentTables tables = catalogue.students();
+  BookedLecture lecture{.id = LectureId{1}, .from = kMonday, .until = kMonday + 1h};
+};
+
+TEST_F(StudentsData, ALecturesAttendanceExpiresAsAWhole) {
+  const std::string whole = tables.attendance(lecture);
+  tables.forget_expired(kMonday + days(7) + 10min, days(7));
+  EXPECT_EQ(tables.attendance(lecture), whole);
+  tables.forget_expired(kMonday + days(7) + 1h, days(7));
+  EXPECT_EQ(std::ranges::count(tables.attendance(lecture), '\n'), 1);
+}
+
+TEST_F(StudentsData, AttendanceThatIsTurnedOffExpiresInItsTime) {
+  tables.forget_expired(kMonday, days(7));
+  tables.forget_expired(kMonday + days(6), days(0));
+  EXPECT_THAT(tables.attendance(lecture), HasSubstr("grace"));
+  tables.forget_expired(kMonday + days(8), days(0));
+  EXPECT_THAT(tables.attendance(lecture), Not(HasSubstr("grace")));
+}
+
+TEST_F(StudentsData, ANameExpiresThoughNobodySignsIn) {
+  tables.note_student(kMonday, {"ada", "Ada King", ""});
+  tables.forget_expired(kMonday + days(399), days(0));
+  EXPECT_EQ(tables.find_students("king", 1).size(), 1);
+  tables.forget_expired(kMonday + days(401), days(0));
+  EXPECT_EQ(tables.find_students("king", 1).size(), 0);
+}
+
+}  // namespace
+}  // namespace holdfast
