@@ -54,6 +54,7 @@ class RelayCaptions {
 
   // Of the lines that have come down.
   [[nodiscard]] CaptionLog& log() { return exchange_.log(); }
+  [[nodiscard]] Transcript& transcript() { return exchange_.transcript(); }
 
  private:
   // What one encoder has of the posts.

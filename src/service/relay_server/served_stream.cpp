@@ -43,10 +43,6 @@ std::vector<std::string> addresses_of(const std::vector<ListedRecorder>& recorde
   return addresses;
 }
 
-std::string name_on_disk(const RelaySettings& settings) {
-  return "relay-" + (settings.id ? std::to_string(*settings.id) : settings.listen);
-}
-
 // A campus names its encoders in the plans.
 std::filesystem::path memory_file(const RelaySettings& settings) {
   if (settings.server.state_dir.empty() || settings.encoders.empty()) return {};
@@ -54,6 +50,10 @@ std::filesystem::path memory_file(const RelaySettings& settings) {
 }
 
 }  // namespace
+
+std::string name_on_disk(const RelaySettings& settings) {
+  return "relay-" + (settings.id ? std::to_string(*settings.id) : settings.listen);
+}
 
 ServedStream::ServedStream(const RelaySettings& settings, const Server& server, const TicketVerifier* sibling)
     : settings_(settings),

@@ -13,6 +13,9 @@
 
 namespace holdfast::inline service {
 
+// What the names of a relay's files begin with.
+std::string name_on_disk(const RelaySettings& settings);
+
 // One stream on a relay server, through all its lectures: its plan, its tickets, and what travels beside its
 // frames. It belongs to the loop's thread, but for its router.
 class ServedStream {
@@ -49,6 +52,11 @@ class ServedStream {
   [[nodiscard]] const std::string& name() const { return settings_.server.stream; }
   [[nodiscard]] std::shared_ptr<RequestRouter> router() const { return router_; }
   [[nodiscard]] std::vector<Address> encoders() const;
+  [[nodiscard]] LectureId lecture() const { return keeper_.plan().id; }
+  // Null unless the host carries the lecture.
+  [[nodiscard]] Transcript* transcript() {
+    return caption_port_ ? &caption_port_->captions().transcript() : nullptr;
+  }
   // Of all its lectures so far.
   [[nodiscard]] std::uint64_t caption_lines();
 

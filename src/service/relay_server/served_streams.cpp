@@ -11,6 +11,10 @@ namespace holdfast::inline service {
 ServedStreams::ServedStreams(const RelaySettings& settings, const ServedStream::Server& server)
     : settings_(settings), server_(server) {
   revocations_.take(settings.access);
+  if (const std::filesystem::path folder = settings.server.state_dir; !folder.empty()) {
+    transcripts_.emplace(server.basics.clock().now(), server.basics.loop(),
+                         folder / (name_on_disk(settings) + ".transcripts"));
+  }
   if (!settings.server.is_of_campus()) {
     front_ = streams_.try_emplace({}, settings, server).first->second.router();
     front_->verifier().refuse(revocations_.all());
@@ -133,6 +137,16 @@ void ServedStreams::take_attendance(Instant now) {
   attendance_->add(std::move(seen));
 }
 
+void ServedStreams::keep_transcripts(Instant now) {
+  for (auto& [id, stream] : streams_) {
+    if (Transcript* transcript = stream.transcript()) transcripts_->keep(now, stream.lecture(), *transcript);
+  }
+  transcripts_->forget_if([this](LectureId lecture) {
+    if (control_) return control_->bulletin().has_ended(lecture) && !streams_.contains(lecture);
+    return lecture != streams_.begin()->second.lecture();
+  });
+}
+
 void ServedStreams::on_datagram(const Address& from, ByteView datagram) {
   const auto [lecture, rest] = LectureDatagram::open(datagram).value_or(LectureDatagram{});
   if (ServedStream* stream = find(lecture)) return stream->on_datagram(from, datagram);
@@ -161,6 +175,7 @@ void ServedStreams::keep_house(Instant now, HostReport report, bool has_lapsed_c
       ++each;
     }
   }
+  if (transcripts_) keep_transcripts(now);
   if (control_) revocations_.keep_house(now, control_->is_current());
   if (courier_) courier_->keep_house(now);
   shut_out_revoked();

@@ -5,6 +5,7 @@
 #include "service/control_link/revocation_keeper.h"
 #include "service/relay_server/attendance_taker.h"
 #include "service/relay_server/served_stream.h"
+#include "service/relay_server/transcript_store.h"
 
 namespace holdfast::inline service {
 
@@ -39,6 +40,7 @@ class ServedStreams {
   void shut_out_revoked();
   void keep_seats_for_later(const HostOffer& offer);
   void take_attendance(Instant now);
+  void keep_transcripts(Instant now);
   ServedStream& serve(const LecturePlan& plan);
 
   RelaySettings settings_;
@@ -58,6 +60,7 @@ class ServedStreams {
   std::optional<BulletinCourier> courier_;
   std::optional<AttendanceTaker> attendance_;
   Instant roll_call_at_ = kLongAgo;
+  std::optional<TranscriptStore> transcripts_;  // with a state folder
   std::optional<SideThread> name_watch_;
 };
 
