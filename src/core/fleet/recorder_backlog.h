@@ -15,6 +15,7 @@ class RecorderBacklog {
  public:
   void poll(Instant now, const FrameCache& cache, std::span<const std::unique_ptr<Child>> children);
   [[nodiscard]] bool wants_checkpoint(const FrameCache& cache) const;
+  [[nodiscard]] bool has_had_recorder() const { return has_had_recorder_; }
 
  private:
   // While no recorder is attached.

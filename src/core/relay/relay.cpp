@@ -124,6 +124,10 @@ std::vector<Address> Relay::children() const {
   return trunk_->tree().children().relay_addresses();
 }
 
+std::unique_ptr<LastFrames> Relay::last_frames(Instant now) const {
+  return trunk_->tree().last_frames(now);
+}
+
 std::vector<ConnectionId> Relay::seats() const {
   return trunk_->sections().seats();
 }

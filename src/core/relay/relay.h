@@ -17,6 +17,8 @@
 
 namespace holdfast::inline core {
 
+struct LastFrames;
+
 class Ledger;
 class LinkGauge;
 class TokenBucket;
@@ -178,6 +180,8 @@ class Relay {
 
   // For what travels beside the stream, as captions do.
   [[nodiscard]] std::vector<Address> children() const;
+  // Null if it has fed no recorder.
+  [[nodiscard]] std::unique_ptr<LastFrames> last_frames(Instant now) const;
   [[nodiscard]] std::vector<ConnectionId> seats() const;
   // The visits on this thread that would end if it stopped now.
   [[nodiscard]] std::vector<Visit> open_visits(Instant now) const;

@@ -21,6 +21,8 @@ namespace {
 
 // Relays go on for a second after a lecture's end, and may hear of it later.
 constexpr Duration kLinger = 3s;
+// A recorder that was away at the end must first find those that keep it.
+constexpr Duration kLongestLinger = 10s;
 constexpr Duration kCallerMemory = 30s;
 constexpr Duration kLastWrite = 3s;
 constexpr Duration kTidyPeriod = 500ms;
@@ -55,6 +57,10 @@ RecorderServer::Tape::Tape(RecordingNote its_note, std::uint32_t recorder, Serve
         has_entries = true;
         if (!spool.add(std::move(entry))) ++dropped;
       }) {}
+
+Duration RecorderServer::Tape::linger(Instant now) const {
+  return tap.has_caught_up(now) ? kLinger : kLongestLinger;
+}
 
 RecorderServer::RecorderServer(const RecorderSettings& settings, ServerClock& clock,
                                const std::filesystem::path& program, Reload reload)
@@ -188,7 +194,8 @@ void RecorderServer::follow_bulletin() {
   for (auto& [id, tape] : tapes_) {
     // Of a lecture that goes on, it keeps nothing more once it has been told not to.
     tape.closes_at =
-        std::min(tape.closes_at, monotonic_now() + (bulletin.lectures.contains(id) ? 0s : kLinger));
+        std::min(tape.closes_at,
+                 monotonic_now() + (bulletin.lectures.contains(id) ? 0s : tape.linger(monotonic_now())));
   }
   for (const auto& [id, lecture] : bulletin.lectures) {
     if (std::ranges::count(lecture.recorders, offer_.id.number) == 0) continue;
@@ -233,13 +240,17 @@ void RecorderServer::skip_taken_ids() {
 void RecorderServer::follow_own_fleet(Instant now) {
   skip_taken_ids();
   std::erase_if(callers_, [now](const auto& each) { return now - each.second > kCallerMemory; });
-  for (auto& [id, tape] : tapes_) tape.closes_at = std::min(tape.closes_at, now + kLinger);
+  for (auto& [id, tape] : tapes_) tape.closes_at = std::min(tape.closes_at, now + tape.linger(now));
   RecordingNote note{keeper_->plan().id, settings_.server.stream};
   for (const ListedRecorder& recorder : settings_.listed) note.recorders.insert(recorder.id);
   std::vector<Address> relays;
   for (const auto& [relay, heard_at] : callers_)
     relays.insert(offer_.id.number % 2 == 0 ? relays.begin() : relays.end(), relay);
-  tape_of(note).tap.set_relays(std::move(relays));
+  tape_of(note);
+  for (auto& [id, tape] : tapes_) {
+    tape.tap.set_relays(relays);
+    tape.due_at = kLongAgo;
+  }
 }
 
 void RecorderServer::on_datagram(const Address& from, ByteView datagram) {

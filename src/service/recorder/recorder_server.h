@@ -30,6 +30,8 @@ class RecorderServer {
   // One lecture on its way to the disk.
   struct Tape {
     Tape(RecordingNote its_note, std::uint32_t recorder, ServerPort& fleet, const Library& library);
+    // For how long it goes on after the lecture's end.
+    [[nodiscard]] Duration linger(Instant now) const;
 
     RecordingNote note;
     LecturePort port;

@@ -10,6 +10,8 @@ namespace {
 // When a leader dies, its last frame may have reached only one relay.
 constexpr std::size_t kFeeds = 3;
 constexpr std::size_t kMarksKept = 4096;
+constexpr Duration kBreak = 500ms;
+constexpr Duration kCatchingUp = 2s;
 constexpr Duration kBeaconAwaited = 1s;
 
 std::uint64_t mark_of(const wire::FrameTag& tag) {
@@ -59,6 +61,7 @@ void Tap::on_message(Instant now, const Address& from, ByteView datagram) {
 void Tap::on_beacon(Instant now, Feed& feed, const wire::Beacon& beacon) {
   const wire::StreamStatus& status = beacon.stream_status;
   if (!feed.link.on_beacon(now, beacon) || status.run.epoch == Epoch{}) return;
+  if (std::exchange(heard_at_, now) < now - kBreak) heard_since_ = now;
   if (!beacon.place.starved || epoch_ == Epoch{}) epoch_ = status.run.epoch;
   if (status.source_now != SourceTime{})
     clocks_[wire::epoch_tag(status.run.epoch)].observe(now, status.source_now);
@@ -215,6 +218,10 @@ Instant Tap::poll(Instant now) {
 
 void Tap::mend() {
   for (auto& [epoch, line] : lines_) line.doubt();
+}
+
+bool Tap::has_caught_up(Instant now) const {
+  return heard_at_ >= now - kBreak && heard_since_ <= now - kCatchingUp;
 }
 
 std::size_t Tap::feeders() const {

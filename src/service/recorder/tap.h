@@ -33,6 +33,8 @@ class Tap {
 
   // The relays that feed it.
   [[nodiscard]] std::size_t feeders() const;
+  // Relays have fed it with no break for long enough to give it all that they have.
+  [[nodiscard]] bool has_caught_up(Instant now) const;
   // Of the source: since when it has been live, or else never, and the date at which it last was.
   [[nodiscard]] Instant live_since() const { return live_since_; }
   [[nodiscard]] ArchiveWallTime live_until() const { return live_until_; }
@@ -93,6 +95,8 @@ class Tap {
   Epoch epoch_{};                                // that was live last
   std::map<std::uint32_t, SourceClock> clocks_;  // of each epoch
   Timekeeper times_;
+  Instant heard_at_ = kLongAgo;
+  Instant heard_since_ = kLongAgo;
   Instant live_since_ = kNever;
   ArchiveWallTime live_until_;
   std::vector<Undated> undated_;

@@ -128,6 +128,10 @@ void ServedStream::begin_lecture(const std::vector<Address>& encoders) {
 }
 
 void ServedStream::let_relay_go() {
+  if (const std::unique_ptr<LastFrames> frames = relay_ == nullptr ? nullptr : relay_->last_frames(now())) {
+    epilogue_ = std::make_unique<Epilogue>(now(), server_.id, carried_, name(), std::move(*frames),
+                                           caption_port_->captions().transcript(), server_.driver);
+  }
   earlier_caption_lines_ = caption_lines();
   caption_port_.reset();
   relay_ = nullptr;
@@ -135,6 +139,7 @@ void ServedStream::let_relay_go() {
 
 void ServedStream::on_attached(Relay& relay) {
   relay_ = &relay;
+  carried_ = keeper_.plan().id;
   due_at_ = kLongAgo;
   caption_port_.emplace(server_.basics.clock(), router_->desk(), relay, keeper_, server_.driver,
                         [this](ConnectionId viewer) {

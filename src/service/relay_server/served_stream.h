@@ -4,6 +4,7 @@
 #include "core/host/host.h"
 #include "service/relay_server/caption_port.h"
 #include "service/relay_server/encoder_memory.h"
+#include "service/relay_server/epilogue.h"
 #include "service/relay_server/viewer_ports.h"
 #include "service/server/address_book.h"
 #include "service/server/call_file.h"
@@ -59,6 +60,8 @@ class ServedStream {
   }
   // Of all its lectures so far.
   [[nodiscard]] std::uint64_t caption_lines();
+  // Null unless it has just let go of a lecture that was recorded. That may outlive this.
+  std::unique_ptr<Epilogue> take_epilogue() { return std::move(epilogue_); }
 
  private:
   [[nodiscard]] LecturePlan whole_plan(const std::vector<Address>& encoders) const;
@@ -96,6 +99,8 @@ class ServedStream {
   Instant live_at_ = kLongAgo;
   std::optional<std::chrono::sys_seconds>
       last_picture_;  // of a lecture that has begun, and has no source now
+  LectureId carried_{};
+  std::unique_ptr<Epilogue> epilogue_;
   RelayStatus at_last_end_;
   std::uint64_t earlier_caption_lines_ = 0;
   std::optional<HeartbeatSender> heartbeats_;

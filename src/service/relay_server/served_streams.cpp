@@ -149,6 +149,8 @@ void ServedStreams::keep_transcripts(Instant now) {
 
 void ServedStreams::on_datagram(const Address& from, ByteView datagram) {
   const auto [lecture, rest] = LectureDatagram::open(datagram).value_or(LectureDatagram{});
+  if (epilogues_.contains(lecture))
+    epilogues_.at(lecture)->on_message(server_.basics.clock().now(), from, rest);
   if (ServedStream* stream = find(lecture)) return stream->on_datagram(from, datagram);
   if (lecture != LectureId{}) return;
   revocations_.on_message(server_.basics.clock().now(), from, rest);
@@ -158,11 +160,28 @@ void ServedStreams::on_datagram(const Address& from, ByteView datagram) {
 Instant ServedStreams::poll(Instant machine_now) {
   Instant due = kNever;
   for (auto& [id, stream] : streams_) due = std::min(due, stream.poll(machine_now));
+  const ServerClock& clock = server_.basics.clock();
+  for (const auto& [id, epilogue] : epilogues_) {
+    if (const Instant next = epilogue->poll(clock.now()); next != kNever)
+      due = std::min(due, clock.to_machine(next));
+  }
   return due;
+}
+
+void ServedStreams::keep_epilogues(Instant now) {
+  for (auto& [id, stream] : streams_) {
+    std::unique_ptr<Epilogue> epilogue = stream.take_epilogue();
+    // If the lecture goes on at other relays, its recorders must turn to those.
+    if (!epilogue || (control_ && control_->bulletin().lectures.contains(id))) continue;
+    const LectureId lecture = epilogue->lecture();
+    epilogues_[lecture] = std::move(epilogue);
+  }
+  std::erase_if(epilogues_, [now](const auto& each) { return each.second->is_over(now); });
 }
 
 void ServedStreams::keep_house(Instant now, HostReport report, bool has_lapsed_certificate) {
   contact_ = report.offer.contact;
+  keep_epilogues(now);
   const Duration control_silence = control_ ? control_->silence() : Duration{};
   for (auto each = streams_.begin(); each != streams_.end();) {
     auto& [id, stream] = *each;

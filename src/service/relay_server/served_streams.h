@@ -39,6 +39,7 @@ class ServedStreams {
   void follow_bulletin();
   void shut_out_revoked();
   void keep_seats_for_later(const HostOffer& offer);
+  void keep_epilogues(Instant now);
   void take_attendance(Instant now);
   void keep_transcripts(Instant now);
   ServedStream& serve(const LecturePlan& plan);
@@ -46,6 +47,7 @@ class ServedStreams {
   RelaySettings settings_;
   ServedStream::Server server_;
   std::map<LectureId, ServedStream> streams_;
+  std::map<LectureId, std::unique_ptr<Epilogue>> epilogues_;
   std::shared_ptr<RequestRouter> front_;
   Switchboard switchboard_;
   RevocationKeeper revocations_{host_of(server_.id), server_.driver};

@@ -44,6 +44,13 @@ std::uint64_t TreeNode::serve_children(Instant now) {
   return children_.take_sent_bytes();
 }
 
+std::unique_ptr<LastFrames> TreeNode::last_frames(Instant now) const {
+  if (!backlog_.has_had_recorder() || stream_.cache.spine().empty()) return nullptr;
+  auto last = std::make_unique<LastFrames>(LastFrames{stream_.cache, backlog_, stream_.stream_status});
+  last->status.source_now = stream_.clock.at(now);
+  return last;
+}
+
 void TreeNode::request(Instant now, const wire::Requests& own) {
   wire::Requests requests = children_.requests(now, own);
   requests.checkpoint = requests.checkpoint || backlog_.wants_checkpoint(stream_.cache);

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "core/fleet/children.h"
-#include "core/fleet/recorder_backlog.h"
+#include "core/fleet/last_frames.h"
 #include "core/relay/uplink/uplink.h"
 #include "core/relay/uplink/voter.h"
 
@@ -39,6 +39,7 @@ class TreeNode final : private Uplink::Listener {
   [[nodiscard]] const EncoderSlots& slots() const { return slots_; }
   void send_upward(Instant now, const Address& to, ByteView message);
   void describe(Instant now, RelayStatus& status) const;
+  [[nodiscard]] std::unique_ptr<LastFrames> last_frames(Instant now) const;
 
   [[nodiscard]] Uplink& uplink() { return uplink_; }
   [[nodiscard]] const Uplink& uplink() const { return uplink_; }

@@ -1,0 +1,50 @@
+"""A recorder that misses something: the end of its lecture, or what control has decided."""
+
+import json
+import unittest
+
+from archive_file import FRAME, contents, entries
+from control_rig import READER, SECRET, ControlTest, WithPostgresql, derive
+from recording_test import WithOneRecorder, fetch
+from rig import SecuredFleetTest, until
+
+
+class InAHall(WithOneRecorder, SecuredFleetTest):
+    def test_it_is_given_the_last_frames_and_captions(self):
+        self.serve_recorder(1)
+        lecture = self.until_recording(self.ticket())["lecture"]
+        self.recorders[1].kill()
+        self.recorders[1].wait()
+
+        def last_capture():
+            return max(captured for kind, captured, _ in entries(self.archive(1, lecture)) if kind == FRAME)
+        before = last_capture()
+        self.watch()
+        token = {"Authorization": f"Bearer {self.setting('access', 'caption_token')}"}
+        address = f"http://127.0.0.1:{self.relays[0].ports['viewer_port']}/captions"
+        until("a caption", lambda: fetch(address, token, b"The exam is on Friday.")[0] == 202)
+        self.holdfast("lecture", "end")
+        self.serve_recorder(1)
+        self.until_whole(1, lecture)
+        self.assertIn("The exam is on Friday.", contents(self.archive(1, lecture)))
+        self.assertGreater(last_capture(), before)
+
+
+class OnACampus(WithPostgresql, ControlTest):
+    def test_control_with_no_database_does_not_tell_it_that_nothing_is_new(self):
+        self.serve_control()
+        self.revision = 0
+
+        def report():
+            status, text = self.call("/reports", {"offer": {"id": "recorder-1"}, "revision": self.revision},
+                                     READER | {"X-Holdfast-Command": derive(SECRET, "host reports")})
+            if status == 200:
+                self.revision = json.loads(text.partition("\n")[2])["revision"]
+            return status
+        until("the newest bulletin", lambda: report() == 204)
+        self.crash_database()
+        until("its doubt", lambda: report() == 503)
+
+
+if __name__ == "__main__":
+    unittest.main()
