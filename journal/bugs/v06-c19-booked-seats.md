@@ -12,4 +12,6 @@
 
 **What failed.** At first a rush took one booked seat of 12, since the map's rows were of different moments. A part now falls only after half a second.
 
-**Cost.** Each relay rounds its part up, as before.
+A second independent test then showed three ways in which a relay left its part to another that did not keep it: one that students could not reach (8 of 20 got in, against 15 in 0.6.0), one of 0.6.0, and a reserve that left after a minute. So no planned relay keeps less than its even part, unless fewer are awaited (`SharedHost.KeepsItsEvenPartThoughAnotherRelayHasFarMoreRoom`).
+
+**Cost.** Where free seats are uneven, the relays together keep up to twice as many as are awaited, which a crowd beyond its booking cannot have.

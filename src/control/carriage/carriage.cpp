@@ -60,6 +60,7 @@ LecturePlan Carriage::plan(Instant now) const {
   if (std::max(posted_at_, is_reserve ? wanted_at_ : kLongAgo) > now - kReserveStays &&
       std::ranges::count(plan.relays, self_, &PlannedRelay::id) == 0) {
     plan.relays.push_back({self_});
+    if (!is_reserve) plan.booked_seats = 0;
   }
   return plan;
 }

@@ -33,8 +33,9 @@ std::vector<Address> encoders_of(const LecturePlan& plan) {
   return encoders;
 }
 
-// Until they have a map, its relays book equal parts of the class.
-std::uint32_t booked_here(const LecturePlan& plan, std::size_t listed) {
+// Its relays book at least equal parts of the class. A reserve only helps out.
+std::uint32_t booked_here(const LecturePlan& plan, RelayId self, std::size_t listed) {
+  if (std::ranges::count(plan.reserves, self) > 0) return 0;
   const auto relays = static_cast<std::uint32_t>(plan.relays.empty() ? listed : plan.relays.size());
   return relays == 0 ? 0 : plan.booked_seats / relays + (plan.booked_seats % relays == 0 ? 0 : 1);
 }
@@ -206,7 +207,7 @@ void Host::apply_plan(Instant now, Lecture& lecture) {
   if (!lecture.attachment && is_planned_here(plan) && !drain_.has_begun()) attach(now, lecture);
   if (!lecture.attachment) return;
   Relay& relay = wake(*lecture.attachment);
-  relay.set_booked_seats(booked_here(plan, config_.relay.listed.size()), plan.booked_seats);
+  relay.set_booked_seats(booked_here(plan, config_.relay.id, config_.relay.listed.size()), plan.booked_seats);
   relay.set_voters(plan.round());
   relay.set_listed_relays(neighbours_in(plan));
   if (!is_planned_here(plan) && !lecture.attachment->drain.has_begun()) {

@@ -93,6 +93,17 @@ TEST_F(SharedHost, KeepsTheSeatsThatAFailedRelaysWatchersTookFromABookingElsewhe
   EXPECT_EQ(maths.encoder().status(maths.now()).fleet.members, 12U);
 }
 
+TEST_F(SharedHost, KeepsItsEvenPartThoughAnotherRelayHasFarMoreRoom) {
+  const auto ledger = std::make_shared<Ledger>();
+  physics.add_relay(0, {.max_viewers = 10, .ledger = ledger});
+  maths.add_relay(0, {.max_viewers = 10, .ledger = ledger, .booked_seats = 4, .booked_in_fleet = 8});
+  maths.add_relay();
+  run(3s);
+  send_in(physics, 10);
+  run(8s);
+  EXPECT_EQ(seated(physics), 6U);
+}
+
 TEST_F(SharedHost, KeepsNoSeatForAClassThatHasAllComeToAnotherRelay) {
   for (int count = 0; count < 2; ++count) {
     const auto ledger = std::make_shared<Ledger>();

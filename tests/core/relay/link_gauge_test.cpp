@@ -114,6 +114,13 @@ TEST_F(ALinkGauge, LetsNewcomersTryALinkThatServesEveryoneAgain) {
   EXPECT_FALSE(gauge.try_one_more(now, 9));
 }
 
+TEST_F(ALinkGauge, TakesAStillScreenForNoReasonToTry) {
+  hear(4);
+  sample = {.viewer_queues = {1ms, 1ms}, .arrived_bytes = 1000, .whole_viewers = 1};
+  hear(100);
+  EXPECT_FALSE(gauge.try_one_more(now, 2));
+}
+
 TEST_F(ALinkGauge, PutsAGuessToTheTestEverMoreSeldomAndDropsItForOneWholeNewcomer) {
   sample.upward_queue = {};
   sample.short_viewers = 4;

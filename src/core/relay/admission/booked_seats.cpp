@@ -18,8 +18,11 @@ void BookedSeats::review(Instant now, std::span<const wire::MapRow> rows, const 
     if (row.relay == config_.id) own = std::max<std::size_t>(own, row.free_seats);
     if (row.relay != config_.id) others += row.free_seats;
   }
-  const auto needed = static_cast<std::uint32_t>(
-      seated + std::min<std::size_t>(part_of(*awaited_, own, own + others), free_seats));
+  // Never less than its even part: another relay may be out of the students' reach, or keep less than its
+  // share.
+  const std::size_t even = std::min(*awaited_, minus_or_zero(config_.booked_seats, seated));
+  const std::size_t share = std::min<std::size_t>(part_of(*awaited_, own, own + others), free_seats);
+  const auto needed = static_cast<std::uint32_t>(seated + std::max(even, share));
   // In a rush the rows are of different moments, and the others need time to take up what it gives away.
   if (needed < kept() && now < kept_at_ + kFleetGathers) return;
   kept_ = needed;

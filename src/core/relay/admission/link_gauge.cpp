@@ -87,7 +87,10 @@ void LinkGauge::judge(Instant now, const Sample& sample, double cpu_busy) {
 }
 
 bool LinkGauge::try_one_more(Instant now, std::size_t viewers) {
-  if (!figure_.may_be_viewers && served_ < kServedSamples) return false;
+  // A still screen is calm on any link.
+  const bool may_have_passed =
+      served_ >= kServedSamples && arrived_mbps(kServedSamples) > kNearlyAsTold * figure_.mbps;
+  if (!figure_.may_be_viewers && !may_have_passed) return false;
   if (viewers < trial_.viewers && (figure_.may_be_viewers || figure_.full_at < trial_.at)) return true;
   const bool has_failed = trial_.at != kLongAgo && figure_.full_at > trial_.at;
   const int failures = std::min(trial_.failures + (has_failed ? 1 : 0), static_cast<int>(kMostDoublings));
