@@ -10,6 +10,6 @@
 
 **Test.** `operations.campus_doors`, `browser.passes`, and `TicketVerifierTest.AStudentWhoComesEarlyFromAPlatformGetsAPassToWaitWith`.
 
-**Cost.** Whoever keeps that pass can use it for a second lecture of the same stream within `access.visit_hours`.
+**What failed.** A second independent test kept that pass, and opened the stream's next lecture too. It now ends with any lecture that began after it was given. That misses one which is booked later with an earlier start. The same test found that a token for a later lecture got no pass while another was on.
 
 **What remains.** A student who comes more than `access.visit_hours` early must come from the platform again.

@@ -54,6 +54,7 @@ class OnACampus(AtTheDoors, CourseTest):
 
         two, self.kinds["two"], _ = self.begin(b"Second class")
         self.assertEqual(self.post(token, b"In private"), 401)
+        self.assertEqual(self.doors.live(early), "ended")
         self.check("during the next", ended | dict.fromkeys(of_all, (two, [one, two])) | {"two": (two, [two])},
                    b"Second class", [b"First class", b"In private"])
 

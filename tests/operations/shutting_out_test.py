@@ -1,6 +1,7 @@
 """Whoever can be let in can be found and shut out, and nobody else is."""
 
 import contextlib
+import re
 import signal
 import socket
 import time
@@ -9,6 +10,8 @@ import unittest
 from control_rig import SECRET, in_seconds
 from course_rig import CourseTest
 from doors_rig import platform_token
+from known_issue import known_issue
+from lti_platform import LTI, ROLES
 from rig import HOLDFAST, free_port, get, until
 
 
@@ -25,6 +28,31 @@ class ShuttingOutTest(CourseTest):
         self.assertIn("line end", self.holdfast("ticket", "--bare", "--stream", "algebra", "--for", "a\nb", code=2))
         self.assertEqual([self.door(platform_token("algebra", sub=each)) for each in ("x" * 256, "\r")],
                          ["malformed"] * 2)
+
+    def test_an_id_with_a_byte_order_mark_is_still_revoked_by_its_very_bytes(self):
+        self.serve_course()
+        changed = self.api("/revocations", {"students": ["\ufeffada"]})["changed"]
+        self.assertEqual([each["student"] for each in changed], ["\ufeffada", "ada"])
+        # What is left is what 0.6.0 stored.
+        self.holdfast("revoke", "--undo", "--id", changed[1]["id"])
+        [ticket] = self.tickets("\ufeffada")
+        self.assertEqual(self.door(ticket), "revoked")
+        self.holdfast("revoke", "--undo", "--student", "\ufeffada")
+        self.assertEqual(self.door(ticket), "open")
+
+    @known_issue("revoked-presenter", "200 == 200 : the presenter's link still works")
+    def test_a_revoked_instructor_cannot_present(self):
+        self.add_platform()
+        self.serve_course()
+        port = free_port()
+        self.serve("ingest", "--config", self.hosts_config, "--id", 1, "--listen", f"127.0.0.1:{port}")
+        lecture, _ = self.book("botany", 0, 3600, "--class-size", 5)
+        self.holdfast("course", "link", "7", "--stream", "botany")
+        page = self.launch({LTI + "roles": [ROLES + "membership#Instructor"]}).text
+        question = f"/lecture?lecture={lecture}&key=" + re.search(rf"{lecture}\.(\w+)", page)[1]
+        until("the link to work", lambda: get(port, question)[0] == 200)
+        self.holdfast("revoke", "--student", "ada")
+        self.assertNotEqual(get(port, question)[0], 200, "the presenter's link still works")
 
     def test_students_who_sign_in_are_all_found_and_a_revoked_link_can_be_replaced(self):
         self.add_platform()

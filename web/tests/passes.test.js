@@ -45,6 +45,14 @@ test("the last lecture's tab, reloaded before the next has opened, waits for it"
   assert.equal((await new Joiner().join()).outcome, "ended");
 });
 
+test("a student whose relay has not caught up is not denied, and is invited once it has", async () => {
+  let answer = [503, { code: "behind" }];
+  const joiner = new (load("page/join.ts", {}, () => answer).Joiner)();
+  assert.equal((await joiner.join()).outcome, "unreachable");
+  answer = [200, { stream: "physics", contacts: ["relay.example.edu:443"] }];
+  assert.equal((await joiner.join()).outcome, "invited");
+});
+
 test("the recording is found by the pass", async () => {
   const { findRecordings } = load("replay/catalogue.ts", { pass: "pass" }, (path, ticket) => {
     if (path === "/recorders") return [200, { recording: true, recorders: ["https://tape.example.edu"] }];

@@ -46,7 +46,11 @@ std::vector<NamedRevocation> revocations_of(const RevocationOrder& order) {
   }
   std::vector<NamedRevocation> all;
   for (const std::string& given : order.students) {
-    const std::string student = require_student_id(given);
+    const std::string holder = require_student_id(given);
+    const std::string student = student_named_by(holder);
+    // Relays and revocations of 0.6.0 go by the very bytes.
+    if (holder != student)
+      all.push_back({{student_id(holder, order.stream)}, "student", holder, order.stream});
     all.push_back({{student_id(student, order.stream)}, "student", student, order.stream});
   }
   std::ranges::transform(order.links, std::back_inserter(all), revocation_of_link);

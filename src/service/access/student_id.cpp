@@ -39,7 +39,9 @@ std::string require_student_id(std::string_view given) {
     throw std::invalid_argument(
         "a student's id must be 1 to 255 bytes, with no line end or other control character within it");
   }
-  return std::string(id);
+  std::string holder(given);
+  std::erase_if(holder, is_control_character);
+  return holder;
 }
 
 }  // namespace holdfast::inline service

@@ -139,6 +139,13 @@ std::optional<std::string> claimed_stream(std::string_view text) {
   return claim != jwt->claims().end() && claim->is_string() ? claim->get<std::string>() : "";
 }
 
+std::optional<sys_seconds> claimed_early_at(std::string_view text) {
+  const std::optional<Jwt> jwt = text.size() > kMaxTicketBytes ? std::nullopt : Jwt::parse(text);
+  if (!jwt || !jwt->claims().contains("early") || jwt->claims().contains("aud")) return std::nullopt;
+  const json given_at = jwt->claims().value("iat", json());
+  return given_at.is_number() ? to_time(given_at) : sys_seconds{};
+}
+
 RevocationId student_id(const std::string& holder, std::string_view stream) {
   return RevocationId{fingerprint("student of " + std::string(stream), holder)};
 }

@@ -91,6 +91,9 @@ std::string sign_ticket(const Ticket& ticket, const ControlKey& key);
 // ticket.
 std::optional<std::string> claimed_stream(std::string_view text);
 
+// When it claims to have been given, if it claims to be an early pass.
+std::optional<std::chrono::sys_seconds> claimed_early_at(std::string_view text);
+
 struct VerifiedTicket {
   Ticket ticket;
   // Signs this ticket's passes, so that retiring a key ends them along with its links, and no others.

@@ -79,6 +79,14 @@ class TicketVerifier::State : public std::enable_shared_from_this<State> {
     const auto keys = current_keys();
     if (!keys->settings().asks_for_tickets()) return {};
     const auto verified = common_->verify(*keys, text, stream_, lecture, now);
+    if (!verified && verified.error() == TicketFault::kNotYetValid) {
+      // A platform's token may name the lecture after this one.
+      const auto early = keys->verify(text, stream_, {}, std::chrono::floor<std::chrono::seconds>(now));
+      if (early && early->is_of_platform) {
+        return {verified.error(),
+                pass_for(*early, early->ticket.lecture, now, keys->settings()).value_or("")};
+      }
+    }
     if (!verified) return {verified.error()};
     // A browser is not told why a WebTransport session failed, so the cap is explained here.
     if (const std::lock_guard lock(mutex_); is_at_cap(verified->ticket.holder, tab)) {

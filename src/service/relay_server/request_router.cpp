@@ -96,6 +96,15 @@ std::string host_of(std::string_view authority) {
 
 }  // namespace
 
+bool is_spent(const std::string& ticket, const Bulletin& bulletin) {
+  const std::optional<sys_seconds> given_at = claimed_early_at(ticket);
+  if (!given_at) return false;
+  const LectureId first = first_lecture_of(claimed_stream(ticket).value_or(""));
+  return std::ranges::any_of(bulletin.ended, [first, since = *given_at](const auto& each) {
+    return are_of_one_stream(each.first, first) && start_by_id(each.first) >= since;
+  });
+}
+
 HttpResponse behind_response() {
   return json_response(503, {{"error", "This relay has not heard of that lecture yet."}, {"code", "behind"}});
 }
@@ -160,7 +169,8 @@ HttpResponse RequestRouter::join(const HttpRequest& request) const {
     return refusal(decision.fault, body);
   }
   if (decision.fault != TicketFault::kNone) {
-    return refusal(decision.fault);
+    return decision.pass.empty() ? refusal(decision.fault)
+                                 : refusal(decision.fault, {{"ticket", decision.pass}});
   }
   if (!decision.pass.empty()) {
     body["ticket"] = decision.pass;
@@ -178,6 +188,7 @@ HttpResponse RequestRouter::turn_away(const HttpRequest& request, const Bulletin
     if (id != LectureId{} && bulletin.has_ended(id)) return refusal(TicketFault::kEnded);
   }
   if (decision.fault != TicketFault::kNone) return refusal(decision.fault);
+  if (is_spent(request.query("ticket"), bulletin)) return refusal(TicketFault::kEnded);
   if (joined != LectureId{} || bulletin.revision == 0) return behind_response();
   // For `doctor`, which must do without a lecture.
   nlohmann::ordered_json more{{"version", kProtocolVersion},

@@ -24,6 +24,8 @@ struct WatchDecision {
   TabKey tab{};
 };
 
+// It is an early pass, and the lecture that it waited for has ended.
+bool is_spent(const std::string& ticket, const Bulletin& bulletin);
 // It makes a page ask another relay.
 HttpResponse behind_response();
 

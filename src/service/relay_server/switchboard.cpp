@@ -18,7 +18,7 @@ Router viewers_router(const Switchboard::Lines& lines, const HttpRequest& reques
   const std::string ticket = lines.bulletin ? request.query("ticket") : "";
   if (ticket.empty()) return lines.front;
   const auto found = lines.by_stream.find(claimed_stream(ticket).value_or(""));
-  if (found == lines.by_stream.end()) return nullptr;
+  if (found == lines.by_stream.end() || is_spent(ticket, *lines.bulletin)) return nullptr;
   // Most streams have no such lecture, and are spared a second check of the signature.
   const LectureId first = first_lecture_of(found->first);
   const auto closed = lines.bulletin->closed.lower_bound(first);

@@ -100,6 +100,18 @@ TEST_F(TicketVerifierTest, AStudentWhoComesEarlyFromAPlatformGetsAPassToWaitWith
   EXPECT_EQ(judge(pass, kNow + 2h), kEnded);
 }
 
+TEST_F(TicketVerifierTest, ATokenForTheNextLectureGetsItsPassWhileThisOneIsOn) {
+  const std::string secret = make_secret();
+  settings.access.platform_secrets = {secret};
+  claims["lecture"] = format_lecture_id(next_lecture(lecture.id));
+  const std::string pass =
+      TicketVerifier(settings).join(kNow, lecture, platform::sign_hmac(claims, secret)).pass;
+  for (const TicketFault fault : {kNotYetValid, kNone, kEnded}) {
+    EXPECT_EQ(judge(pass, kNow + 1h), fault);
+    lecture = {next_lecture(lecture.id), kNow - 1s};
+  }
+}
+
 TEST_F(TicketVerifierTest, ALinkForOneLectureWorksNeitherBeforeNorAfterIt) {
   const std::string one =
       sign_ticket({.stream = "lecture", .expires = kNow + 99h, .lecture = next_lecture(lecture.id)}, key);
