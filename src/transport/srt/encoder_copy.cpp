@@ -118,8 +118,9 @@ tl::expected<std::unique_ptr<SrtSocket>, EncoderCopy::Failure> EncoderCopy::dial
   std::unique_ptr<SrtSocket> call = make_socket(name, inlet);
   if (!call) return tl::unexpected(Failure::kNoAnswer);
   if (call->connect(inlet.address, stop)) return call;
-  return tl::unexpected(srt_getrejectreason(call->id()) == SRT_REJX_CONFLICT ? Failure::kOtherPresenter
-                                                                             : Failure::kNoAnswer);
+  const int reason = srt_getrejectreason(call->id());
+  if (reason == SRT_REJX_OVERLOAD) return tl::unexpected(Failure::kBusy);
+  return tl::unexpected(reason == SRT_REJX_CONFLICT ? Failure::kOtherPresenter : Failure::kNoAnswer);
 }
 
 // The host that an encoder has been moved from may go on answering. One that falls silent is dialled again
@@ -164,6 +165,8 @@ void EncoderCopy::run(const std::stop_token& stop) {
       tell(trouble + "it has another presenter");
       state_ = State::kTurnedAway;
       name = draw_copy_name(call_.presenter, call_.copier, call_.kind);
+    } else if (call.error() == Failure::kBusy) {
+      state_ = State::kAway;
     } else {
       tell(trouble + (call.error() == Failure::kNoAddress ? "its name has not been found"
                                                           : "no answer, or a wrong passphrase"));

@@ -51,7 +51,7 @@ class EncoderCopy {
   [[nodiscard]] State state() const { return state_; }
 
  private:
-  enum class Failure : std::uint8_t { kNoAddress, kNoAnswer, kOtherPresenter };
+  enum class Failure : std::uint8_t { kNoAddress, kNoAnswer, kBusy, kOtherPresenter };
 
   std::optional<Bytes> take(const std::stop_token& stop);
   std::optional<EncoderInlet> await_bytes(const std::stop_token& stop);

@@ -21,6 +21,10 @@ constexpr std::size_t kRememberedCopies = 64;
 constexpr std::size_t kMostArrivals = 4;
 // Time for a copier to restart, and for its presenter's program to call again.
 constexpr Duration kPlaceIsKept = 15s;
+// A copier takes so long to notice an encoder's restart. Until then a newcomer could have the class.
+constexpr Duration kTimeToFindAnEncoder = 1500ms;
+// A second presenter is hung up on sooner.
+constexpr Duration kSettledCall = 4s;
 
 // A stranger in the other seat leaves for one who goes before it.
 bool may_sit_beside(const Contender& caller, const std::optional<Contender>& other) {
@@ -50,6 +54,10 @@ struct SrtListener::Shared {
   };
 
   std::optional<SrtPort::Refusal> screen(std::string_view stream_id) {
+    const CallStart start = start_of_copy(stream_id);
+    if (start.wall_us != 0 && start.age_of_call < kSettledCall &&
+        monotonic_now() < opened_at + kTimeToFindAnEncoder)
+      return SrtPort::Refusal::kBusy;
     const std::string name = without_start(stream_id);
     const std::scoped_lock lock(mutex);
     if (std::ranges::find(turned_away, name) != turned_away.end()) return SrtPort::Refusal::kTaken;
@@ -76,6 +84,7 @@ struct SrtListener::Shared {
     if (arrivals.size() < kMostArrivals) arrivals.push_back(caller);
   }
 
+  const Instant opened_at = monotonic_now();
   std::mutex mutex;
   std::deque<std::string> turned_away;
   bool takes_backups = false;
