@@ -15,6 +15,7 @@ MediaMTX throws a sender's decoding times away and guesses them again, starts a 
 | **Take RTMP here, and rewrap it as MPEG-TS** | About 1,000 lines, with a fuzzer. The encoders get what a call by SRT would bring, with the sender's own times. |
 
 The program that runs the ingest host links no codecs, so the rewrapping is ours too. FLV sends the parameter sets once, so they are repeated at each key and each second.
+At first they were replaced only by a picture that brought them all, and an independent test found that a sender who changed one alone was garbled. Each is now kept by its type and id (`input.AnRtmpCall.HasOnlyTheNewestOfEachParameterSetRepeated`).
 
 MPEG-TS has no type for G.711 or PCM. SMPTE 302M would have needed a resampler in the ingest host. They go under a private type, with four bytes from which the encoder names the codec. An encoder of 0.6.0 does not know those.
 

@@ -6,8 +6,10 @@
 
 **Cause.** A source counted as new whenever its pictures came back, and nothing was withheld once the next lecture had begun.
 
-**Fix.** A source is as old as its presenter's call, whose age a copier passes on. An input that the encoder calls is new only after its server has ended the stream, or said that nobody publishes. A call from before the end is withheld in every phase of the next lecture, unless `lecture start` or an encoder's restart began that.
+**Fix.** A source is as old as its presenter's call, whose age a copier passes on. An input that the encoder calls is new only after its server has hung up, started its stamps anew, or said that nobody publishes. A call from before the end is withheld in every phase of the next lecture, unless `lecture start` or an encoder's restart began that.
 
 **Test.** `test_one_who_stays_on_after_the_end_begins_no_lecture_by_an_outage` in `operations.presenters`, and `plan.Plans.AnEncoderThatSleptThroughAnEndWithholdsTheLastPresenter`.
+
+**What the first fix broke,** as a second independent test found. It withheld a standby's camera or still image for the whole of the next lecture, so now only a call is. And it took a server for ended only if FFmpeg gave no error, which missed RTMP's usual end and a killed SRT server (`input.CalledServer.*`).
 
 **Limits.** An outage of over 5 s breaks an SRT call, and a program that then calls again cannot be told from the next presenter. A display or a capture card that comes back no longer begins a lecture.

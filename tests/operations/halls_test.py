@@ -89,6 +89,12 @@ class HallsTest(HallRig):
         until("the next call", lambda: self.ingest.log.read_text().count("is copied to") >= 4)
         self.until_pair(lecture)
         self.watch(lecture, ticket)
+        key = self.key(lecture)
+        for credential in ({}, {"Authorization": f"Bearer {key}"}):
+            with self.assertRaisesRegex(urllib.error.HTTPError, "401"):
+                urllib.request.urlopen(urllib.request.Request(
+                    url.replace("/whip", "/whep"), b"v=0", {"Content-Type": "application/sdp"} | credential))
+        self.assertNotIn(key, self.ingest.log.read_text())
 
     @known_issue("whip-asks-for-keys", "needless keys")
     def test_a_browser_that_loses_nothing_is_asked_for_no_keys(self):

@@ -55,12 +55,13 @@ void LectureLife::follow(Instant now, const PlanExchange& plans) {
   last_ended_at_ = std::min(plans.revised_at(), plan.phase == LecturePhase::kAwaited ? now : now - ago);
 }
 
-bool LectureLife::is_left_over(const PlanExchange& plans, SourceState source, Instant presented_since) const {
+bool LectureLife::is_left_over(const PlanExchange& plans, SourceState source, Instant presented_since,
+                               bool is_called) const {
   const LecturePlan& plan = plans.plan();
   if (number_of(plan.id) == 1 || plan.held_until == kHeldForGood) return false;
   const bool is_awaited = plan.phase == LecturePhase::kAwaited;
   if (source != SourceState::kLive) return is_awaited;
-  return plan.needs_new_source &&
+  return plan.needs_new_source && (is_awaited || is_called) &&
          std::max(presented_since, started_at_) < (is_awaited ? plans.revised_at() : last_ended_at_);
 }
 

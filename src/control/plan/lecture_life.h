@@ -25,8 +25,8 @@ class LectureLife {
   // By what this server knows, which others have then to confirm.
   [[nodiscard]] bool seems_over(Instant now, const PlanExchange& plans) const;
   // Whether all that the source has, or says of itself, is left over from an earlier lecture.
-  [[nodiscard]] bool is_left_over(const PlanExchange& plans, SourceState source,
-                                  Instant presented_since) const;
+  [[nodiscard]] bool is_left_over(const PlanExchange& plans, SourceState source, Instant presented_since,
+                                  bool is_called = true) const;
   // To be called before that.
   void follow(Instant now, const PlanExchange& plans);
   // When the lecture last had a live source. It errs on the late side, unless this encoder saw that.

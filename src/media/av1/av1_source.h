@@ -36,6 +36,7 @@ class Av1Source : public Source {
   // For an input that comes over a network: its sender could be reached at that time.
   void hear(Instant sent_at) { heard_until_ = sent_at; }
   void set_presented_since(Instant since) { presented_since_ = since; }
+  void set_called() { is_called_ = true; }
   // No picture will follow the one shown.
   void hold_still();
   // A recording shows no picture while this says that it is off.
@@ -50,6 +51,7 @@ class Av1Source : public Source {
   [[nodiscard]] bool is_still_image() const override { return is_still_image_; }
   [[nodiscard]] Instant live_since() const override { return capturer_.live_since(); }
   [[nodiscard]] Instant presented_since() const override { return presented_since_; }
+  [[nodiscard]] bool is_called() const override { return is_called_; }
   [[nodiscard]] Instant heard_until() const override { return heard_until_; }
   [[nodiscard]] Duration played(Instant now) const override;
   void keep_step(Instant said_at, Duration played) override;
@@ -85,6 +87,7 @@ class Av1Source : public Source {
   std::atomic<Instant> next_part_at_ = kNever;
   std::atomic<Duration> last_encode_time_{};
   std::atomic<PictureSize> coded_size_;
+  std::atomic<bool> is_called_ = false;
   std::atomic<bool> is_still_image_ = false;
 
   RecordingStep step_;

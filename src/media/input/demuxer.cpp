@@ -29,6 +29,7 @@ constexpr Duration kRistSilence = 3s;
 // Less than a segment, since a live list may have only one.
 constexpr Duration kLookAtARun = 400ms;
 constexpr Duration kLeastWaitForSound = 2s;
+constexpr const char* kNothingCame = "nothing came in time";
 constexpr int kRefused = FFERRTAG('N', 'O', 'P', 'E');
 // Differences of smaller ones cannot overflow.
 constexpr std::int64_t kLargestStamp = std::int64_t{1} << 56;
@@ -52,7 +53,17 @@ bool begins_as_playlist(AVIOContext& io) {
              {reinterpret_cast<const char*>(io.buf_ptr), static_cast<std::size_t>(io.buf_end - io.buf_ptr)});
 }
 
+std::string text_of(int error) {
+  std::array<char, AV_ERROR_MAX_STRING_SIZE> text{};
+  av_strerror(error, text.data(), text.size());
+  return text.data();
+}
+
 }  // namespace
+
+bool is_time_out(const std::string& error) {
+  return error == kNothingCame || error == text_of(AVERROR(ETIMEDOUT));
+}
 
 tl::expected<std::unique_ptr<Demuxer>, std::string> Demuxer::open(const InputPlace& place,
                                                                   std::stop_token stop,
@@ -479,7 +490,7 @@ std::string Demuxer::take_lost_part() {
 }
 
 std::string Demuxer::explain(int error) const {
-  if (error == AVERROR_EXIT) return "nothing came in time";
+  if (error == AVERROR_EXIT) return kNothingCame;
   if (error == kRefused) return refusal_;
   if (first_complaint.starts_with("Format not on whitelist")) {
     return "it is DASH or a rare format, so the certificates of its parts cannot be verified";
@@ -490,9 +501,7 @@ std::string Demuxer::explain(int error) const {
   // With no URL, FFmpeg's messages hold no secret.
   const bool may_quote = !place_.device.empty() || place_.url.starts_with("file:");
   if (may_quote && !first_complaint.empty()) return first_complaint;
-  std::array<char, AV_ERROR_MAX_STRING_SIZE> text{};
-  av_strerror(error, text.data(), text.size());
-  return text.data();
+  return text_of(error);
 }
 
 }  // namespace holdfast::inline media

@@ -30,6 +30,9 @@ inline constexpr std::string_view kForeignCodec =
     "cannot decode its video, which is AV1 or another codec that FFmpeg cannot take from RTP; publish H.264 "
     "or VP9";
 
+// Whether that error of a Demuxer says only that its input fell silent.
+bool is_time_out(const std::string& error);
+
 // One opening of an input. Its calls block until they are done, time out or are told to stop, unless a device
 // hangs. Its errors name their cause and no secret.
 class Demuxer {

@@ -2,6 +2,7 @@
 
 #include <array>
 #include <mutex>
+#include <utility>
 
 #include "media/av1/av1_source.h"
 
@@ -51,7 +52,10 @@ class Outlet {
   void disconnect();
   void hear(Instant sent_at);
   void note_call(Instant at);
+  // Whether it is below the last that this reader had, even in an earlier opening.
+  bool note_stamp(std::int64_t stamp) { return stamp < std::exchange(last_stamp_, stamp); }
   void note_damage();
+  void set_called() { source_.set_called(); }
   void end() { source_.end(); }
   void hold_still() { source_.hold_still(); }
   RecordingStep& step() { return source_.step(); }
@@ -64,6 +68,7 @@ class Outlet {
   Av1Source& source_;
   std::shared_ptr<OutputSwitch> switch_ = std::make_shared<OutputSwitch>();
   std::size_t output_ = 0;
+  std::int64_t last_stamp_ = 0;
 };
 
 }  // namespace holdfast::inline media

@@ -263,6 +263,10 @@ tl::expected<void, std::string> Playback::deliver(const std::stop_token& stop, O
       place_.kind == InputKind::kNetwork) {
     return tl::unexpected<std::string>("it has sound but no video");
   }
+  // A server that was killed says no goodbye, but its next run counts from the start.
+  if (is_video && !place_.listens && demuxer_->is_transport_stream() && packet->dts != AV_NOPTS_VALUE &&
+      output_.note_stamp(packet->dts) && route.track->packets() == 0)
+    output_.note_call(monotonic_now());
   place_in_time(*packet, route);
   const std::optional<int> before = is_video ? std::exchange(joints_at_silence_, {}) : std::nullopt;
   const bool is_new_sender = before && *before != joints();

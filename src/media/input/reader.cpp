@@ -107,12 +107,13 @@ std::optional<Duration> Reader::play(const std::stop_token& stop, std::unique_pt
   const bool is_live_playlist = demuxer->is_live_playlist();
   if (wanted_.pictures && (place.listens || awaits_presenter_))
     output_.note_call(demuxer->called_at().value_or(monotonic_now()));
+  if (wanted_.pictures && place.listens && !place.takes_any_sender) output_.set_called();
   Playback playback(std::move(demuxer), device_thread_.get(), place, wanted_, output_,
                     [this](const std::string& news) { tell(news); });
   if (!std::exchange(is_short_, false)) tell("is connected");
   const auto played = playback.run(stop);
   output_.note_call(kNever);
-  awaits_presenter_ = played.has_value();
+  awaits_presenter_ = played || (place.kind != InputKind::kDevice && !is_time_out(played.error()));
   // The end of another recording is not that of the lecture.
   if (stop.stop_requested() || output_.prints().is_other()) return std::nullopt;
   const std::string cause = played ? "" : ": " + played.error();

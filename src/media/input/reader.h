@@ -39,7 +39,7 @@ class Reader {
   Outlet output_;
   std::function<void(const std::string&)> notice_;
   bool is_short_ = false;  // of the leader, when it was last played
-  // A server that comes back has the same presenter, unless it has ended its stream or said that it has none.
+  // A server that comes back has the same presenter, unless it has hung up, or said that it has none.
   bool awaits_presenter_ = true;
   std::string last_news_;
   std::atomic<bool> reported_ = false;

@@ -135,7 +135,7 @@ bool EncoderServer::follow_plan(Instant now) {
   }
   const SourceState source = source_->state();
   life_.follow(monotonic_now(), lecture_.plans());
-  if (life_.is_left_over(lecture_.plans(), source, source_->presented_since())) {
+  if (life_.is_left_over(lecture_.plans(), source, source_->presented_since(), source_->is_called())) {
     encoder_.withhold(Withholding::kSource);
   } else {
     // Not one frame of a new source may go out as part of the old lecture.

@@ -1,5 +1,7 @@
 #include "transport/rtmp/flv_pictures.h"
 
+#include <bit>
+
 namespace holdfast::inline transport {
 namespace {
 
@@ -8,12 +10,30 @@ enum FlvFrameType : std::uint8_t { kKeyFrame = 1, kCommandFrame = 5 };
 enum FlvPictureCodec : std::uint8_t { kAvc = 7, kHevc = 12 };
 enum FlvPicturePacket : std::uint8_t { kConfiguration = 0, kPictureWithOffset = 1, kBarePicture = 3 };
 
+enum UnitType : std::uint8_t {
+  kAvcSps = 7,
+  kAvcPps = 8,
+  kAvcDelimiter = 9,
+  kHevcVps = 32,
+  kHevcPps = 34,
+  kHevcDelimiter = 35,
+};
+constexpr std::size_t kLargestSet = 0xffff;
+
 // FLV sends them once, and an encoder may join at any time, even if the sender marks no more keys.
 constexpr Duration kParameterSetPeriod = 1s;
 
 void append_unit(Bytes& to, ByteView unit) {
   append_big_endian(to, 1, 4);
   append_bytes(to, unit);
+}
+
+// The Exp-Golomb number at that byte, or 255 for any larger.
+int id_at(ByteView unit, std::size_t place) {
+  const auto byte = [&](std::size_t at) { return at < unit.size() ? unit[at] : 0; };
+  const auto bits = static_cast<std::uint16_t>((byte(place) << 8) | byte(place + 1));
+  const int zeros = std::countl_zero(bits);
+  return zeros > 7 ? 255 : (bits >> (15 - (2 * zeros))) - 1;
 }
 
 }  // namespace
@@ -37,10 +57,12 @@ std::optional<TsFrame> FlvPictures::unpack(Instant now, ByteView tag) {
   if (packet == kConfiguration) read_configuration(in);
   if (packet != kPictureWithOffset && packet != kBarePicture) return std::nullopt;
   const bool is_key = frame_type == kKeyFrame;
+  Bytes picture = with_start_codes(now, in, is_key);
+  if (picture.empty()) return std::nullopt;
   return TsFrame{.codec = {static_cast<std::uint8_t>(is_h265_ ? 0x24 : 0x1b)},
                  .is_key = is_key,
                  .shown_after = offset_ms * 1ms,
-                 .bytes = with_start_codes(now, in, is_key)};
+                 .bytes = std::move(picture)};
 }
 
 // A decoder configuration record of ISO/IEC 14496-15.
@@ -48,7 +70,7 @@ void FlvPictures::read_configuration(BigEndianReader in) {
   parameter_sets_.clear();
   sets_sent_at_ = kLongAgo;
   const auto read_sets = [&](std::uint32_t count) {
-    while (count-- > 0) append_unit(parameter_sets_, in.bytes(in.number(2)));
+    while (count-- > 0) remember(in.bytes(in.number(2)));
   };
   in.bytes(is_h265_ ? 21 : 4);
   length_bytes_ = (in.number(1) & 3) + 1;
@@ -62,30 +84,37 @@ void FlvPictures::read_configuration(BigEndianReader in) {
   }
 }
 
+int FlvPictures::type_of(ByteView unit) const {
+  return is_h265_ ? (unit[0] >> 1) & 0x3f : unit[0] & 0x1f;
+}
+
+// Of H.265's video and sequence sets only the newest is kept.
+bool FlvPictures::remember(ByteView unit) {
+  if (unit.empty() || unit.size() > kLargestSet) return false;
+  const int type = type_of(unit);
+  if (type < (is_h265_ ? kHevcVps : kAvcSps) || type > (is_h265_ ? kHevcPps : kAvcPps)) return false;
+  const int id = type == kHevcPps ? id_at(unit, 2) : is_h265_ ? 0 : id_at(unit, type == kAvcSps ? 4 : 1);
+  parameter_sets_[{type, id}].assign(unit.begin(), unit.end());
+  sets_sent_at_ = kLongAgo;
+  return true;
+}
+
 Bytes FlvPictures::with_start_codes(Instant now, BigEndianReader in, bool is_key) {
-  // The types of the units. The parameter sets lie just below the delimiter.
-  const int first_set = is_h265_ ? 32 : 7;
-  const int delimiter = is_h265_ ? 35 : 9;
   Bytes units;
-  Bytes own_sets;
-  bool has_all_sets = false;
+  bool has_only_sets = true;
   while (in.rest().size() > length_bytes_) {
     // A damaged picture is the decoder's matter, as it is by SRT.
     const std::size_t length = in.number(length_bytes_);
     const ByteView unit = in.bytes(std::min(length, in.rest().size()));
-    const int type = unit.empty() ? delimiter : is_h265_ ? (unit[0] >> 1) & 0x3f : unit[0] & 0x1f;
-    if (type != delimiter) append_unit(units, unit);
-    if (type == first_set || (!own_sets.empty() && type > first_set && type < delimiter)) {
-      append_unit(own_sets, unit);
-      has_all_sets = type == delimiter - 1;
-    }
+    if (unit.empty() || type_of(unit) == (is_h265_ ? kHevcDelimiter : kAvcDelimiter)) continue;
+    has_only_sets = remember(unit) && has_only_sets;
+    append_unit(units, unit);
   }
+  if (has_only_sets) return {};
   Bytes picture;
   append_unit(picture, is_h265_ ? Bytes{0x46, 0x01, 0x50} : Bytes{0x09, 0xf0});
-  if (has_all_sets) {
-    parameter_sets_ = own_sets;
-  } else if (is_key || now >= sets_sent_at_ + kParameterSetPeriod) {
-    append_bytes(picture, parameter_sets_);
+  if (is_key || now >= sets_sent_at_ + kParameterSetPeriod) {
+    for (const auto& [name, set] : parameter_sets_) append_unit(picture, set);
     sets_sent_at_ = now;
   }
   append_bytes(picture, units);

@@ -13,11 +13,15 @@ class FlvPictures {
 
  private:
   void read_configuration(BigEndianReader in);
+  // False if it is no parameter set.
+  bool remember(ByteView unit);
+  [[nodiscard]] int type_of(ByteView unit) const;
+  // Empty if it has nothing but parameter sets.
   Bytes with_start_codes(Instant now, BigEndianReader in, bool is_key);
 
   bool is_h265_ = false;
   std::size_t length_bytes_ = 4;
-  Bytes parameter_sets_;
+  std::map<std::pair<int, int>, Bytes> parameter_sets_;  // by type and id
   Instant sets_sent_at_ = kLongAgo;
 };
 

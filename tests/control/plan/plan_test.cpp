@@ -176,6 +176,7 @@ TEST_F(Plans, AnEncoderThatSleptThroughAnEndWithholdsTheLastPresenter) {
   life.follow(now, encoder);
   EXPECT_TRUE(life.is_left_over(encoder, SourceState::kLive, now - 25s));
   EXPECT_FALSE(life.is_left_over(encoder, SourceState::kLive, now - 15s));
+  EXPECT_FALSE(life.is_left_over(encoder, SourceState::kLive, kStart, /*is_called=*/false));
 }
 
 class StoredPlans : public Plans {

@@ -38,6 +38,7 @@ class SourceDriver {
   [[nodiscard]] SourceState state() const { return source_->state(); }
   [[nodiscard]] bool is_still_image() const { return source_->is_still_image(); }
   [[nodiscard]] Instant live_since() const { return source_->live_since(); }
+  [[nodiscard]] Instant presented_since() const { return source_->presented_since(); }
   [[nodiscard]] std::string notices();
 
   std::vector<Capture> captures;

@@ -94,6 +94,23 @@ TEST(AnRtmpCall, IsToldWhyItCannotBePlayed) {
   EXPECT_THAT([&] { send_mp3(11s); }, ThrowsMessage<RtmpError>(HasSubstr("no picture")));
 }
 
+TEST(AnRtmpCall, HasOnlyTheNewestOfEachParameterSetRepeated) {
+  FlvPictures pictures;
+  const auto send = [&](const std::vector<Bytes>& units) {
+    Bytes tag{0x17, 1, 0, 0, 0};
+    for (const Bytes& unit : units) {
+      append_big_endian(tag, unit.size(), 4);
+      append_bytes(tag, unit);
+    }
+    return pictures.unpack(kStart, tag);
+  };
+  send({{0x67, 1, 1, 1, 0x80}, {0x68, 0xaa}, {0x68, 0x55}});
+  send({{0x68, 0xbb}});  // the first PPS anew
+  const Bytes key = send({{0x65}}).value().bytes;
+  EXPECT_THAT(key, testing::IsSupersetOf({0x67, 0xbb, 0x55}));
+  EXPECT_THAT(key, testing::Not(testing::Contains(0xaa)));
+}
+
 TEST(AnRtmpCall, MayPartItsUrlAnywhere) {
   for (const auto& [application, stream] : std::vector<std::pair<std::string, std::string>>{
            {"id?key=k", ""}, {"", "id?key=k"}, {"id", "?key=k"}, {"id?key=k/", "id?key=k"}}) {
