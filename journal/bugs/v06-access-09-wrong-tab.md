@@ -10,4 +10,6 @@
 
 **Test.** `CrowdedRelay.TheTabThatCameLastIsClosedWithinSeconds`.
 
-**What remains.** While over 36 devices a second come to one relay, they queue, in their order.
+**What failed.** In plain order of coming, the right tab was closed, but after up to 13 s. So a holder with several devices at the relay now goes ahead of a class that is still being told of.
+
+**What remains.** While over 36 devices a second come to one relay, a tab whose holder's others are at other relays waits its turn.

@@ -97,6 +97,11 @@ std::optional<HolderSeats> HolderRoll::next_list(Instant now, RelayId relay, std
   for (auto& [device, told] : told_) {
     if (!seated.contains(device) && std::exchange(told.had_seats, false)) untold_.push_back(device);
   }
+  // While a whole class comes, those who may be over the limit go ahead of it.
+  std::ranges::stable_partition(newcomers_, [this](const HoldersDevice& device) {
+    const auto second = std::next(told_.lower_bound({device.holder}));
+    return second != told_.end() && second->first.holder == device.holder;
+  });
   // Those that an encoder hears of first stay, so newcomers wait for no round. They leave it half of the
   // list.
   const std::size_t room = kDevicesPerList - std::min(untold_.size(), kDevicesPerList / 2);

@@ -131,6 +131,7 @@ TEST_F(CrowdedRelay, AStudentWhoClosesATabMayOpenAnotherAtOnce) {
 }
 
 TEST_F(CrowdedRelay, TheTabThatCameLastIsClosedWithinSeconds) {
+  for (std::uint64_t holder = 1000; holder < 1500; ++holder) seat(0, 1, HolderTag{holder});
   for (std::uint16_t tab = 1; tab <= 3; ++tab) {
     seat(0, tab, HolderTag{0});
     run(2s);
