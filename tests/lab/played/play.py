@@ -1,7 +1,8 @@
 """Plays one saved scenario in `sim`, and demands all twelve checks. Usage: play.py HOLDFAST FILE SEEDS [SHARE]
 
 It plays the file's first seed and the SEEDS - 1 after it, with one in SHARE of the viewers and of the seats.
-The rules that misses.toml lists for the file are expected to fail, up to their counts. Anything more fails the test.
+The rules that misses.toml lists for the file are expected to fail, up to their counts. Anything more fails the test,
+and so does a listed rule that holds.
 """
 
 import json
@@ -75,10 +76,10 @@ def main(program, file, seeds, share="1"):
             has_failed |= count > most
             verdict = "FAIL" if count > most else f"Known issue {issue} shows"
             print(f"{verdict}: seed {seed} breaks {rule} {count} times")
-    # Any change of timing moves a seed, so a miss that is gone may only be luck.
-    for rule in expected.keys() - shown:
-        print(f"Known issue {expected[rule][0]} did not show this time, as {rule}.")
-    return int(has_failed)
+    unneeded = expected.keys() - shown
+    for rule in unneeded:
+        print(f"FAIL: no seed breaks {rule}, so take it out of [{expected[rule][0]}] in misses.toml")
+    return int(has_failed or bool(unneeded))
 
 
 if __name__ == "__main__":
