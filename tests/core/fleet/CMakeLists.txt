@@ -1,2 +1,2 @@
-find_package(rapidcheck REQUIRED)
-holdfast_test(holdfast_core_kit rapidcheck)
+find_package(rapidcheck REQUIRED holdfast_known_kit)
+holdfast_test(holdfast_core_kit rapidcheck holdfast_known_kit)

@@ -112,5 +112,17 @@ TEST(ACampusThatLosesMostOfItsRelays, AdmitsStudentsAtTheLast) {
   }
 }
 
+TEST(ACampusThatLosesMostOfItsRelays, RefusesNobodyMeanwhile) {
+  SmallCampus campus(3, 28, Json::object());
+  campus.add_lecture("algebra");
+  campus.add_students("algebra", 2, 0, 9, 10);
+  campus.json["events"] = {
+      {{"at_s", 8}, {"kind", "kill"}, {"for_s", nullptr}, {"who", {{"relay_ids", {1, 2}}}}}};
+  const SimulatedRun run = campus.run();
+  ASSERT_EQ(run.report.viewers.admitted, 2U);
+  const KnownIssue issue("false-full", "join.refusals");
+  run.expect_all_checks();
+}
+
 }  // namespace
 }  // namespace holdfast
