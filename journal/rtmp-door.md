@@ -28,4 +28,6 @@ MPEG-TS has no type for G.711 or PCM. SMPTE 302M would have needed a resampler i
 
 It has been called by FFmpeg 5.1, by FFmpeg 9 with H.265, Opus and AC-3, and by librtmp through curl. OBS and hardware encoders have not been tried. Aggregate messages are refused, and further tracks of Enhanced RTMP are passed over.
 
+A second independent test found three more things that MediaMTX had done for us. Units that are parted by start codes now play (`input.AnRtmpCall.MayPartItsUnitsWithStartCodes`). The silent calls of a frozen program now make room once their lecture has four (`ingest.Entrance.HangsUpOnASilentCallOnceItsLectureIsFull`). And a rule that hung up on a call with no picture for 10 s is gone, since a late picture had played.
+
 WHIP stays with MediaMTX, since leaving it would take ICE, DTLS and SRTP.

@@ -107,6 +107,8 @@ std::optional<Reception::Refusal> LectureFeed::pass_on(ByteView bytes) {
     next_look_at_ = now + kLookPeriod;
     const std::shared_ptr<const Bulletin> bulletin = reception_.bulletin();
     refusal_ = copies_.is_turned_away() ? kHasPresenter : refusal_by(*bulletin, lecture_);
+    // The machine of a program that has frozen keeps its call up for good.
+    if (!refusal_ && copies_.has_lapsed()) refusal_ = reception_.screen(lecture_);
     aim(*bulletin);
   }
   if (!refusal_ && !bytes.empty()) copies_.put(bytes);

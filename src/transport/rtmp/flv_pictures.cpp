@@ -1,5 +1,6 @@
 #include "transport/rtmp/flv_pictures.h"
 
+#include <algorithm>
 #include <bit>
 
 namespace holdfast::inline transport {
@@ -26,6 +27,32 @@ constexpr Duration kParameterSetPeriod = 1s;
 void append_unit(Bytes& to, ByteView unit) {
   append_big_endian(to, 1, 4);
   append_bytes(to, unit);
+}
+
+std::vector<ByteView> split_at_start_codes(ByteView coded) {
+  constexpr std::array<std::uint8_t, 3> kStartCode{0, 0, 1};
+  std::vector<ByteView> units;
+  while (!coded.empty()) {
+    const auto code = std::ranges::search(coded, kStartCode);
+    ByteView& unit = units.emplace_back(coded.begin(), code.begin());
+    while (!unit.empty() && unit.back() == 0) unit = unit.first(unit.size() - 1);
+    coded = {code.end(), coded.end()};
+  }
+  return units;
+}
+
+// Against FLV's rules, some encoders send start codes in place of lengths. A picture that has neither is
+// damaged, which is the decoder's matter, as it is by SRT.
+std::vector<ByteView> split_units(ByteView coded, std::size_t length_bytes) {
+  std::vector<ByteView> units;
+  for (BigEndianReader in(coded); in.rest().size() > length_bytes;) {
+    const std::size_t length = in.number(length_bytes);
+    if (length > in.rest().size()) {
+      if (std::vector<ByteView> parted = split_at_start_codes(coded); parted.front().empty()) return parted;
+    }
+    units.push_back(in.bytes(std::min(length, in.rest().size())));
+  }
+  return units;
 }
 
 // The Exp-Golomb number at that byte, or 255 for any larger.
@@ -102,10 +129,7 @@ bool FlvPictures::remember(ByteView unit) {
 Bytes FlvPictures::with_start_codes(Instant now, BigEndianReader in, bool is_key) {
   Bytes units;
   bool has_only_sets = true;
-  while (in.rest().size() > length_bytes_) {
-    // A damaged picture is the decoder's matter, as it is by SRT.
-    const std::size_t length = in.number(length_bytes_);
-    const ByteView unit = in.bytes(std::min(length, in.rest().size()));
+  for (const ByteView unit : split_units(in.rest(), length_bytes_)) {
     if (unit.empty() || type_of(unit) == (is_h265_ ? kHevcDelimiter : kAvcDelimiter)) continue;
     has_only_sets = remember(unit) && has_only_sets;
     append_unit(units, unit);

@@ -9,8 +9,6 @@ namespace holdfast::inline transport {
 // Turns a publisher's messages into the MPEG-TS that it would have sent by SRT, with its own times.
 class RtmpRemuxer {
  public:
-  static constexpr Duration kLongestSoundBeforeAPicture = 10s;
-
   // Throws RtmpError.
   void put(Instant now, const RtmpMessage& message);
   // As TsWriter::take().
@@ -20,8 +18,6 @@ class RtmpRemuxer {
   FlvPictures pictures_;
   FlvSound sound_;
   TsWriter writer_;
-  Instant first_at_ = kNever;
-  bool has_picture_ = false;
 };
 
 }  // namespace holdfast::inline transport

@@ -88,10 +88,6 @@ TEST(AnRtmpCall, IsToldWhyItCannotBePlayed) {
               ThrowsMessage<RtmpError>(HasSubstr("H.264")));
   EXPECT_THAT([] { RtmpRemuxer().put(kStart, {kSound, {0xb2, 0}}); },
               ThrowsMessage<RtmpError>(HasSubstr("AAC")));
-  RtmpRemuxer radio;
-  const auto send_mp3 = [&](Duration after) { radio.put(kStart + after, {kSound, {0x2f, 0}}); };
-  send_mp3(0s);
-  EXPECT_THAT([&] { send_mp3(11s); }, ThrowsMessage<RtmpError>(HasSubstr("no picture")));
 }
 
 TEST(AnRtmpCall, HasOnlyTheNewestOfEachParameterSetRepeated) {
@@ -109,6 +105,12 @@ TEST(AnRtmpCall, HasOnlyTheNewestOfEachParameterSetRepeated) {
   const Bytes key = send({{0x65}}).value().bytes;
   EXPECT_THAT(key, testing::IsSupersetOf({0x67, 0xbb, 0x55}));
   EXPECT_THAT(key, testing::Not(testing::Contains(0xaa)));
+}
+
+TEST(AnRtmpCall, MayPartItsUnitsWithStartCodes) {
+  const auto unpacked = [](const Bytes& tag) { return FlvPictures().unpack(kStart, tag).value().bytes; };
+  EXPECT_EQ(unpacked({0x17, 1, 0, 0, 0, 0, 0, 0, 1, 0x68, 0xaa, 0, 0, 0, 1, 0x65, 7, 0, 0, 1, 0x65, 8}),
+            unpacked({0x17, 1, 0, 0, 0, 0, 0, 0, 2, 0x68, 0xaa, 0, 0, 0, 2, 0x65, 7, 0, 0, 0, 2, 0x65, 8}));
 }
 
 TEST(AnRtmpCall, MayPartItsUrlAnywhere) {

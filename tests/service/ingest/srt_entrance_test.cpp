@@ -176,6 +176,13 @@ TEST_F(Entrance, LetsOneLecturesKeyHoldOnlyAFewCalls) {
   for (const Presenter& each : calls) EXPECT_TRUE(each.socket.is_connected());
 }
 
+TEST_F(Entrance, HangsUpOnASilentCallOnceItsLectureIsFull) {
+  Presenter frozen = call(maths);
+  frozen.is_silent = true;
+  const std::array calls{call(maths), call(maths), call(maths)};
+  EXPECT_TRUE(eventually([&] { return !frozen.socket.is_connected() && !reception.screen(maths); }));
+}
+
 TEST_F(Entrance, GivesAllEncodersTheFirstOfThoseWhoWaited) {
   const std::string key = reception.key_of(physics);
   const std::array inlets{Inlet(key), Inlet(key), Inlet(key), Inlet(key)};
