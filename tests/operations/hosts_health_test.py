@@ -3,11 +3,9 @@
 import ctypes
 import json
 import os
-import re
-import tomllib
 import unittest
 
-from control_rig import FIRST_PORT, READER, ControlTest, own_loopback
+from control_rig import READER, ControlTest
 from pool_rig import PoolRig
 from rig import HOLDFAST, free_port, until
 
@@ -26,20 +24,6 @@ class WithStatus:
 
 
 class PoolTest(WithStatus, PoolRig):
-    def test_agents_that_can_run_no_encoder_get_no_lecture(self):
-        stale = self.folder / "stale.toml"
-        other_keys = tomllib.loads(self.run_to_end(HOLDFAST, "secret", "--pair"))["public_keys"]
-        stale.write_text(self.hosts_config.read_text().replace(str(self.keys["public_keys"]), str(other_keys)))
-        # They are the roomiest, so they are the first choice.
-        for number, config, host in ((4, stale, own_loopback()), (5, self.hosts_config, "192.0.2.5")):
-            self.serve("agent", "--config", config, "--id", number, "--max-leaders", 30,
-                       "--address", f"{host}:{FIRST_PORT}")
-        self.until_hosts(9)
-        lecture, _ = self.book("physics", 0, 3600, "--input", "test")
-        self.assertLessEqual(set(self.until_pair(lecture)), {1, 2, 3})
-        until("the first to be named", lambda: "takes no plan" in self.host("agent-4")["text"])
-        until("the second", lambda: re.search("start no encoder.*192.0.2.5", self.host("agent-5")["text"]))
-
     def test_a_lectures_bad_input_takes_no_agent_out_of_service(self):
         lecture, _ = self.book("physics", 0, 3600, "--input", self.folder / "missing.mkv")
 

@@ -1,15 +1,19 @@
-"""Hosts of a campus whose own names do not lead to them, and whose ports a firewall closes."""
+"""Hosts of a campus whose own names, addresses or keys are wrong, or whose ports a firewall closes."""
 
 import os
+import re
 import socket
 import subprocess
 import sys
 import tempfile
+import tomllib
 import unittest
 from pathlib import Path
 
-from control_rig import ADMIN_TOKEN, SECRET, ControlTest
-from rig import until
+from control_rig import ADMIN_TOKEN, FIRST_PORT, SECRET, ControlTest, own_loopback
+from hosts_health_test import WithStatus
+from pool_rig import PoolRig
+from rig import HOLDFAST, until
 
 ADDRESS, NAME = "192.0.2.1", "host.example.edu"
 
@@ -74,6 +78,22 @@ class OwnNameTest(ControlTest):
         told = self.holdfast("doctor", code=1)
         for door in ("agent-1 at UDP 127.0.0.1:7500", "ingest-1 at UDP 127.0.0.1:9000", "ingest-1 at http://"):
             self.assertRegex(told, f"FAIL .*{door}")
+
+
+class BrokenPoolTest(WithStatus, PoolRig):
+    def test_agents_that_can_run_no_encoder_get_no_lecture(self):
+        stale = self.folder / "stale.toml"
+        other_keys = tomllib.loads(self.run_to_end(HOLDFAST, "secret", "--pair"))["public_keys"]
+        stale.write_text(self.hosts_config.read_text().replace(str(self.keys["public_keys"]), str(other_keys)))
+        # They are the roomiest, so they are the first choice.
+        for number, config, host in ((4, stale, own_loopback()), (5, self.hosts_config, "192.0.2.5")):
+            self.serve("agent", "--config", config, "--id", number, "--max-leaders", 30,
+                       "--address", f"{host}:{FIRST_PORT}")
+        self.until_hosts(9)
+        lecture, _ = self.book("physics", 0, 3600, "--input", "test")
+        self.assertLessEqual(set(self.until_pair(lecture)), {1, 2, 3})
+        until("the first to be named", lambda: "takes no plan" in self.host("agent-4")["text"])
+        until("the second", lambda: re.search("start no encoder.*192.0.2.5", self.host("agent-5")["text"]))
 
 
 if __name__ == "__main__":

@@ -95,6 +95,14 @@ LectureId parse_lecture(const std::string& text, const std::string& stream, cons
       "the lecture must be {}the id of one of {}, as `holdfast lecture list` shows it", others, stream));
 }
 
+bool is_end_known(const Fleet& fleet, std::ostream& out) {
+  if (!fleet.may_be_split()) return true;
+  out << "But the other encoder and some relays are not heard, and may still serve a lecture. If that "
+         "encoder "
+         "runs, end the lecture there too.\n";
+  return false;
+}
+
 }  // namespace
 
 void list_lectures(const Sources& sources, const std::string& admin, std::ostream& out) {
@@ -112,7 +120,7 @@ bool end_lecture(const Sources& sources, const std::string& admin, const std::st
     ended.id = parse_lecture(id, ended.stream, "");
   } else if (ended.phase == "awaited") {
     out << ended.title() << " has not begun, so there is nothing to end.\n";
-    return true;
+    return is_end_known(fleet, out);
   }
   const Lecture next = fleet.order("end", ended.id);
   out << ended.title() << " has ended.\n";
@@ -122,13 +130,7 @@ bool end_lecture(const Sources& sources, const std::string& admin, const std::st
     out << "But the encoder could not store that, and may forget it if every server restarts: "
         << next.not_stored << '\n';
   }
-  const bool may_go_on = fleet.may_be_split();
-  if (may_go_on) {
-    out << "But the other encoder and some relays are not heard, and may still serve it. If that encoder "
-           "runs, "
-           "end the lecture there too.\n";
-  }
-  return next.not_stored.empty() && !may_go_on;
+  return is_end_known(fleet, out) && next.not_stored.empty();
 }
 
 void start_lecture(const Sources& sources, const std::string& admin, std::ostream& out) {
