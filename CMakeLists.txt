@@ -1,5 +1,5 @@
 cmake_minimum_required(VERSION 3.25)
-project(holdfast VERSION 0.6.0 LANGUAGES CXX)
+project(holdfast VERSION 0.7.0 LANGUAGES CXX)
 
 option(BUILD_TESTING "Build the tests and benchmarks" ON)
 option(HOLDFAST_SANITIZE "Build with ASan and UBSan" OFF)

@@ -8,7 +8,7 @@
 
 **Fix.** The agent starts an encoder of no lecture at first, and after any encoder has failed to start. If that fails too, the host is failing until it passes.
 
-**Test.** `test_agents_that_can_run_no_encoder_get_no_lecture` in `operations.hosts_health`. `test_a_lectures_bad_input_takes_no_agent_out_of_service` guards the other side.
+**Test.** `test_agents_that_can_run_no_encoder_get_no_lecture` in `operations.own_name`. `test_a_lectures_bad_input_takes_no_agent_out_of_service` guards the other side.
 
 **Not taken.** Avoiding the last host would send a lecture back and forth between two broken ones. Counting failures against a host would let one lecture's missing file take the whole pool out of service.
 
