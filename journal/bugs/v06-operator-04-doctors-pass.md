@@ -8,4 +8,6 @@
 
 **Fix.** It is now a [pass to wait with](v06-access-12-early-student.md), which fits any lecture and is never extended.
 
+**What failed.** At first a relay swapped it for a pass of the current lecture, which `operations.monitoring` forbids. One that no relay gave is now handed back as it is.
+
 **Test.** `operations.refusals`.

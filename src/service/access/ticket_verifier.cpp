@@ -18,7 +18,8 @@ std::optional<std::string> pass_for(const VerifiedTicket& verified, LectureId le
   Ticket pass = verified.ticket;
   const auto second = std::chrono::floor<std::chrono::seconds>(now);
   const auto visit_end = second + std::chrono::hours(settings.visit_hours);
-  if (!pass.is_early_pass()) {
+  // The doctor's was given by no relay, and is swapped for nothing.
+  if (!pass.is_early_pass() || pass.given_at == std::chrono::sys_seconds{}) {
     // A longer pass for a platform's token would outlive the retiring of the platform's key.
     // A link of control's always gets one, which is far quicker to verify.
     if (pass.is_pass || (pass.expires >= visit_end && !verified.is_of_control)) return std::nullopt;
