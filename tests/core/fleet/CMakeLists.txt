@@ -1,2 +1,2 @@
-find_package(rapidcheck REQUIRED holdfast_known_kit)
+find_package(rapidcheck REQUIRED)
 holdfast_test(holdfast_core_kit rapidcheck holdfast_known_kit)
