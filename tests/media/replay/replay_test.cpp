@@ -153,6 +153,13 @@ TEST_F(Replay, EachSegmentOfTheCopyPlaysByItselfAtItsOwnTime) {
   EXPECT_THAT([&] { copy_until(1h); }, ThrowsMessage<std::exception>(HasSubstr("not empty")));
 }
 
+// As Firefox may play it after a seek.
+TEST_F(Replay, ASegmentShowsItsPicturesUnderTheHeaderOfAnotherSize) {
+  copy_until(1h);
+  EXPECT_THAT(flashes("'concat:copy/init-2.mp4|copy/0.m4s'"), testing::Contains(about(2)));
+  EXPECT_THAT(flashes("'concat:copy/init-0.mp4|copy/2.m4s'"), testing::Contains(about(7)));
+}
+
 TEST_F(Replay, ASegmentIsListedAsSoonAsItsTimeIsOverThoughNoFrameComes) {
   copy_until(3s);
   EXPECT_THAT(text_of(copy / "index.m3u8"), testing::EndsWith("#EXTINF:3.000,\n0.m4s\n"));
