@@ -22,4 +22,4 @@
 
 **What stays.** A copy that 0.6.0 made is not made again for this.
 
-**Also seen, and open.** In two of three runs of `browser.recording` with the fix, on a loaded machine, a browser (once Firefox, once Chromium) never showed the start after Home. The cause is unknown. The 160 rounds above each had that step too.
+The same runs showed [another bug](v06-replay-home-hangs.md).

@@ -49,7 +49,9 @@ export class Reel {
   }
 
   seek(toS: number): void {
-    if (this.startS === undefined) this.video.currentTime = toS;
+    // hls.js may put the first segment a little after 0, and takes any earlier place for the live edge.
+    const firstS = (this.hls?.latestLevelDetails?.fragmentStart ?? 0) + 0.01;
+    if (this.startS === undefined) this.video.currentTime = Math.max(toS, firstS);
     else this.startS = toS;
   }
 
