@@ -31,6 +31,7 @@ class LaunchesTest(CourseTest):
             booking = {"stream": "algebra", "from": in_seconds(day * 86_400), "until": in_seconds(day * 86_400 + 600)}
             last = self.api("/lectures", booking | {"input": "test" if day < 18 else ""})["lecture"]
         self.assertIn(last, self.launch({LTI + "roles": [ROLES + "membership#Instructor"]}).text)
+        self.assertEqual(request(self.viewer_port[1], "/present/").headers["Location"], "../present")
 
     def test_a_sign_in_outlasts_a_change_of_the_signing_key(self):
         new = tomllib.loads(self.run_to_end(HOLDFAST, "secret", "--pair"))

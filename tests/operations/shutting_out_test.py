@@ -10,9 +10,9 @@ import unittest
 from control_rig import SECRET, in_seconds
 from course_rig import CourseTest
 from doors_rig import platform_token
-from known_issue import known_issue
 from lti_platform import LTI, ROLES
-from rig import HOLDFAST, free_port, get, until
+from refusals_test import UPGRADE
+from rig import HOLDFAST, PATIENCE_S, free_port, get, until
 
 
 class ShuttingOutTest(CourseTest):
@@ -40,20 +40,6 @@ class ShuttingOutTest(CourseTest):
         self.holdfast("revoke", "--undo", "--student", "\ufeffada")
         self.assertEqual(self.door(ticket), "open")
 
-    @known_issue("revoked-presenter", "200 == 200 : the presenter's link still works")
-    def test_a_revoked_instructor_cannot_present(self):
-        self.add_platform()
-        self.serve_course()
-        port = free_port()
-        self.serve("ingest", "--config", self.hosts_config, "--id", 1, "--listen", f"127.0.0.1:{port}")
-        lecture, _ = self.book("botany", 0, 3600, "--class-size", 5)
-        self.holdfast("course", "link", "7", "--stream", "botany")
-        page = self.launch({LTI + "roles": [ROLES + "membership#Instructor"]}).text
-        question = f"/lecture?lecture={lecture}&key=" + re.search(rf"{lecture}\.(\w+)", page)[1]
-        until("the link to work", lambda: get(port, question)[0] == 200)
-        self.holdfast("revoke", "--student", "ada")
-        self.assertNotEqual(get(port, question)[0], 200, "the presenter's link still works")
-
     def test_students_who_sign_in_are_all_found_and_a_revoked_link_can_be_replaced(self):
         self.add_platform()
         self.serve_course()
@@ -70,6 +56,11 @@ class ShuttingOutTest(CourseTest):
                 self.ticket_of(self.launch({"sub": each, "email": f"{each}@Example.edu"}))
             answer = self.api("/revocations", {"students": [f"{each}@example.edu" for each in ids]})
             self.assertEqual(answer["perhaps_meant"], ids)
+        with self.subTest("an id with spaces around it, as attendance has it"):
+            self.ticket_of(self.launch({"sub": " s2\u00a0", "name": "Mary"}))
+            self.assertEqual([each["student"] for each in self.api("/students?find=Mary")["students"]], ["s2"])
+            self.holdfast("revoke", "--student", "s2")
+            self.assertRegex(self.launch({"sub": " s2"}).text, r"withdrawn[^.]*\.</p>")
         with self.subTest("names beyond ASCII"):
             self.ticket_of(self.launch({"sub": "s1", "name": "Ayşe Özdemir-Петрова"}))
             for text in ("özdemir", "o\u0308zdemir", "петрова"):
@@ -146,6 +137,44 @@ class OldDiskTest(CourseTest):
         self.serve_relay(2)
         self.assertEqual(until("the news", lambda: self.door(ada).replace("behind", "")), "revoked")
         self.assertEqual(self.door(grace), "open")
+
+    def test_a_revoked_instructor_cannot_present_even_at_an_ingest_with_an_old_disk(self):
+        self.add_platform()
+        self.serve_course()
+        port, disk = free_port(), self.disk(1).with_name("ingest-1.bulletin")
+        command = ("ingest", "--config", self.hosts_config, "--id", 1, "--listen", f"127.0.0.1:{port}")
+        ingest = self.serve(*command)
+        lecture, _ = self.book("botany", 0, 3600, "--class-size", 5)
+        self.holdfast("course", "link", "7", "--stream", "botany")
+        pages = [self.launch({"sub": each, LTI + "roles": [ROLES + "membership#Instructor"]}) for each in "ab"]
+        ada, grace = (re.search(rf"{lecture}\.(\w+)", page.text)[1] for page in pages)
+        own = self.api(f"/lectures/{lecture}/keys", "")["presenter_key"]
+        query = f"?lecture={lecture}&run={1:016x}&claim={1:016x}&key="
+
+        def answers(key):
+            return get(port, f"/lecture{query}{key}")[0], get(port, f"/send{query}{key}", UPGRADE)[0]
+        until("the link to work", lambda: answers(ada) == (200, 101))
+        until("the lecture on its disk", lambda: disk.exists() and lecture in disk.read_text())
+        old = disk.read_bytes()
+        call = self.enterContext(socket.create_connection(("127.0.0.1", port), PATIENCE_S))
+        headers = "".join(f"{name}: {value}\r\n" for name, value in UPGRADE.items())
+        call.sendall(f"GET /send{query}{ada} HTTP/1.1\r\nHost: ingest\r\n{headers}\r\n".encode())
+        self.assertIn(b" 101 ", call.recv(4096))
+        self.holdfast("revoke", "--student", "a", "--stream", "botany")
+        self.assertIn(call.recv(1), (b"", b"\x88"), "her call is closed")
+        self.assertEqual([answers(key) for key in (ada, ada[:32], ada[:32] + grace[32:], grace, own)],
+                         [(410, 410), (403, 403), (403, 403), (200, 101), (200, 101)])
+
+        for server in (*self.controls, ingest):
+            self.kill(server)
+        for relay in self.relays.values():
+            relay.send_signal(signal.SIGSTOP)
+        disk.write_bytes(old)
+        self.serve(*command)
+        self.assertEqual([answers(ada), answers(own)], [(503, 503), (200, 101)])
+        self.relays[2].send_signal(signal.SIGCONT)
+        until("a relay's word", lambda: answers(grace) == (200, 101))
+        self.assertEqual(answers(ada), (410, 410))
 
 
 class SilentControlTest(CourseTest):

@@ -40,7 +40,9 @@ class LaunchTest(CourseTest):
         self.assertAlmostEqual(claims["exp"], time.time() + 90_000, delta=600)
 
         instructor = self.launch(botany | {LTI + "roles": [ROLES + "membership#Instructor"]})
-        self.assertIn(self.api(f"/lectures/{tomorrow}/keys", "")["presenter_page"], instructor.text)
+        page, shared_key = self.api(f"/lectures/{tomorrow}/keys", "")["presenter_page"].rsplit(".", 1)
+        self.assertIn(f'href="{page}.', instructor.text)
+        self.assertNotIn(shared_key, instructor.text)
         elsewhere = [ROLES + "institution/person#Instructor", ROLES + "system/person#Administrator"]
         ticket = self.ticket_of(self.launch({LTI + "roles": elsewhere, "name": "Ada\nKing", "email": "ak@example.edu"}))
         self.assertEqual(self.door(ticket), "open")

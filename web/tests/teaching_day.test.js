@@ -57,6 +57,9 @@ async function openCampus(scope) {
   async function teach(stream, colour) {
     const course = await signIn(`teacher-of-${stream}`, stream, "Instructor");
     await course.screenshot("instructor");
+    await course.frame.waitForFunction(
+      () => document.querySelector("time")?.textContent.endsWith("UTC") === false,
+    );
     const presenter = new Presenter(await openWindow(course, "/present"));
     await presenter.page.waitForSelector("#share");
     await presenter.page.evaluate(drawScreen, colour);
@@ -98,9 +101,9 @@ async function loseUnseen(host, student, presenter) {
 }
 
 /** `guest` came by the link of the stream's `former` lecture. */
-async function teachOnTheSameStream({ browser, book, signIn, teach }, former, guest) {
+async function teachOnTheSameStream({ campus, browser, book, signIn, teach }, former, guest) {
   const { id } = await book("physics");
-  const [, bea] = await Promise.all([teach("physics", green), signIn("bea", "physics")]);
+  const [presenter, bea] = await Promise.all([teach("physics", green), signIn("bea", "physics")]);
   await untilColour(bea, green);
   const again = await Tab.open(await browser.createBrowserContext(), former.link);
   await Promise.all([again.untilState("ended"), guest.untilState("ended"), bea.watch()]);
@@ -109,6 +112,12 @@ async function teachOnTheSameStream({ browser, book, signIn, teach }, former, gu
     [await again.pictures(), await huesOf(guest), await huesOf(bea)],
     [[], ["red"], ["green"]],
   );
+  await campus.run("revoke", "--student", "teacher-of-physics").catch(
+    // It cannot confirm that for the ingest hosts that were lost.
+    () => undefined,
+  );
+  await presenter.page.bringToFront();
+  await presenter.untilState("revoked");
 }
 
 /** With a ticket of another course, to present and to watch. Gives a new page with that ticket. */

@@ -28,6 +28,15 @@ std::string prove(std::string_view secret, const std::string& purpose) {
   return to_hex(digest);
 }
 
+constexpr std::size_t kKeyDigits = 32;
+constexpr std::size_t kIdDigits = 16;
+
+std::string page_key(std::string_view fleet_secret, LectureId lecture, const std::vector<RevocationId>& ids) {
+  std::string tail;
+  for (const RevocationId id : ids) tail += format_lecture_id(LectureId{raw(id)});
+  return prove(fleet_secret, "presenter " + format_lecture_id(lecture) + tail).substr(0, kKeyDigits) + tail;
+}
+
 }  // namespace
 
 std::string make_secret() {
@@ -57,12 +66,22 @@ std::string host_proof(std::string_view fleet_secret) {
 }
 
 std::string presenter_key(std::string_view fleet_secret, LectureId lecture) {
-  return prove(fleet_secret, "presenter " + format_lecture_id(lecture)).substr(0, 32);
+  return page_key(fleet_secret, lecture, {});
 }
 
-std::string presenter_link(std::string_view url, std::string_view fleet_secret, LectureId lecture) {
+std::string presenter_link(std::string_view url, std::string_view fleet_secret, LectureId lecture,
+                           const std::vector<RevocationId>& ids) {
   return std::string(url) + (url.ends_with('/') ? "" : "/") + "present#" + format_lecture_id(lecture) + '.' +
-         presenter_key(fleet_secret, lecture);
+         page_key(fleet_secret, lecture, ids);
+}
+
+std::optional<std::vector<RevocationId>> ids_in_page_key(std::string_view fleet_secret, LectureId lecture,
+                                                         std::string_view key) {
+  std::vector<RevocationId> ids;
+  for (std::size_t at = kKeyDigits; at < key.size(); at += kIdDigits)
+    ids.push_back(RevocationId{parse_hex_id(key.substr(at, kIdDigits)).value_or(0)});
+  if (!same_secret(key, page_key(fleet_secret, lecture, ids))) return std::nullopt;
+  return ids;
 }
 
 std::string caption_key(std::string_view fleet_secret, LectureId lecture) {

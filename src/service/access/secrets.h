@@ -1,9 +1,12 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <string_view>
+#include <vector>
 
+#include "control/bulletin/revocations.h"
 #include "core/base/ids.h"
 
 namespace holdfast::inline service {
@@ -29,8 +32,13 @@ std::string archive_proof(std::string_view fleet_secret);
 // On a campus, the SRT passphrase of one lecture's presenter, and the token of its captioner.
 std::string presenter_key(std::string_view fleet_secret, LectureId lecture);
 std::string caption_key(std::string_view fleet_secret, LectureId lecture);
-// The presenter's page for that lecture. `url` is fleet.url.
-std::string presenter_link(std::string_view url, std::string_view fleet_secret, LectureId lecture);
+// The presenter's page for that lecture. `url` is fleet.url. With the `ids` by which an instructor can be
+// revoked, its key is one that holds those, and from which the lecture's own does not follow.
+std::string presenter_link(std::string_view url, std::string_view fleet_secret, LectureId lecture,
+                           const std::vector<RevocationId>& ids = {});
+// Those of such a link's key. Nothing if it does not open that lecture.
+std::optional<std::vector<RevocationId>> ids_in_page_key(std::string_view fleet_secret, LectureId lecture,
+                                                         std::string_view key);
 
 // What a platform must sign to finish one LTI login.
 std::string launch_nonce(std::string_view secret, const std::string& login);

@@ -47,6 +47,14 @@ HttpResponse for_relay(const HttpResponse& response) {
   return wrapped;
 }
 
+// The relays and ingest hosts of 0.6.0, which name no machine, know only a lecture's own key.
+bool takes_instructors_keys(const Bulletin& bulletin) {
+  return std::ranges::none_of(bulletin.hosts, [](const auto& each) {
+    return (each.first.kind == HostKind::kRelay || each.first.kind == HostKind::kIngest) &&
+           each.second.offer.machine.empty();
+  });
+}
+
 class SignInDesk {
  public:
   SignInDesk(EventLoop& loop, const ControlSettings& settings, const std::string& database,
@@ -114,7 +122,7 @@ class SignInDesk {
     std::vector<HttpResponse> answers;
     try {
       catalogue_.students().note_sign_ins(now, [&] {
-        for (const Waiting& each : batch) answers.push_back(admit(now, each, bulletin->revocations));
+        for (const Waiting& each : batch) answers.push_back(admit(now, each, *bulletin));
       });
     } catch (const std::runtime_error& error) {
       log_event(LogLevel::kError, "launches not stored", {{"cause", error.what()}});
@@ -123,7 +131,7 @@ class SignInDesk {
     for (std::size_t at = 0; at < batch.size(); ++at) batch[at].answer.set_value(std::move(answers[at]));
   }
 
-  HttpResponse admit(sys_seconds now, const Waiting& waiting, const Revocations& revocations) {
+  HttpResponse admit(sys_seconds now, const Waiting& waiting, const Bulletin& bulletin) {
     const LtiLaunch& launch = waiting.launch;
     StudentTables tables = catalogue_.students();
     if (!tables.use_nonce(launch.nonce, now + 2 * kLongestSignIn, waiting.errand))
@@ -138,27 +146,31 @@ class SignInDesk {
                     "course id " +
                         launch.course + '.');
     }
-    if (is_revoked(ticket, revocations))
-      return refuse(403, "Your access has been withdrawn by whoever runs this course.");
-    tables.note_student(now, {launch.student, launch.name, launch.email});
+    if (is_revoked(ticket, bulletin.revocations)) {
+      log_event(LogLevel::kInfo, "launch refused", {{"cause", "The student is revoked."}});
+      return revoked_page();
+    }
+    tables.note_student(now, {student_named_by(launch.student), launch.name, launch.email});
     std::vector<BookedLecture> coming = catalogue_.list(
         {.stream = ticket.stream, .ends_after = now, .most = launch.is_instructor ? kAllLectures : 16});
     std::erase_if(coming, [now](const BookedLecture& each) { return each.is_over(now); });
     if (!coming.empty()) ticket.expires = std::max(ticket.expires, coming.front().until);
     const std::string link = tool_.url() + "/#ticket=" + sign_ticket(ticket, key_);
-    return launch.is_instructor ? instructors_page(ticket.stream, coming, link) : see_other(link);
+    if (!launch.is_instructor) return see_other(link);
+    return instructors_page(ticket.stream, coming, link,
+                            takes_instructors_keys(bulletin) ? ids_of(ticket) : std::vector<RevocationId>());
   }
 
   [[nodiscard]] HttpResponse instructors_page(const std::string& stream,
                                               const std::vector<BookedLecture>& coming,
-                                              const std::string& students_link) const {
+                                              const std::string& students_link,
+                                              const std::vector<RevocationId>& ids) const {
     std::vector<PageLink> links;
     for (const BookedLecture& lecture : coming) {
       if (!lecture.input.empty() || links.size() == kLecturesOffered) continue;
-      const std::string time = format_time(lecture.from);
-      links.push_back({"Present " + (lecture.title.empty() ? stream : lecture.title) + ", " +
-                           time.substr(0, 10) + " at " + time.substr(11, 5) + " UTC",
-                       presenter_link(tool_.url(), fleet_secret_, lecture.id)});
+      links.push_back({"Present " + (lecture.title.empty() ? stream : lecture.title),
+                       presenter_link(tool_.url(), fleet_secret_, lecture.id, ids),
+                       format_time(lecture.from)});
     }
     const char* advice =
         links.empty() ? "No lecture is booked that you can present from a browser."

@@ -159,7 +159,7 @@ class StudentExchange {
     const bool is_posted = newest >= catalogue_.revocations().newest_stamp(now_);
     ordered_json body{{"hosts", ordered_json::array()}, {"lost", ordered_json::array()}};
     for (const auto& [id, host] : view_.hosts) {
-      if (id.kind == HostKind::kAgent || id.kind == HostKind::kIngest) continue;
+      if (id.kind == HostKind::kAgent) continue;
       if (!is_posted || host.report.revoked != newest)
         body[host.is_lost() ? "lost" : "hosts"].push_back(format_host_id(id));
     }

@@ -30,6 +30,10 @@ HostPort advertised_place(const IngestSettings& settings) {
   return parse_advertised(named, parse_host_port(settings.listen).value().port).value();
 }
 
+Address fleet_address(const IngestSettings& settings) {
+  return is_loopback(advertised_place(settings)) ? loopback_address(0) : bindable({});
+}
+
 HostOffer offer_of(const IngestSettings& settings) {
   const HostPort place = advertised_place(settings);
   const std::string web = settings.certificate.empty() ? "http://" : "https://";
@@ -57,7 +61,13 @@ IngestServer::IngestServer(const IngestSettings& settings, ServerClock& clock)
               }),
       // Two hosts may both have been left with no number.
       reception_(settings.id ? format_host_id(offer_.id) : "", settings.server.fleet_secret),
-      control_(basics_.loop(), settings.server, offer_.id, [this] { informed_reception(); }),
+      fleet_(basics_.loop(), fleet_address(settings), settings.server.fleet_secret,
+             [this](const Address& from, ByteView datagram) { on_datagram(from, datagram); }),
+      control_(basics_.loop(), settings.server, offer_.id,
+               [this] {
+                 informed_reception();
+                 shut_out_revoked(monotonic_now());
+               }),
       calls_(basics_.loop(), settings.server.state_dir + '/' + format_host_id(offer_.id) + ".calls"),
       srt_(parse_host_port(settings.listen).value(), informed_reception(), calls_.kept()) {
   route_srt_log(log_input);
@@ -101,18 +111,37 @@ HttpsIdentity IngestServer::watch_certificate(const IngestSettings& settings) {
 
 Reception& IngestServer::informed_reception() {
   reception_.follow(control_.share());
+  revocations_.take(control_.bulletin());
   return reception_;
+}
+
+void IngestServer::on_datagram(const Address& from, ByteView datagram) {
+  const std::optional<LectureDatagram> opened = LectureDatagram::open(datagram);
+  if (opened && opened->lecture == LectureId{}) revocations_.on_message(monotonic_now(), from, opened->rest);
+}
+
+void IngestServer::shut_out_revoked(Instant now) {
+  revocations_.keep_house(now, control_.is_current());
+  if (page_ && control_.bulletin().revision > 0 && !revocations_.is_behind(now))
+    page_->shut_out(revocations_.all());
 }
 
 void IngestServer::run() {
   log_event(LogLevel::kInfo, "ingest started", {{"address", offer_.contact}});
+  Instant house_at = kLongAgo;
   basics_.loop().run([&](Instant now) {
+    // Not in every round, since each answer of a relay begins one.
+    if (now >= house_at) {
+      shut_out_revoked(now);
+      house_at = now + kHousekeepingPeriod;
+    }
+    fleet_.flush();
     control_.report({.offer = offer_,
                      .carried = reception_.lectures_with_a_call(),
                      .certificate_starts = reported_time(certificate_.starts),
                      .certificate_expires = reported_time(certificate_.expires)});
     calls_.keep(srt_.served());
-    return now + kHousekeepingPeriod;
+    return house_at;
   });
   log_event(LogLevel::kInfo, "ingest stopped");
 }

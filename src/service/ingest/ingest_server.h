@@ -1,11 +1,13 @@
 #pragma once
 
 #include "service/control_link/control_link.h"
+#include "service/control_link/revocation_keeper.h"
 #include "service/ingest/gateway_entrance.h"
 #include "service/ingest/page_entrance.h"
 #include "service/ingest/rtmp_entrance.h"
 #include "service/ingest/srt_entrance.h"
 #include "service/server/call_file.h"
+#include "service/server/fleet_socket.h"
 #include "service/server/server_basics.h"
 #include "service/settings/pool_settings.h"
 
@@ -23,6 +25,8 @@ class IngestServer {
 
  private:
   Reception& informed_reception();
+  void on_datagram(const Address& from, ByteView datagram);
+  void shut_out_revoked(Instant now);
   // Null if it has no certificate.
   HttpsIdentity watch_certificate(const IngestSettings& settings);
 
@@ -30,6 +34,8 @@ class IngestServer {
   Certificate certificate_;  // that it serves
   ServerBasics basics_;
   Reception reception_;
+  FleetSocket fleet_;  // only to ask relays what is revoked
+  RevocationKeeper revocations_{offer_.id, fleet_};
   ControlLink control_;
   CallFile calls_;
   SrtEntrance srt_;

@@ -24,8 +24,8 @@ HttpResponse to_any_page(int status, std::string body, std::string type = "text/
           .headers = {{"Access-Control-Allow-Origin", "*"}, {"Cache-Control", "no-store"}}};
 }
 
-HttpResponse wrong_key() {
-  return to_any_page(403, "this needs a lecture and its presenter's key");
+bool shuts_out_any(const Revocations& revocations, const std::vector<RevocationId>& ids) {
+  return std::ranges::any_of(ids, [&](RevocationId id) { return revocations.shuts_out(id); });
 }
 
 }  // namespace
@@ -33,6 +33,7 @@ HttpResponse wrong_key() {
 PageEntrance::PageEntrance(const Address& listen, HttpsIdentity identity, const ServerSettings& settings,
                            Reception& reception)
     : reception_(reception),
+      fleet_secret_(settings.fleet_secret),
       desk_(settings, reception),
       server_({.listen = listen,
                .handler = [this](const HttpRequest& request) { return answer(request); },
@@ -41,27 +42,42 @@ PageEntrance::PageEntrance(const Address& listen, HttpsIdentity identity, const 
                .max_connections = 2 * kMostLinksOfACall * Reception::kMaxCalls,
                .messages_per_second = kMostPiecesASecond}) {}
 
-std::optional<LectureId> PageEntrance::lecture_opened_by(const HttpRequest& request) const {
-  const std::optional<std::uint64_t> id = parse_hex_id(request.query("lecture"));
-  if (!id || !same_secret(request.query("key"), reception_.key_of(LectureId{*id}))) return std::nullopt;
-  return LectureId{*id};
+void PageEntrance::shut_out(const std::shared_ptr<const Revocations>& revocations) {
+  revocations_.publish(revocations);
+  const std::scoped_lock lock(mutex_);
+  for (auto each = links_.begin(); each != links_.end();) {
+    const auto& [connection, link] = *each++;
+    if (shuts_out_any(*revocations, link.ids)) hang_up(connection);
+  }
+}
+
+tl::expected<PageEntrance::Presenter, HttpResponse> PageEntrance::admit(const HttpRequest& request) const {
+  const LectureId lecture{parse_hex_id(request.query("lecture")).value_or(0)};
+  const auto ids = ids_in_page_key(fleet_secret_, lecture, request.query("key"));
+  if (!ids) return tl::unexpected(to_any_page(403, "this needs a lecture and its presenter's key"));
+  if (ids->empty()) return Presenter{lecture};
+  const std::shared_ptr<const Revocations> revocations = revocations_.get();
+  if (!revocations) return tl::unexpected(to_any_page(503, "this host has not yet heard who is revoked"));
+  if (shuts_out_any(*revocations, *ids)) return tl::unexpected(to_any_page(410, "that link is revoked"));
+  return Presenter{lecture, *ids};
 }
 
 HttpResponse PageEntrance::answer(const HttpRequest& request) {
-  const std::optional<LectureId> lecture = lecture_opened_by(request);
-  if (!lecture) return wrong_key();
+  const auto presenter = admit(request);
+  if (!presenter) return presenter.error();
+  const LectureId lecture = presenter->lecture;
   const std::string route = request.method + ' ' + std::string(request.path());
-  if (route == "GET /lecture") return to_any_page(200, desk_.describe(*lecture), "application/json");
+  if (route == "GET /lecture") return to_any_page(200, desk_.describe(lecture), "application/json");
   if (route != "POST /end") return to_any_page(404, "no such page");
-  if (!reception_.bulletin()->lectures.contains(*lecture))
-    return to_any_page(409, "that lecture is not open");
-  desk_.try_to_end(*lecture);
+  if (!reception_.bulletin()->lectures.contains(lecture)) return to_any_page(409, "that lecture is not open");
+  desk_.try_to_end(lecture);
   return to_any_page(202, "the control service is asked");
 }
 
 HttpResponse PageEntrance::on_upgrade(ConnectionId connection, const HttpRequest& request) {
-  const std::optional<LectureId> lecture = lecture_opened_by(request);
-  if (!lecture) return wrong_key();
+  const auto presenter = admit(request);
+  if (!presenter) return presenter.error();
+  const LectureId lecture = presenter->lecture;
   if (request.path() != "/send") return to_any_page(404, "no such page");
   const CallKind kind{parse_hex_id(request.query("run")).value_or(0),
                       parse_hex_id(request.query("claim")).value_or(0)};
@@ -74,15 +90,15 @@ HttpResponse PageEntrance::on_upgrade(ConnectionId connection, const HttpRequest
       calls_, [&](const PageCall& each) { return each.lecture == lecture && each.kind == kind; });
   if (call == calls_.end()) {
     // A page cannot read this answer, so it is told of any other refusal in a message.
-    if (const auto refusal = reception_.screen(*lecture); refusal == Reception::Refusal::kTooManyCalls)
+    if (const auto refusal = reception_.screen(lecture); refusal == Reception::Refusal::kTooManyCalls)
       return to_any_page(429, std::string(Reception::explain(*refusal)));
-    log_call(*lecture, "comes from " + format_ip(request.peer) + ", as the presenter's page");
+    log_call(lecture, "comes from " + format_ip(request.peer) + ", as the presenter's page");
     call = calls_.insert(
-        call, {*lecture, kind, std::make_unique<LectureFeed>(reception_, *lecture, request.peer, kind)});
+        call, {lecture, kind, std::make_unique<LectureFeed>(reception_, lecture, request.peer, kind)});
   }
   if (call->links.size() == kMostLinksOfACall) hang_up(call->links.front());
   call->links.push_back(connection);
-  links_[connection] = {&*call};
+  links_[connection] = {&*call, presenter->ids};
   return {};
 }
 

@@ -1,12 +1,13 @@
 #pragma once
 
 #include "service/ingest/lecture_desk.h"
+#include "service/server/snapshot.h"
 #include "transport/http/server.h"
 
 namespace holdfast::inline service {
 
 // Where the presenter's page sends its pieces, by WebSocket, and asks about its lecture. Every request needs
-// that lecture's key.
+// that lecture's key, or that of one of its instructors.
 class PageEntrance final : private WebSocketListener {
  public:
   // A page has two. Beyond this the oldest is closed, which a page that dialled again has left behind.
@@ -20,6 +21,8 @@ class PageEntrance final : private WebSocketListener {
 
   [[nodiscard]] std::uint16_t port() const { return server_.port(); }
   void set_identity(HttpsIdentity identity) { server_.set_identity(std::move(identity)); }
+  // Until the first call it takes no instructor's key.
+  void shut_out(const std::shared_ptr<const Revocations>& revocations);
 
  private:
   struct PageCall {
@@ -30,10 +33,15 @@ class PageEntrance final : private WebSocketListener {
   };
   struct Link {
     PageCall* call = nullptr;
+    std::vector<RevocationId> ids;
     std::uint32_t pieces = 0;
   };
+  struct Presenter {
+    LectureId lecture{};
+    std::vector<RevocationId> ids;
+  };
 
-  [[nodiscard]] std::optional<LectureId> lecture_opened_by(const HttpRequest& request) const;
+  [[nodiscard]] tl::expected<Presenter, HttpResponse> admit(const HttpRequest& request) const;
   HttpResponse answer(const HttpRequest& request);
   HttpResponse on_upgrade(ConnectionId connection, const HttpRequest& request) override;
   void on_opened(ConnectionId /*connection*/) override {}
@@ -46,6 +54,8 @@ class PageEntrance final : private WebSocketListener {
   void run(const std::stop_token& stop);
 
   Reception& reception_;
+  std::string fleet_secret_;
+  Snapshot<std::shared_ptr<const Revocations>> revocations_;
   LectureDesk desk_;
   std::mutex mutex_;  // also for the server's one sender
   std::list<PageCall> calls_;

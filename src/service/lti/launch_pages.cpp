@@ -1,5 +1,7 @@
 #include "service/lti/launch_pages.h"
 
+#include "service/access/secrets.h"
+
 namespace holdfast::inline service {
 namespace {
 
@@ -14,6 +16,9 @@ a { display: block; margin: .75rem 0; padding: .7rem 1.2rem; border: 1px solid #
   color: inherit; font-weight: 600; text-decoration: none }
 a:first-of-type { background: #5ad1c0; color: #0b0f15 }
 </style><main>)";
+
+constexpr const char* kLocalTimes = R"(for (const time of document.querySelectorAll("time"))
+  time.textContent = new Date(time.dateTime).toLocaleString([], { dateStyle: "medium", timeStyle: "short" });)";
 
 std::string escaped(std::string_view text) {
   std::string html;
@@ -48,8 +53,19 @@ HttpResponse choice_page(const std::string& headline, const std::string& advice,
   HttpResponse response = private_response(200);
   response.content_type = "text/html; charset=utf-8";
   response.body = kHead + ("<h1>" + escaped(headline)) + "</h1><p>" + escaped(advice) + "</p>";
-  for (const auto& [label, url] : links)
-    response.body += R"(<a target="_blank" href=")" + escaped(url) + "\">" + escaped(label) + "</a>";
+  for (const auto& [label, url, time] : links) {
+    response.body += R"(<a target="_blank" href=")" + escaped(url) + "\">" + escaped(label);
+    if (!time.empty()) {
+      response.body += ", <time datetime=\"" + time + "\">" + time.substr(0, 10) + " at " +
+                       time.substr(11, 5) + " UTC</time>";
+    }
+    response.body += "</a>";
+  }
+  if (!links.empty() && !links.front().time.empty()) {
+    const std::string nonce = make_secret();
+    response.headers["Content-Security-Policy"] += "; script-src 'nonce-" + nonce + '\'';
+    response.body += "<script nonce=\"" + nonce + "\">" + kLocalTimes + "</script>";
+  }
   response.body += "</main></html>\n";
   return response;
 }
@@ -61,6 +77,13 @@ HttpResponse refusal_page(int status, const std::string& cause) {
           " Open the lecture again from your course page. If that fails too, show this to your help desk.",
       {});
   response.status = status;
+  return response;
+}
+
+HttpResponse revoked_page() {
+  HttpResponse response = choice_page("You could not be signed in",
+                                      "Your access has been withdrawn by whoever runs this course.", {});
+  response.status = 403;
   return response;
 }
 

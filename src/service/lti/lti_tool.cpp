@@ -183,7 +183,7 @@ tl::expected<LtiLaunch, LaunchFault> LtiTool::read_claims(sys_seconds now, const
                    .course = text_of(member(context, "id")),
                    .course_title = shown(text_of(member(context, "title"))),
                    .is_instructor = lists(lti_claim(claims, "roles"), kInstructor)};
-  if (!is_id(launch.student))
+  if (!is_id(launch.student) || student_named_by(launch.student).empty())
     return refuse(403, "The platform must say who you are, in a sub of 1 to 255 bytes.");
   if (!is_id(launch.course))
     return refuse(400, "The platform must name a course, in an id of 1 to 255 bytes.");

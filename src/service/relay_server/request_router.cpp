@@ -65,6 +65,8 @@ std::optional<HttpResponse> mend_link(std::string_view path) {
 
 HttpResponse page_file(const HttpRequest& request) {
   if (std::optional<HttpResponse> redirect = mend_link(request.path())) return *std::move(redirect);
+  // The browser keeps the key, which is after the "#".
+  if (request.path() == "/present/") return {.status = 302, .headers = {{"Location", "../present"}}};
   if (is_of_other_release(request.path())) {
     return {.status = 410,
             .body = "that file is of another release\n",

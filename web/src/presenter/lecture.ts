@@ -16,7 +16,7 @@ export interface News {
   recording?: "on" | "failing";
 }
 
-export type Trouble = "bad-link" | "no-host" | "unreachable";
+export type Trouble = "bad-link" | "revoked" | "no-host" | "unreachable";
 
 async function ask(url: string, method = "GET"): Promise<Response> {
   return fetch(url, { method, signal: AbortSignal.timeout(patienceMs) });
@@ -33,7 +33,7 @@ export class Lecture {
 
   constructor(fragment: string) {
     // A link that was copied from a sentence may have its full stop.
-    const [, id = "", key = ""] = /^#([0-9a-f]{16})\.([0-9a-f]{32})/.exec(fragment) ?? [];
+    const [, id = "", key = ""] = /^#([0-9a-f]{16})\.((?:[0-9a-f]{16}){2,})/.exec(fragment) ?? [];
     this.id = id;
     this.query = `?lecture=${id}&key=${key}`;
     if (!id) this.trouble = "bad-link";
@@ -73,8 +73,8 @@ export class Lecture {
 
   private async hearFrom(host: string): Promise<boolean> {
     const response = await ask(`${host}/lecture${this.query}`);
-    if (response.status === 403) {
-      this.trouble = "bad-link";
+    if (response.status === 403 || response.status === 410) {
+      this.trouble = response.status === 403 ? "bad-link" : "revoked";
       return true;
     }
     this.news = (await response.json()) as News;

@@ -56,7 +56,8 @@ function warning(): string {
 
 function update(): void {
   const { refusal, fault, hasSlept } = broadcast?.report ?? {};
-  if (broadcast && (refusal ?? fault ?? (hasSlept === true || lecture.news?.state === "ended"))) {
+  const isOver = lecture.news?.state === "ended" || lecture.trouble === "revoked";
+  if (broadcast && (refusal ?? fault ?? (hasSlept === true || isOver))) {
     broadcast.stop();
     broadcast = undefined;
     offAir = refusal && refusal !== "busy" ? refusal : hasSlept ? "slept" : "ready";

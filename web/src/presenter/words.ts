@@ -69,6 +69,7 @@ export const states = {
     "This is not a presenter's link",
     "Open the whole link that you were given for this lecture. A student's link cannot present.",
   ],
+  revoked: ["Not live", "stop", "Your access has been withdrawn", "Ask whoever runs the course."],
   "no-host": [
     "Not live",
     "stop",
