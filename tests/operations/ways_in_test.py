@@ -3,7 +3,6 @@
 import array
 import itertools
 import json
-import time
 import unittest
 from concurrent.futures import ThreadPoolExecutor
 
@@ -74,7 +73,6 @@ class WaysInTest(HallRig):
         def give_lecture(way):
             lecture, ticket = lectures[way]
             until("its encoders", lambda: {"leads"} <= set(self.states(lecture).values()))
-            time.sleep(1.5)  # An encoder takes no new call any sooner.
             archive = self.folder / "disk" / lecture
             students = pool.submit(self.watch, lecture, ticket)
             if way == "whip":  # A browser can send only the first.

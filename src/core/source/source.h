@@ -79,6 +79,8 @@ class Source {
   [[nodiscard]] virtual Instant presented_since() const { return live_since(); }
   // Its presenter has called it. Any other input may be a camera or an image that serves every lecture.
   [[nodiscard]] virtual bool is_called() const { return false; }
+  // The lecture has had no presenter, so none can be on their way back to this encoder.
+  virtual void await_nobody() {}
   // Its sender could still be reached at this time. A buffer goes on giving pictures after it is cut off.
   [[nodiscard]] virtual Instant heard_until() const { return kNever; }
   // How far its recording has been played, or zero for any other input.

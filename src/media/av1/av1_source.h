@@ -37,6 +37,7 @@ class Av1Source : public Source {
   void hear(Instant sent_at) { heard_until_ = sent_at; }
   void set_presented_since(Instant since) { presented_since_ = since; }
   void set_called() { is_called_ = true; }
+  [[nodiscard]] bool may_await_presenter() const { return may_await_presenter_; }
   // No picture will follow the one shown.
   void hold_still();
   // A recording shows no picture while this says that it is off.
@@ -52,6 +53,7 @@ class Av1Source : public Source {
   [[nodiscard]] Instant live_since() const override { return capturer_.live_since(); }
   [[nodiscard]] Instant presented_since() const override { return presented_since_; }
   [[nodiscard]] bool is_called() const override { return is_called_; }
+  void await_nobody() override { may_await_presenter_ = false; }
   [[nodiscard]] Instant heard_until() const override { return heard_until_; }
   [[nodiscard]] Duration played(Instant now) const override;
   void keep_step(Instant said_at, Duration played) override;
@@ -88,6 +90,7 @@ class Av1Source : public Source {
   std::atomic<Duration> last_encode_time_{};
   std::atomic<PictureSize> coded_size_;
   std::atomic<bool> is_called_ = false;
+  std::atomic<bool> may_await_presenter_ = true;
   std::atomic<bool> is_still_image_ = false;
 
   RecordingStep step_;

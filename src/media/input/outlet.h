@@ -56,6 +56,7 @@ class Outlet {
   bool note_stamp(std::int64_t stamp) { return stamp < std::exchange(last_stamp_, stamp); }
   void note_damage();
   void set_called() { source_.set_called(); }
+  [[nodiscard]] bool may_await_presenter() const { return source_.may_await_presenter(); }
   void end() { source_.end(); }
   void hold_still() { source_.hold_still(); }
   RecordingStep& step() { return source_.step(); }

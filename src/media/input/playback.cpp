@@ -80,6 +80,7 @@ Playback::Playback(std::shared_ptr<Demuxer> demuxer, DeviceThread* device_thread
       tell_of_lost_part();
     });
   }
+  if (demuxer_->is_copy()) timeline_.expect_backlog(monotonic_now());
   if (place.is_file && demuxer_->connection() != nullptr) file_.emplace(*demuxer_->connection());
   if (!wanted.pictures || place.kind != InputKind::kRecording) return;
   if (demuxer_->is_animation()) {

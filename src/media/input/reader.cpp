@@ -79,7 +79,8 @@ tl::expected<std::unique_ptr<Demuxer>, std::string> Reader::answer_srt(const std
     }
     report_opened({});
   }
-  std::unique_ptr<ByteFeed> call = adopt_feed(listener_->answer(stop));
+  std::unique_ptr<ByteFeed> call =
+      adopt_feed(listener_->answer(stop, [this] { return output_.may_await_presenter(); }));
   if (!call) return tl::unexpected<std::string>("it was stopped");
   return Demuxer::open(place_, stop, {}, std::move(call));
 }

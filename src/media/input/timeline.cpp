@@ -22,6 +22,9 @@ constexpr Duration kLeastFall = 200ms;
 constexpr Duration kGlide = 6ms;
 // Time to read what has piled up.
 constexpr Duration kCatchUp = 200ms;
+// A call's opening is played whole if it has waited no longer. A long one takes a while to be sent.
+constexpr Duration kLongestPlayedBacklog = 600ms;
+constexpr Duration kBacklogArrives = 1s;
 // A broadcast that has run dry stands so much longer, since its segments do not come evenly.
 constexpr Duration kRefill = 2s;
 constexpr Duration kShortestSegment = 500ms;
@@ -49,12 +52,25 @@ void Timeline::note_packet(Duration decoded, Duration shown, Instant now, bool w
   first_stamp_ = std::min(first_stamp_.value_or(Duration::max()), std::max(shown, decoded));
   newest_stamp_ = std::max(newest_stamp_, decoded);
   if (is_live_ && !origin_) origin_ = just_in_time;
+  if (now < backlog_until_) skip_backlog(just_in_time, now);
   if (was_held || now < fell_at_) return;
   if (is_live_ && sets_delay) origin_ = std::max(*origin_, just_in_time);
   if (recording_ == Recording::kBroadcast) undo_pauses(just_in_time, now);
   window_.earliest = std::min(window_.earliest, just_in_time);
   window_.latest = std::max(window_.latest, just_in_time);
   if (now >= window_.ends) close_window(now);
+}
+
+void Timeline::expect_backlog(Instant now) {
+  const std::scoped_lock lock(mutex_);
+  backlog_until_ = now + kBacklogArrives;
+}
+
+void Timeline::skip_backlog(Instant just_in_time, Instant now) {
+  if (*origin_ - just_in_time <= (fell_at_ == kLongAgo ? kLongestPlayedBacklog : kJitter)) return;
+  origin_ = just_in_time;
+  late_sound_.forget();
+  fell_at_ = std::max(fell_at_, now);
 }
 
 void Timeline::close_window(Instant now) {

@@ -40,6 +40,8 @@ class Timeline {
   // This process has stood still. What came meanwhile adds nothing to the delay, which would leave it behind
   // the other encoder.
   void on_paused(Instant now);
+  // Its first packets may have waited. If that was long they are only decoded, for the same reason.
+  void expect_backlog(Instant now);
   // A recording plays from the first call of start().
   void start(Instant now);
   bool has_started();
@@ -75,6 +77,7 @@ class Timeline {
 
   void note_packet(Duration decoded, Duration shown, Instant now, bool was_held, bool sets_delay);
   [[nodiscard]] bool has_live_sender() const { return is_live_ && kind_ != InputKind::kDevice; }
+  void skip_backlog(Instant just_in_time, Instant now);
   void close_window(Instant now);
   void undo_pauses(Instant just_in_time, Instant now);
 
@@ -91,6 +94,7 @@ class Timeline {
   SenderPace pace_;
   LateSound late_sound_;
   Instant fell_at_ = kLongAgo;
+  Instant backlog_until_ = kLongAgo;
   // Of a broadcast.
   bool ran_dry_ = false;
   Instant read_at_ = kLongAgo;

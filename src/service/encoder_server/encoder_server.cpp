@@ -133,6 +133,8 @@ bool EncoderServer::follow_plan(Instant now) {
     is_core_stale_ = false;
     captions_.emplace(draw_seed(), lecture_);
   }
+  if (lecture_.plans().confirmed_at() != kLongAgo && lecture_.plan().phase == LecturePhase::kAwaited)
+    source_->await_nobody();
   const SourceState source = source_->state();
   life_.follow(monotonic_now(), lecture_.plans());
   if (life_.is_left_over(lecture_.plans(), source, source_->presented_since(), source_->is_called())) {

@@ -9,6 +9,8 @@ namespace {
 
 // Until a call is this old, one encoder's refusal ends it. Later it is the lecture, which the other carries.
 constexpr Duration kNewCall = 3s;
+// Time for the encoders that a call has started to answer.
+constexpr Duration kLongestOpening = 4s;
 
 }  // namespace
 
@@ -57,8 +59,11 @@ void CallCopies::put(ByteView bytes) {
   if (!copies_.empty()) first_copied_at_ = std::min(first_copied_at_, now);
   // An encoder that joined with old bytes would play behind the other. That is worth it only for a hall's
   // first key, since a page makes one when it is asked.
-  const bool is_opening = !call_.kind.is_page() && now - resumed_at_ <= EncoderCopy::kLongestWait;
-  for (EncoderCopy& copy : copies_) copy.put(bytes, is_opening);
+  if (is_taken()) first_taken_at_ = std::min(first_taken_at_, now);
+  const Duration opening =
+      first_taken_at_ > now - EncoderCopy::kLongestWait ? kLongestOpening : EncoderCopy::kLongestWait;
+  const bool is_opening = !call_.kind.is_page() && now - resumed_at_ <= opening;
+  for (EncoderCopy& copy : copies_) copy.put(bytes, is_opening ? opening : 0s);
 }
 
 std::vector<Bytes> CallCopies::take_replies() {

@@ -45,6 +45,7 @@ class CallCopies {
   Instant resumed_at_ = kLongAgo;  // after its last pause
   std::list<EncoderCopy> copies_;  // one that is not needed is kept for the next, since ending it takes time
   Instant first_copied_at_ = kNever;
+  Instant first_taken_at_ = kNever;
 };
 
 }  // namespace holdfast::inline transport

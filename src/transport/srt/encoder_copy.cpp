@@ -57,12 +57,16 @@ bool EncoderCopy::is_aimed_at(const Address& address) const {
   return inlet_ && inlet_->address == address;
 }
 
-void EncoderCopy::put(ByteView bytes, bool is_opening) {
+void EncoderCopy::put(ByteView bytes, Duration kept_for) {
   const Instant now = monotonic_now();
   const std::scoped_lock lock(mutex_);
   if (!inlet_) return;
-  while (!waiting_.empty() && now - waiting_.front().first > kLongestWait) waiting_.pop_front();
-  if (!is_opening && state_ != State::kTaken) waiting_.clear();
+  // A long opening takes a moment to be sent.
+  const bool is_taken = state_ == State::kTaken;
+  while (!waiting_.empty() &&
+         (is_taken ? now - std::max(waiting_.front().first, taken_at_.load()) > kLongestWait
+                   : now - waiting_.front().first >= kept_for))
+    waiting_.pop_front();
   waiting_.emplace_back(now, Bytes(bytes.begin(), bytes.end()));
   changed_.notify_one();
 }
@@ -158,6 +162,7 @@ void EncoderCopy::run(const std::stop_token& stop) {
     auto call = dial(stop, name, *inlet);
     if (call) {
       tell("is copied to " + inlet->label);
+      taken_at_ = monotonic_now();
       state_ = State::kTaken;
       send_until_it_ends(stop, *std::move(call), name, *inlet);
       state_ = State::kAway;

@@ -44,8 +44,8 @@ class EncoderCopy {
   [[nodiscard]] bool is_aimed_at(const Address& address) const;
   // It has no inlet, and is done with the last.
   [[nodiscard]] bool is_idle() const { return state_ == State::kIdle; }
-  // Until the encoder has answered, earlier bytes are kept only if it `is_opening`.
-  void put(ByteView bytes, bool is_opening);
+  // Until the encoder has answered, earlier bytes are `kept_for` so long.
+  void put(ByteView bytes, Duration kept_for);
   // The encoder's newest since the last call. Empty if it has sent none.
   Bytes take_reply();
   [[nodiscard]] State state() const { return state_; }
@@ -67,6 +67,7 @@ class EncoderCopy {
   const CopiedCall& call_;
   std::function<CallStart()> start_;
   std::atomic<State> state_ = State::kIdle;
+  std::atomic<Instant> taken_at_ = kLongAgo;
   mutable std::mutex mutex_;
   std::optional<EncoderInlet> inlet_;
   std::condition_variable_any changed_;

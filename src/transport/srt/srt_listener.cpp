@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <array>
+#include <atomic>
 #include <deque>
 #include <mutex>
 #include <utility>
@@ -18,7 +19,7 @@ namespace holdfast::inline transport {
 namespace {
 
 constexpr std::size_t kRememberedCopies = 64;
-constexpr std::size_t kMostArrivals = 4;
+constexpr int kMostArrivals = 4;
 // Time for a copier to restart, and for its presenter's program to call again.
 constexpr Duration kPlaceIsKept = 15s;
 // A copier takes so long to notice an encoder's restart. Until then a newcomer could have the class.
@@ -54,10 +55,6 @@ struct SrtListener::Shared {
   };
 
   std::optional<SrtPort::Refusal> screen(std::string_view stream_id) {
-    const CallStart start = start_of_copy(stream_id);
-    if (start.wall_us != 0 && start.age_of_call < kSettledCall &&
-        monotonic_now() < opened_at + kTimeToFindAnEncoder)
-      return SrtPort::Refusal::kBusy;
     const std::string name = without_start(stream_id);
     const std::scoped_lock lock(mutex);
     if (std::ranges::find(turned_away, name) != turned_away.end()) return SrtPort::Refusal::kTaken;
@@ -74,6 +71,8 @@ struct SrtListener::Shared {
     const Instant now = monotonic_now();
     Caller caller{
         {accepted.peer, accepted.stream_id, now}, accepted.socket, accepted.peer, accepted.latency_ms};
+    const CallStart start = start_of_copy(accepted.stream_id);
+    caller.is_new_copy = start.wall_us != 0 && start.age_of_call < kSettledCall;
     const std::scoped_lock lock(mutex);
     for (const Seat& seat : seats) {
       for (const Sitter& sitter : seat.sitters) {
@@ -81,10 +80,11 @@ struct SrtListener::Shared {
       }
     }
     auto& arrivals = seats.at(takes_backups && caller.kind.is_backup ? 1 : 0).arrivals;
-    if (arrivals.size() < kMostArrivals) arrivals.push_back(caller);
+    if (std::ranges::count(arrivals, caller.is_new_copy, &Caller::is_new_copy) < kMostArrivals)
+      arrivals.push_back(caller);
   }
 
-  const Instant opened_at = monotonic_now();
+  std::atomic<Instant> newcomers_wait_until = monotonic_now() + kTimeToFindAnEncoder;
   std::mutex mutex;
   std::deque<std::string> turned_away;
   bool takes_backups = false;
@@ -98,7 +98,8 @@ class SrtListener::Call final : public SrtCall {
       : SrtCall(caller.socket, caller.peer, listener.tell_, caller.kind),
         listener_(listener),
         label_(caller.label),
-        called_at_(caller.called_at) {
+        called_at_(caller.called_at),
+        is_copy_(!caller.copy_name.empty()) {
     if (kind().is_page()) paths_.emplace().add(caller.socket);
   }
 
@@ -130,6 +131,7 @@ class SrtListener::Call final : public SrtCall {
   }
 
   [[nodiscard]] std::optional<Instant> called_at() const override { return called_at_; }
+  [[nodiscard]] bool is_copy() const override { return is_copy_; }
 
   void reply(ByteView message) override {
     if (paths_) paths_->send(message);
@@ -166,6 +168,7 @@ class SrtListener::Call final : public SrtCall {
   SrtListener& listener_;
   std::string label_;
   Instant called_at_;
+  bool is_copy_;
   std::int64_t received_before_rival_ = 0;
   // Only for a page.
   std::optional<SrtPaths> paths_;
@@ -203,9 +206,12 @@ std::optional<SrtListener::Caller> SrtListener::next_caller(std::chrono::millise
     shared_->admit(*accepted);
   std::unique_lock lock(shared_->mutex);
   std::deque<Caller>& arrivals = shared_->seats.at(seat_).arrivals;
-  if (arrivals.empty()) return std::nullopt;
-  Caller caller = std::move(arrivals.front());
-  arrivals.pop_front();
+  const auto next = monotonic_now() < shared_->newcomers_wait_until.load()
+                        ? std::ranges::find(arrivals, false, &Caller::is_new_copy)
+                        : arrivals.begin();
+  if (next == arrivals.end()) return std::nullopt;
+  Caller caller = std::move(*next);
+  arrivals.erase(next);
   lock.unlock();
   tell_(caller.kind.is_page()
             ? "is called by a presenter's page, from " + caller.label
@@ -233,8 +239,10 @@ std::optional<std::string> SrtListener::find_stranger_in_other_seat(const Caller
   return std::nullopt;
 }
 
-std::unique_ptr<SrtCall> SrtListener::answer(const std::stop_token& stop) {
+std::unique_ptr<SrtCall> SrtListener::answer(const std::stop_token& stop,
+                                             const std::function<bool()>& may_await_presenter) {
   while (!stop.stop_requested()) {
+    if (!may_await_presenter()) shared_->newcomers_wait_until = kLongAgo;
     if (!caller_) caller_ = next_caller(kSrtWaitMs * 1ms);
     if (!caller_) continue;
     const std::optional<std::string> stranger = find_stranger_in_other_seat(*caller_);

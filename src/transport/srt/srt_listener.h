@@ -24,7 +24,9 @@ class SrtListener {
   std::unique_ptr<SrtListener> open_for_backup(Tell tell);
 
   // Waits for a presenter. Null if told to stop. The call must not outlive the listener.
-  std::unique_ptr<SrtCall> answer(const std::stop_token& stop);
+  // A port that has just opened keeps a newcomer's copy waiting while it `may_await_presenter` from before.
+  std::unique_ptr<SrtCall> answer(
+      const std::stop_token& stop, const std::function<bool()>& may_await_presenter = [] { return true; });
   // As SrtPort::served().
   ServedCalls served();
 
@@ -36,6 +38,7 @@ class SrtListener {
     std::shared_ptr<SrtSocket> socket;
     Address peer;
     int latency_ms = 0;
+    bool is_new_copy = false;
   };
 
   SrtListener(Tell tell, std::shared_ptr<Shared> shared, std::size_t seat)

@@ -142,6 +142,16 @@ TEST(APausedEncoder, KeepsTheDelayThatTheOtherHas) {
   EXPECT_EQ(timeline.sound_due(1020ms, 20ms, awake, awake), awake + 20ms);
 }
 
+TEST(ACopysOpening, IsPlayedWholeOnlyIfItHasNotWaitedLong) {
+  for (const Duration backlog : {400ms, 2000ms}) {
+    Timeline timeline(InputKind::kNetwork);
+    timeline.expect_backlog(kStart);
+    for (Duration stamp{}; stamp <= backlog; stamp += 50ms)
+      timeline.on_read(stamp, stamp, kStart, /*was_held=*/false);
+    EXPECT_EQ(timeline.picture_due(backlog, kStart, kStart), kStart + (backlog < 1s ? backlog : 0s));
+  }
+}
+
 TEST(TwoOutputs, ChangePlacesOnlyWhenTheOneOnTheAirFallsSilent) {
   const std::array pictures{std::make_shared<Picture>(PictureSize{16, 16}),
                             std::make_shared<Picture>(PictureSize{16, 16})};

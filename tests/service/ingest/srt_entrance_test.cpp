@@ -54,6 +54,7 @@ class Inlet {
     int messages = 0;
     std::set<std::uint32_t> marks;
     std::uint32_t last_mark = 0;
+    std::uint8_t first_count = 0;
   };
 
   explicit Inlet(const std::string& key)
@@ -86,7 +87,7 @@ class Inlet {
       for (std::optional<std::size_t> bytes = 0; bytes && !stop.stop_requested();
            bytes = call->read(message)) {
         if (*bytes == 0) continue;
-        ++heard.messages;
+        if (heard.messages++ == 0) heard.first_count = message[sizeof heard.last_mark];
         heard.marks.insert(heard.last_mark = message[0]);
         heard_.publish(heard);
       }
@@ -213,7 +214,8 @@ TEST(ACopy, BringsNoOldBytesToAnEncoderThatJoinsInMidCall) {
   const auto tell = [](const std::string& /*line*/) {};
   CallCopies copies({.presenter = loopback_address(1), .tell = tell});
   copies.aim_at(std::array{EncoderInlet{address}});
-  for (Instant last = monotonic_now(), since = last; last < since + 1s; std::this_thread::sleep_for(1ms)) {
+  for (Instant last = monotonic_now(), since = last; last < since + 4500ms;
+       std::this_thread::sleep_for(1ms)) {
     copies.put(Bytes{1});
     const Instant now = monotonic_now();
     if (now - std::exchange(last, now) > 200ms) since = now;  // a pause would begin a new opening
@@ -228,8 +230,10 @@ TEST(AnEncoder, TakesNoNewcomerUntilItsPresenterHasHadTimeToFindIt) {
   const Instant before = monotonic_now();
   const Inlet inlet("");
   const std::string name = with_start(draw_copy_name(loopback_address(1)), {.wall_us = 1});
-  ASSERT_TRUE(eventually([&] { return Presenter(inlet.address, name, "").socket.is_connected(); }));
+  const Presenter newcomer(inlet.address, name, "", 1);
+  ASSERT_TRUE(inlet.comes_to_hear(1));
   EXPECT_GT(monotonic_now() - before, 1200ms);
+  EXPECT_EQ(inlet.heard().first_count, 0) << "its first key is lost";
 }
 
 TEST(AnEncoder, TakesAPagesFirstPathAgainAfterItBroke) {
