@@ -77,10 +77,11 @@ struct EncoderReport {
   bool is_ready = false;  // it could take the lead
   bool leads = false;
   bool has_source = false;
-  bool has_failed = false;     // it cannot be kept running here, so its slot should go elsewhere
-  bool is_wanted = false;      // its hour or its presenter has come
-  std::string fault;           // why it last stopped, if it does not run
-  std::uint64_t revision = 0;  // of the plan that it follows
+  bool has_failed = false;       // it cannot be kept running here, so its slot should go elsewhere
+  bool is_wanted = false;        // its hour or its presenter has come
+  std::string fault;             // why it last stopped, if it does not run
+  std::uint64_t revision = 0;    // of the plan that it follows
+  bool keeps_its_input = false;  // it is of release 0.6.0, which takes no other
 
   friend bool operator==(const EncoderReport&, const EncoderReport&) = default;
 };

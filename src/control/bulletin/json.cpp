@@ -52,6 +52,7 @@ void fields(auto io, Is<EncoderReport> auto& self) {
   io("wanted", self.is_wanted);
   io("revision", self.revision);
   io("fault", self.fault);
+  io("keeps_input", self.keeps_its_input);
 }
 
 void fields(auto io, Is<HostReport> auto& self) {

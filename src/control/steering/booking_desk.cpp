@@ -27,6 +27,19 @@ LectureId above(const auto& by_id, LectureId id) {
   return id;
 }
 
+// Why that agent might leave the lecture's present input on the air. Empty if it would not.
+std::string_view why_it_keeps_its_input(const HeardHost& agent, bool is_planned, LectureId lecture) {
+  if (agent.is_lost()) return is_planned ? "is lost" : "";
+  if (is_planned && !agent.has_reported) return "has not been heard yet";
+  if (is_planned && agent.report.version == "0.6.0") return "is of version 0.6.0";
+  for (const EncoderReport& encoder : agent.report.encoders) {
+    if (encoder.lecture != lecture) continue;
+    if (!is_planned && encoder.holds_slot) return "is handing the lecture over";
+    if (is_planned && encoder.keeps_its_input) return "began it under version 0.6.0";
+  }
+  return "";
+}
+
 constexpr const char* kHasEnded = "the lecture of that start has ended";
 
 }  // namespace
@@ -84,13 +97,14 @@ std::string BookingDesk::refusal_of_change(const BookedLecture& old, const Booke
   // The test picture has a codec of its own, and a recording can have only one.
   if (changed.input == kTestInput || old.input == kTestInput)
     return "input: an open lecture cannot change to or from the test picture; remove it and add it again";
-  for (const std::uint32_t agent : open->second.agents) {
-    const HostId host{HostKind::kAgent, agent};
-    if (agent != kNoAgent && heard_of(hosts_, host).is_lost()) {
+  for (const auto* agents : {&open->second.agents, &open->second.former_agents}) {
+    for (const std::uint32_t agent : *agents) {
+      const HostId host{HostKind::kAgent, agent};
+      const auto why = why_it_keeps_its_input(heard_of(hosts_, host), agents == &open->second.agents, old.id);
+      if (agent == kNoAgent || why.empty()) continue;
       return fmt::format(
-          "input: {} is lost, and its encoder may go on with the old one; remove the lecture and add it "
-          "again",
-          format_host_id(host));
+          "input: {} {}, and its encoder may go on with the old one; remove the lecture and add it again",
+          format_host_id(host), why);
     }
   }
   return "";

@@ -16,23 +16,49 @@ Clock lower_median(std::vector<Clock> clocks) {
   return clocks[(clocks.size() - 1) / 2];
 }
 
+// Each machine has one vote.
+class Ballot {
+ public:
+  void add(const std::string& machine, Clock clock) { by_machine_[machine].push_back(clock); }
+
+  [[nodiscard]] Clock median() const { return by_machine_.empty() ? Clock::max() : lower_median(votes()); }
+
+  [[nodiscard]] bool is_agreed() const {
+    const auto agrees = [middle = median()](Clock vote) { return abs(vote - middle) <= kClocksAgreeWithin; };
+    return 2 * std::ranges::count_if(votes(), agrees) > std::ssize(by_machine_);
+  }
+
+ private:
+  [[nodiscard]] std::vector<Clock> votes() const {
+    std::vector<Clock> votes;
+    for (const auto& [machine, clocks] : by_machine_) votes.push_back(lower_median(clocks));
+    return votes;
+  }
+
+  std::map<std::string, std::vector<Clock>> by_machine_;
+};
+
 }  // namespace
 
 sys_seconds campus_time(Clock own, const HeardHosts& hosts, const std::string& own_machine) {
-  std::map<std::string, std::vector<Clock>> by_machine{{own_machine, {own}}};
+  Ballot told;
+  Ballot believed;
+  Ballot steady;
+  told.add(own_machine, own);
+  believed.add(own_machine, own);
   for (const auto& [id, host] : hosts) {
     if (host.report.clock_ms == 0 || host.silence >= kClockCountsFor) continue;
-    const std::string& machine = host.report.offer.machine;
+    const std::string machine = host.machine().empty() ? format_host_id(id) : host.machine();
     const Clock clock(std::chrono::milliseconds(host.report.clock_ms) + host.silence);
-    by_machine[machine.empty() ? format_host_id(id) : machine].push_back(
-        host.leapt > kClocksAgreeWithin ? std::min(clock, own) : clock);
+    const bool has_leapt = host.leapt > kClocksAgreeWithin;
+    // An address may be a proxy's, so a machine that is only presumed can hold the time back, and no more.
+    const bool is_presumed = host.machine() != host.report.offer.machine;
+    told.add(machine, clock);
+    believed.add(machine, has_leapt || is_presumed ? std::min(clock, own) : clock);
+    if (abs(host.leapt) <= kClocksAgreeWithin) steady.add(machine, clock);
   }
-  std::vector<Clock> votes;
-  for (const auto& [machine, clocks] : by_machine) votes.push_back(lower_median(clocks));
-  const Clock median = lower_median(votes);
-  const auto agrees = [median](Clock vote) { return abs(vote - median) <= kClocksAgreeWithin; };
-  const bool is_agreed = 2 * std::ranges::count_if(votes, agrees) > std::ssize(votes);
-  return std::chrono::floor<std::chrono::seconds>(is_agreed ? median : std::min(own, median));
+  return std::chrono::floor<std::chrono::seconds>(
+      told.is_agreed() ? believed.median() : std::min({own, believed.median(), steady.median()}));
 }
 
 }  // namespace holdfast::inline control

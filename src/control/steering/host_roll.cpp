@@ -31,6 +31,18 @@ const HeardHost& heard_of(const HeardHosts& hosts, HostId id) {
   return found == hosts.end() ? forgotten : found->second;
 }
 
+bool is_kept_beyond(const std::string& machine, std::uint64_t revision, const HeardHosts& hosts) {
+  bool is_kept = false;
+  bool could_be_kept_elsewhere = false;
+  for (const auto& [id, host] : hosts) {
+    const bool is_elsewhere = !host.machine().empty() && host.machine() != machine;
+    if (is_elsewhere && host.report.kept >= revision) return true;
+    is_kept = is_kept || host.report.kept >= revision;
+    if (is_elsewhere && !host.is_retired && !host.takes_no_plan) could_be_kept_elsewhere = true;
+  }
+  return is_kept && !could_be_kept_elsewhere;
+}
+
 std::uint64_t HostRoll::Entry::kept_for(Instant now, Duration time) const {
   const auto later = kept_since.upper_bound(now - time);
   return later == kept_since.begin() || now - heard_at >= kDeafAfter ? 0 : std::prev(later)->second;
@@ -48,7 +60,26 @@ void HostRoll::Entry::note_progress(Instant now, const HostReport& next, std::ui
   }
 }
 
-bool HostRoll::hear(Instant now, HostReport report) {
+void HostRoll::note_clock(Instant now, const HostReport& report, Entry& entry) const {
+  if (entry.report.clock_ms != 0) {
+    const Duration leap =
+        static_cast<std::int64_t>(report.clock_ms - entry.report.clock_ms) * 1ms - (now - entry.heard_at);
+    if (abs(leap) > kDeafAfter) entry.leapt += leap;
+  } else if (expected_epoch_) {
+    const std::chrono::sys_time<Duration> clock(std::chrono::milliseconds(report.clock_ms));
+    entry.leapt = std::max(Duration{}, clock - (*expected_epoch_ + (now - Instant{})));
+  }
+}
+
+std::string HostRoll::machine_at(const std::string& origin) const {
+  if (origin.empty() || origin == own_machine_) return origin;
+  for (const auto& [id, entry] : entries_) {
+    if (entry.origin == origin && !entry.report.offer.machine.empty()) return entry.report.offer.machine;
+  }
+  return origin;
+}
+
+bool HostRoll::hear(Instant now, HostReport report, const std::string& origin) {
   if (entries_.size() >= kMaxHosts && !entries_.contains(report.offer.id)) {
     const auto is_gone = [&](const auto& each) { return now - each.second.heard_at > 1min; };
     if (std::erase_if(entries_, is_gone) == 0) return false;
@@ -70,11 +101,9 @@ bool HostRoll::hear(Instant now, HostReport report) {
   if (entry.kept_since.empty() || report.kept != entry.report.kept) entry.kept_since[now] = report.kept;
   if (const auto later = entry.kept_since.upper_bound(now - kPastTrust); later != entry.kept_since.begin())
     entry.kept_since.erase(entry.kept_since.begin(), std::prev(later));
-  if (entry.report.clock_ms != 0) {
-    const Duration leap =
-        static_cast<std::int64_t>(report.clock_ms - entry.report.clock_ms) * 1ms - (now - entry.heard_at);
-    if (abs(leap) > kDeafAfter) entry.leapt += leap;
-  }
+  note_clock(now, report, entry);
+  entry.origin = origin;
+  if (report.offer.machine.empty()) entry.presumed_machine = machine_at(origin);
   entry.note_progress(now, report, posted_);
   entry.report = std::move(report);
   entry.heard_at = now;
@@ -109,6 +138,7 @@ HeardHosts HostRoll::hosts(Instant now, const Bulletin& bulletin) const {
             entry.kept_for(now, kPastTrust),
             entry.behind_since <= entry.heard_at - kHostLostAfter};
     host.leapt = entry.leapt;
+    host.presumed_machine = entry.presumed_machine;
     for (const LectureId lecture : entry.report.unwritten) {
       if (live.contains(lecture) && bulletin.lectures.contains(lecture)) host.unrecorded.insert(lecture);
     }

@@ -22,8 +22,13 @@ struct HeardHost {
   bool takes_no_plan = false;  // it reports, and has kept to an old bulletin for kHostLostAfter
   // The lectures of which a recorder writes nothing, though their encoders have had a source for as long.
   std::set<LectureId> unrecorded;
-  Duration leapt{};  // by how much its clock has been seen to be set forward
+  Duration leapt{};              // by how much its clock has been seen to be set forward
+  std::string presumed_machine;  // of one of release 0.6.0, whose offer names none
 
+  // Empty if it is not known.
+  [[nodiscard]] const std::string& machine() const {
+    return report.offer.machine.empty() ? presumed_machine : report.offer.machine;
+  }
   [[nodiscard]] bool is_lost() const { return silence >= kHostLostAfter; }
   // Why it gets no new work while another host can take that, in a sentence. Empty if it is well.
   [[nodiscard]] std::string fault() const;
@@ -32,6 +37,8 @@ using HeardHosts = std::map<HostId, HeardHost>;
 
 // One that is not among them has been silent for ever.
 const HeardHost& heard_of(const HeardHosts& hosts, HostId id);
+// Whether a bulletin would outlast the loss of `machine`, or of its database if the campus has no other.
+bool is_kept_beyond(const std::string& machine, std::uint64_t revision, const HeardHosts& hosts);
 
 // What one control host has heard from the others. It does no I/O.
 class HostRoll {
@@ -39,8 +46,10 @@ class HostRoll {
   explicit HostRoll(Instant now, std::string own_machine = "")
       : started_at_(now), own_machine_(std::move(own_machine)) {}
 
-  // False if it would be one host too many.
-  bool hear(Instant now, HostReport report);
+  // False if it would be one host too many. `origin` is this machine's name, or else the sender's IP address.
+  bool hear(Instant now, HostReport report, const std::string& origin = "");
+  // A clock that is ahead of this time when it is first heard counts as having leapt.
+  void expect_time(Instant now, sys_seconds time) { expected_epoch_ = time - (now - Instant{}); }
   // The revision that each report is answered with from now on.
   void note_posted(std::uint64_t revision) { posted_ = revision; }
   // Those of the bulletin, and newcomers.
@@ -57,6 +66,8 @@ class HostRoll {
     Instant twin_heard_at = kLongAgo;
     std::map<Instant, std::uint64_t> kept_since;
     Duration leapt{};
+    std::string origin;
+    std::string presumed_machine;
     Instant behind_since = kNever;
     std::map<LectureId, Instant> live_since;  // of an agent's encoders
 
@@ -65,6 +76,8 @@ class HostRoll {
   };
 
   [[nodiscard]] std::set<LectureId> long_live(Instant now) const;
+  void note_clock(Instant now, const HostReport& report, Entry& entry) const;
+  [[nodiscard]] std::string machine_at(const std::string& origin) const;
 
   struct Listening {
     Instant last_heard_at = kLongAgo;
@@ -81,6 +94,7 @@ class HostRoll {
 
   Instant started_at_;
   std::string own_machine_;
+  std::optional<std::chrono::sys_time<Duration>> expected_epoch_;  // the time at Instant{}
   std::uint64_t posted_ = 0;
   Listening to_any_;
   Listening to_relays_and_agents_;

@@ -107,8 +107,10 @@ Steered steer(sys_seconds now, const Bulletin& last, const HeardHosts& hosts,
   for (const auto& [id, host] : hosts) {
     if (host.is_retired && host.silence >= kHostGoneAfter && next.lectures_on(id) == 0) next.hosts.erase(id);
   }
-  // One that was made while every clock was ahead calls lectures ended that are yet to come.
-  if (next != last || last.horizon() > now) {
+  // One that was made while every clock was ahead calls lectures ended that are yet to come. One that a
+  // control host of release 0.6.0 made has gone out with no pauses.
+  if (next != last || last.horizon() > now ||
+      (last.ends_listed_from == sys_seconds{} && !last.pauses.empty())) {
     next.revision = revision;
     next.made_at = now;
     next.ends_listed_from = std::clamp<sys_seconds>(last.horizon(), now - kLongestLecture, now);

@@ -164,7 +164,7 @@ void Catalogue::publish_switches(sys_seconds now, const Bulletin& stored,
   ++next.revision;
   next.made_at = now;
   // If another has published meanwhile, steering lists it.
-  replace("bulletin", stored.revision, next.revision, write_bulletin(next));
+  replace_bulletin(stored.revision, next);
 }
 
 void Catalogue::raise_state(LectureId id, BookedLecture::State state) {
@@ -235,8 +235,14 @@ Catalogue::Revisions Catalogue::revisions() {
 }
 
 Bulletin Catalogue::bulletin() try {
-  return read_bulletin(
-      database_->run("SELECT content FROM revisions WHERE name = 'bulletin'", {}).at(0).at(0));
+  Bulletin stored =
+      read_bulletin(database_->run("SELECT content FROM revisions WHERE name = 'bulletin'", {}).at(0).at(0));
+  if (!stored.pauses.empty()) return stored;
+  for (const auto& row :
+       database_->run("SELECT content FROM revisions WHERE name = 'pauses' AND revision < $1",
+                      {to_string(stored.revision)}))
+    stored.pauses = read_bulletin(row[0]).pauses;
+  return stored;
 } catch (const std::logic_error& error) {
   throw std::runtime_error(std::string("the bulletin in control.database is damaged: ") + error.what());
 }
@@ -249,11 +255,22 @@ bool Catalogue::replace(const std::string& name, std::uint64_t seen, std::uint64
   return !changed.empty();
 }
 
+// A control host of release 0.6.0 that shares the database stores bulletins with no pauses, and nothing else
+// has those. So they get a row of their own too.
+bool Catalogue::replace_bulletin(std::uint64_t seen, const Bulletin& next) {
+  if (!replace("bulletin", seen, next.revision, write_bulletin(next))) return false;
+  database_->run(
+      "INSERT INTO revisions VALUES ('pauses', $1, $2) ON CONFLICT (name) "
+      "DO UPDATE SET revision = excluded.revision, content = excluded.content",
+      {to_string(next.revision), write_bulletin({.pauses = next.pauses})});
+  return true;
+}
+
 bool Catalogue::publish(std::uint64_t seen, const Bulletin& next) {
   bool is_stored = false;
   transact([&] {
     const Bulletin last = bulletin();
-    is_stored = replace("bulletin", seen, next.revision, write_bulletin(next));
+    is_stored = replace_bulletin(seen, next);
     std::set<LectureId> ended;
     for (const auto& [id, listed_until] : next.ended) {
       if (!last.ended.contains(id)) ended.insert(id);

@@ -73,6 +73,7 @@ class Catalogue {
   void publish_switches(sys_seconds now, const Bulletin& stored, std::span<const BookedLecture> changed);
   void note_stream(const std::string& name);
   void raise_state(LectureId id, BookedLecture::State state);
+  bool replace_bulletin(std::uint64_t seen, const Bulletin& next);
   bool replace(const std::string& name, std::uint64_t seen, std::uint64_t revision,
                const std::string& content);
 

@@ -33,6 +33,7 @@ struct Pulse {
   EncoderReport report;
   std::uint64_t revision = 0;  // of its plan
   bool serves = false;         // it has relays, and has not been replaced
+  bool stops_for_new_settings = false;
 
   static void fields(auto& io, auto& self) {
     auto& report = self.report;
@@ -42,6 +43,7 @@ struct Pulse {
     io.number(report.port);
     io.number(self.revision);
     io.flags(report.holds_slot, report.is_ready, report.leads, report.has_source, self.serves);
+    io.tagged(1, self.stops_for_new_settings);
   }
 };
 

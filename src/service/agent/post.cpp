@@ -139,6 +139,8 @@ std::optional<EncoderReport> Post::report() const {
   report->is_wanted = is_wanted_;
   if (is_heard && process_->silence() > kPulseLasts)
     report->holds_slot = report->leads = report->is_ready = report->has_source = false;
+  const bool is_adopted = process_ && started_at_ == kLongAgo;
+  report->keeps_its_input = is_adopted && !(is_heard && process_->pulse()->stops_for_new_settings);
   if (is_heard) report->revision = process_->pulse()->revision;
   if (is_heard) return report;
   report->has_failed = failures_ >= failures_to_move(report->generation);

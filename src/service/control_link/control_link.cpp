@@ -34,6 +34,11 @@ std::filesystem::path file_of(const ServerSettings& settings, HostId id) {
   return std::filesystem::path(settings.state_dir) / (format_host_id(id) + ".bulletin");
 }
 
+// A control host of release 0.6.0 hands out each revision without the fields that it does not know.
+std::pair<std::uint64_t, bool> rank_of(const Bulletin& bulletin) {
+  return {bulletin.revision, bulletin.ends_listed_from != sys_seconds{}};
+}
+
 const char* certificate_fault(const HostReport& report) {
   const bool has_expired = report.certificate_expires != sys_seconds() &&
                            std::chrono::system_clock::now() > report.certificate_expires;
@@ -114,7 +119,7 @@ struct ControlLink::Shared {
   bool take(std::string text, std::shared_ptr<const Bulletin> bulletin, Duration wait_for_disk) {
     std::unique_lock lock(mutex);
     const auto is_stale = [&] {
-      return bulletin->revision < newest->revision ||
+      return rank_of(*bulletin) < rank_of(*newest) ||
              (bulletin->revision == newest->revision && bulletin->made_at != newest->made_at);
     };
     if (is_stale() || bulletin->revision < revision_to_store) return false;
@@ -127,7 +132,8 @@ struct ControlLink::Shared {
                      [&] { return stored >= bulletin->revision || !disk_fault.empty(); });
     if (is_stale()) return false;
     newest_text = own_text;
-    if (bulletin->revision == newest->revision) return false;
+    if (bulletin->revision == revision_to_store) to_store = own_text;
+    if (rank_of(*bulletin) == rank_of(*newest)) return false;
     newest = std::move(bulletin);
     handed_back_at = kNever;
     return true;

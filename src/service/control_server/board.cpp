@@ -3,16 +3,25 @@
 #include <boost/asio/ip/host_name.hpp>
 
 #include "control/steering/campus_time.h"
+#include "transport/net/addresses.h"
 #include "transport/net/clock.h"
+#include "transport/net/places.h"
 
 namespace holdfast::inline service {
 
 Board::Board(const ControlKey& key)
     : key_(key), machine_(boost::asio::ip::host_name()), roll_(monotonic_now(), machine_) {}
 
-std::optional<Board::Posted> Board::hear(HostReport report) {
+std::optional<Board::Posted> Board::hear(HostReport report, const Address& sender) {
+  const bool is_own = is_loopback(sender) || source_toward(sender).value_or(Address{}).ip == sender.ip;
+  const std::string origin = is_own ? machine_ : format_ip(sender);
   const std::scoped_lock lock(mutex_);
-  return roll_.hear(monotonic_now(), std::move(report)) ? std::optional(posted_) : std::nullopt;
+  return roll_.hear(monotonic_now(), std::move(report), origin) ? std::optional(posted_) : std::nullopt;
+}
+
+void Board::expect_time(sys_seconds time) {
+  const std::scoped_lock lock(mutex_);
+  roll_.expect_time(monotonic_now(), time);
 }
 
 void Board::post(CampusView view) {

@@ -34,10 +34,13 @@ class Board {
   explicit Board(const ControlKey& key);
 
   // Nothing if it would be one host too many.
-  std::optional<Posted> hear(HostReport report);
+  std::optional<Posted> hear(HostReport report, const Address& sender = {});
+  // As the campus's time would be now, if no clock had leapt while this control host was down.
+  void expect_time(sys_seconds time);
   // All of it but the hosts and the time. From one thread only.
   void post(CampusView view);
   [[nodiscard]] CampusView view() const;
+  [[nodiscard]] const std::string& machine() const { return machine_; }
   // Nothing while it is too soon to act on them.
   [[nodiscard]] std::optional<HeardHosts> hosts_to_steer(const Bulletin& bulletin) const;
 

@@ -55,8 +55,7 @@ HttpResponse confirm_end(const Board& board, LectureId id, HttpResponse stored, 
   if (stored.status != kEndIsStored) return stored;
   const CampusView view = board.view();
   if (revision == 0 && view.bulletin->has_ended(id)) revision = view.bulletin->revision;
-  const auto keeps_it = [revision](const auto& each) { return each.second.report.kept >= revision; };
-  if (revision != 0 && std::ranges::any_of(view.hosts, keeps_it)) stored.status = 200;
+  if (revision != 0 && is_kept_beyond(board.machine(), revision, view.hosts)) stored.status = 200;
   if (stored.status == 200 || monotonic_now() >= deadline) return stored;
   return {.later = [&board, id, stored, deadline, revision] {
     return confirm_end(board, id, stored, deadline, revision);
@@ -102,7 +101,7 @@ HttpResponse ControlApi::hear(const HttpRequest& request) try {
   const std::uint64_t revoked = report.revoked;
   const std::string signature = report.signature;
   const bool is_recorder = report.offer.id.kind == HostKind::kRecorder;
-  const std::optional<Board::Posted> posted = board_.hear(std::move(report));
+  const std::optional<Board::Posted> posted = board_.hear(std::move(report), request.peer);
   if (!posted) return plain(429, "the campus has 1000 hosts already");
   if (posted->revision < theirs) return plain(409, "this host has the newer bulletin");
   if (posted->revision == theirs && posted->revoked != revoked)

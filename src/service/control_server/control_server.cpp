@@ -7,6 +7,7 @@
 #include "service/admin/guard.h"
 #include "service/campus/campus_admin.h"
 #include "service/control_server/campus_roster.h"
+#include "service/control_server/clock_note.h"
 #include "service/control_server/helm.h"
 #include "service/control_server/sign_in.h"
 #include "service/server/log.h"
@@ -47,6 +48,11 @@ ControlServer::ControlServer(const ControlSettings& settings, ServerClock& clock
                 if (signal == SIGTERM) basics_.loop().stop();
               }),
       board_(std::make_shared<Board>(ControlKey(settings.signing_keys.at(0)))),
+      clock_note_(basics_.loop(), kHostReportPeriod,
+                  [note = std::make_shared<ClockNote>(settings.server.state_dir, board_)](bool /*is_asked*/) {
+                    note->keep();
+                    return SideThread::Sequel();
+                  }),
       helm_(basics_.loop(), kSteeringRound,
             [helm = std::make_shared<Helm>(database_of(settings), board_,
                                            std::chrono::days(settings.attendance_days))](bool /*is_asked*/) {

@@ -20,6 +20,7 @@ class ControlServer {
  private:
   ServerBasics basics_;
   std::shared_ptr<Board> board_;
+  SideThread clock_note_;
   SideThread helm_;
   ControlApi api_;
   HttpServer listener_;

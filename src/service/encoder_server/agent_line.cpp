@@ -122,7 +122,8 @@ void AgentLine::beat(EncoderServer& server) {
   Pulse pulse{
       .report = {.lecture = plan.id, .slot = duty_.slot, .generation = plan.encoders[duty_.slot].generation},
       .revision = plan.revision,
-      .serves = !status.successor && server.has_relays()};
+      .serves = !status.successor && server.has_relays(),
+      .stops_for_new_settings = true};
   pulse.report.port = server.fleet_port();
   pulse.report.holds_slot = !status.successor && !status.awaits_slot;
   const bool awaits_first_picture = status.term == Term{} && !status.lacks_relays && !status.lacks_voters &&

@@ -16,7 +16,7 @@ struct HttpRequest {
   std::map<std::string, std::string, std::less<>> headers;  // names in lower case
   std::string body;
   bool is_exposed = false;  // it came from another host, with no TLS
-  Address peer;             // only of a request for a WebSocket
+  Address peer;
   // Whether its client has hung up. Any thread may ask, at any time.
   std::function<bool()> is_abandoned;
 

@@ -162,10 +162,8 @@ class Session final : public HttpSession, public std::enable_shared_from_this<Se
     const HttpResponse response = ask_owner([&] {
       HttpRequest request = to_request(parsed);
       request.is_exposed = link_->is_exposed();
-      if (upgrades) {
-        request.peer = link_->peer();
-        return commons_.config.websockets->on_upgrade(id_, request);
-      }
+      request.peer = link_->peer();
+      if (upgrades) return commons_.config.websockets->on_upgrade(id_, request);
       request.is_abandoned = hang_up_test(link_->descriptor());
       return commons_.config.handler(request);
     });

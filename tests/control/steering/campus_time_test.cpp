@@ -33,6 +33,52 @@ TEST(CampusTime, ErrsOnTheEarlySideIfMostDoNotAgree) {
   EXPECT_EQ(time_by(0s, {{"a", 1h}, {"b", 2h}}), kTrue);
 }
 
+// Each clock is given with the address that it calls from, and the machine that it names.
+sys_seconds time_heard(Duration own_error,
+                       const std::vector<std::tuple<std::string, std::string, Duration>>& clocks,
+                       std::optional<sys_seconds> expected = {}) {
+  const Instant now{1h};
+  HostRoll roll(now, "own");
+  if (expected) roll.expect_time(now, *expected);
+  std::uint32_t number = 0;
+  for (const auto& [origin, machine, error] : clocks) {
+    roll.hear(now,
+              {.offer = {.id = {HostKind::kRelay, ++number}, .machine = machine},
+               .clock_ms = static_cast<std::uint64_t>((kTrue + error).time_since_epoch() / 1ms)},
+              origin);
+  }
+  return campus_time(kTrue + own_error, roll.hosts(now, {}), "own");
+}
+
+TEST(CampusTime, IsNotMovedByOneMachineInTheMiddleOfAnUpgrade) {
+  for (const Duration error : {24h, -24h}) {
+    EXPECT_EQ(time_heard(0s, {{"a", "", error}, {"a", "", error}, {"a", "", error}, {"b", "", 0s}}), kTrue);
+    EXPECT_EQ(time_heard(0s, {{"a", "pool", error}, {"a", "", error}, {"b", "", 0s}}), kTrue);
+  }
+  EXPECT_EQ(time_heard(0s, {{"a", "pool", 24h}, {"a", "", 24h}}), kTrue);
+  EXPECT_EQ(time_heard(24h, {{"own", "", 24h}, {"own", "", 24h}, {"a", "", 0s}}), kTrue);
+}
+
+TEST(CampusTime, FollowsNoClocksThatLeaptWhileControlWasDown) {
+  EXPECT_EQ(time_heard(0s, {{"a", "a", 3h}, {"b", "b", 3h}}, kTrue), kTrue);
+  EXPECT_EQ(time_heard(-3h, {{"a", "a", 0s}, {"b", "b", 0s}}, kTrue), kTrue) << "it was behind before";
+  EXPECT_EQ(time_heard(3h, {{"a", "a", 0s}, {"b", "b", 0s}}, kTrue + 3h), kTrue) << "its own has leapt";
+}
+
+TEST(CampusTime, TakesNoClocksThatLeaptApartForAgreeing) {
+  EXPECT_EQ(time_heard(1h, {{"a", "a", 2h}, {"b", "b", 3h}, {"c", "c", 0s}, {"d", "d", 0s}}, kTrue), kTrue);
+}
+
+TEST(AnEnd, IsSafeOnlyOnAnotherMachineIfTheCampusHasOne) {
+  HeardHosts hosts{{{HostKind::kIngest, 1}, {{.offer = {.machine = "own"}, .kept = 7}}}};
+  EXPECT_TRUE(is_kept_beyond("own", 7, hosts));
+  EXPECT_FALSE(is_kept_beyond("own", 8, hosts));
+  HeardHost& relay = hosts[{HostKind::kRelay, 1}] = {{.offer = {.machine = "a"}, .kept = 6}, 1min};
+  EXPECT_FALSE(is_kept_beyond("own", 7, hosts));
+  relay.report.kept = 8;
+  EXPECT_TRUE(is_kept_beyond("own", 8, hosts));
+}
+
 TEST(ACutOffControlHost, TakesNobodyForLostBecauseItHearsItsOwnMachine) {
   const auto steers = [](const HostOffer& heard, const std::vector<std::string>& silent_machines) {
     Bulletin bulletin{.hosts = {{heard.id, {heard}}}};

@@ -172,6 +172,25 @@ TEST_F(KeptChanges, AChangeThatAnOpenLectureCannotTakeIsRefused) {
   EXPECT_THAT(refusal_with("", 0), HasSubstr("is lost"));
 }
 
+TEST_F(KeptChanges, AnInputIsRefusedWhileAnyEncoderWouldKeepTheOldOne) {
+  BookedLecture booking = lecture_of("hall");
+  const LectureId id = open(booking);
+  booking.input = "rtsp://camera";
+  HeardHost& agent = hosts[{HostKind::kAgent, turn().lectures.at(id).agents[0]}];
+  agent.report.version = "0.6.0";
+  EXPECT_THAT(book(booking).refusal, HasSubstr("is of version 0.6.0"));
+  agent.report.version = "0.7.0";
+  agent.report.encoders = {{.lecture = id, .holds_slot = true, .keeps_its_input = true}};
+  EXPECT_THAT(book(booking).refusal, HasSubstr("under version 0.6.0"));
+  agent.report.encoders[0].keeps_its_input = false;
+  agent.silence = 1min;
+  turn();
+  agent.silence = {};
+  EXPECT_THAT(book(booking).refusal, HasSubstr("handing the lecture over"));
+  agent.report.encoders.clear();
+  EXPECT_TRUE(book(booking).is_change);
+}
+
 TEST_F(KeptChanges, LecturesGetARelayOfTheirSiteUntilThatIsFull) {
   const HostId relay{HostKind::kRelay, 6};
   hosts[relay] = {{{.id = relay, .site = "annex", .max_viewers = 100, .egress_mbps = 1000}}};
