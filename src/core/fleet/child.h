@@ -78,6 +78,7 @@ class Child final : private PieceSink {
   [[nodiscard]] bool awaits_key(const FrameCache& cache) const;
   [[nodiscard]] bool has_key(const FrameCache& cache) const;
   [[nodiscard]] bool is_sending_key() const { return sender_.owes_only_key(); }
+  [[nodiscard]] Duration backlog() const { return sender_.backlog(); }
   [[nodiscard]] Duration outward_queue() const { return sender_.outward_queue(); }
   [[nodiscard]] const FullQueue& full_queue() const { return sender_.full_queue(); }
   void inherit(const FullQueue& full_queue) { sender_.inherit(full_queue); }

@@ -67,6 +67,8 @@ void FrameCache::resume(const FrameHeader& first) {
   resumed_at_ = first.id;
   resumed_from_ = first.reference;
   if (is_abandoned(newest_key_id())) newest_key_ = nullptr;
+  abandoned_ = spine_;
+  std::erase_if(abandoned_, [this](const SharedFrame& frame) { return !is_abandoned(frame->header().id); });
   erase_spine(resumed_from_, resumed_at_);
 }
 
@@ -91,6 +93,8 @@ void FrameCache::evict() {
     spine_bytes_ -= spine_.front()->bytes();
     spine_.pop_front();
   }
+  while (!abandoned_.empty() && abandoned_.front()->header().captured < newest_captured_ - kSpineKept)
+    abandoned_.pop_front();
 }
 
 bool FrameCache::has(const wire::FrameTag& tag) const {

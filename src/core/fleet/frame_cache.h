@@ -29,6 +29,8 @@ class FrameCache {
   [[nodiscard]] Epoch epoch() const { return epoch_; }
   [[nodiscard]] const std::deque<SharedFrame>& spine() const { return spine_; }
   [[nodiscard]] const std::deque<SharedFrame>& inner() const { return inner_; }
+  // What the newest term has taken off the spine. Viewers may have shown it, so a recorder wants it.
+  [[nodiscard]] const std::deque<SharedFrame>& abandoned() const { return abandoned_; }
   [[nodiscard]] const SharedFrame& newest_key() const { return newest_key_; }
   [[nodiscard]] FrameId newest_key_id() const { return newest_key_ ? newest_key_->header().id : FrameId{}; }
   // Only while it is newer than that key, and the spine goes on from it.
@@ -74,6 +76,7 @@ class FrameCache {
   Epoch epoch_;
   std::deque<SharedFrame> spine_;
   std::deque<SharedFrame> inner_;
+  std::deque<SharedFrame> abandoned_;
   SharedFrame newest_key_;
   std::array<SharedFrame, 2> earlier_keys_;
   SharedFrame checkpoint_;

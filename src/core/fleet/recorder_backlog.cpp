@@ -5,8 +5,14 @@
 namespace holdfast::inline core {
 namespace {
 
-// So 30 s of it take about a second.
-constexpr int kSoundMessagesInATurn = 12;
+// A host restarts in this time. Up to twice as much is held.
+constexpr Duration kAbsenceKept = 2min;
+constexpr std::size_t kMostBytes = FrameCache::kMaxSpineBytes;
+// A recorder that only calls for a lost leader's last frames has left by then.
+constexpr Duration kStaysAfter = 3s;
+constexpr Duration kKeepingPeriod = 500ms;
+// Of the lecture, so two minutes take under three seconds.
+constexpr Duration kSentInATurn = 960ms;
 
 }  // namespace
 
@@ -17,76 +23,112 @@ void RecorderBacklog::poll(Instant now, const FrameCache& cache,
   if (std::exchange(epoch_, cache.epoch()) != cache.epoch()) {
     sound_.clear();
     absence_.reset();
+    recorders_.clear();
   }
   if (has_had_recorder_) keep_sound(cache);
   std::map<SessionId, Owed> recorders;
+  bool is_recorded = false;
   for (const std::unique_ptr<Child>& child : children) {
     if (!child->is_recorder() || !child->is_fed()) continue;
-    has_had_recorder_ = true;
-    const auto [owed, is_new] = recorders_.try_emplace(child->session());
-    if (is_new && !sound_.empty()) owed->second.until = sound_.rbegin()->first;
-    if (is_new) send_frames(*child, cache);
-    send_sound(now, *child, owed->second);
-    recorders.insert(*owed);
+    auto known = recorders_.extract(child->session());
+    Owed& owed = recorders[child->session()] = known ? std::move(known.mapped()) : owed_to(*child, cache);
+    if (!owed.is_empty() && child->backlog() < kAudioPacketTime) send_some(now, *child, owed, cache);
+    const bool stays = child->age(child->echoed_at()) > kStaysAfter;
+    has_had_recorder_ = has_had_recorder_ || stays;
+    is_recorded = is_recorded || (stays && owed.is_empty());
   }
   recorders_ = std::move(recorders);
-  if (has_had_recorder_ && recorders_.empty()) {
-    keep_spine(cache);
+  if (has_had_recorder_ && !is_recorded) {
+    keep_frames(cache);
   } else {
     absence_.reset();
   }
 }
 
 bool RecorderBacklog::wants_checkpoint(const FrameCache& cache) const {
-  return absence_ && cache.newest_captured() > absence_->marked_at + FrameCache::kSpineKept + 1s;
+  return absence_ && cache.newest_captured() > absence_->key_due + 1s &&
+         (!cache.entry() || cache.entry()->header().captured < absence_->key_due);
 }
 
 void RecorderBacklog::keep_sound(const FrameCache& cache) {
   for (const SoundTrack::Entry& entry : cache.sound().by_arrival())
     sound_.try_emplace(entry.packet.captured, entry.packet.opus);
-  if (!sound_.empty())
-    sound_.erase(sound_.begin(), sound_.lower_bound(sound_.rbegin()->first - FrameCache::kSpineKept));
+  if (sound_.empty()) return;
+  const SourceTime newest = sound_.rbegin()->first;
+  SourceTime oldest = absence_ ? absence_->from : newest - FrameCache::kSpineKept;
+  for (const auto& [session, owed] : recorders_) {
+    if (!owed.is_empty()) oldest = std::min(oldest, owed.sound_after);
+  }
+  sound_.erase(sound_.begin(), sound_.lower_bound(std::max(oldest, newest - 3 * kAbsenceKept)));
 }
 
-void RecorderBacklog::keep_spine(const FrameCache& cache) {
-  if (!absence_) absence_ = Absence{.marked_at = cache.newest_captured()};
+void RecorderBacklog::keep_frames(const FrameCache& cache) {
+  const SourceTime newest = cache.newest_captured();
+  if (!absence_)
+    absence_ = Absence{.from = newest - FrameCache::kSpineKept, .key_due = newest + kAbsenceKept};
   Absence& kept = *absence_;
-  if (const SharedFrame& key = cache.entry();
-      key && key->header().captured >= kept.marked_at + FrameCache::kSpineKept) {
+  if (const SharedFrame& key = cache.entry(); key && key->header().captured >= kept.key_due) {
     kept.older_key = std::exchange(kept.newer_key, key);
-    kept.marked_at = key->header().captured;
+    if (kept.older_key) kept.from = kept.older_key->header().captured;
+    kept.key_due = key->header().captured + kAbsenceKept;
+    kept.bytes_since_key = 0;
   }
-  const SourceTime oldest = cache.newest_captured() - FrameCache::kSpineKept;
-  for (auto each = cache.spine().rbegin();
-       each != cache.spine().rend() && (*each)->header().captured >= oldest; ++each) {
-    if (kept.spine.try_emplace((*each)->header().id, *each).second) kept.bytes += (*each)->bytes();
-  }
-  const FrameId first = kept.older_key ? kept.older_key->header().id : FrameId{};
-  while (!kept.spine.empty() &&
-         (kept.spine.begin()->first < first || kept.bytes > FrameCache::kMaxSpineBytes)) {
-    kept.bytes -= kept.spine.begin()->second->bytes();
-    kept.spine.erase(kept.spine.begin());
-  }
-}
-
-void RecorderBacklog::send_frames(Child& recorder, const FrameCache& cache) const {
-  if (!absence_) return;
-  for (const SharedFrame& key : {absence_->older_key, absence_->newer_key}) {
-    if (key) recorder.send_missed(key, cache);
-  }
-  for (const auto& [id, frame] : absence_->spine) recorder.send_missed(frame, cache);
-}
-
-// Nothing is repeated, since a recorder has several relays.
-void RecorderBacklog::send_sound(Instant now, Child& recorder, Owed& owed) const {
-  auto next = sound_.upper_bound(owed.after);
-  const auto end = sound_.upper_bound(owed.until);
-  for (int count = 0; count < kSoundMessagesInATurn && next != end; ++count) {
-    wire::Sound sound{.epoch = wire::epoch_tag(epoch_)};
-    for (; next != end && sound.packets.size() < wire::Sound::kMaxPackets; ++next) {
-      sound.packets.push_back({next->first, next->second});
-      owed.after = next->first;
+  if (newest < kept.kept_until + kKeepingPeriod) return;
+  kept.kept_until = newest;
+  for (const auto* frames : {&cache.spine(), &cache.inner(), &cache.abandoned()}) {
+    for (const SharedFrame& frame : *frames) {
+      const FrameHeader& header = frame->header();
+      if (header.captured < kept.from || !kept.frames.try_emplace({header.captured, header.id}, frame).second)
+        continue;
+      kept.bytes += frame->bytes();
+      kept.bytes_since_key += frame->bytes();
     }
+  }
+  if (kept.bytes_since_key > kMostBytes * 2 / 5) kept.key_due = std::min(kept.key_due, newest);
+  while (!kept.frames.empty() && (kept.frames.begin()->first.first < kept.from || kept.bytes > kMostBytes)) {
+    kept.bytes -= kept.frames.begin()->second->bytes();
+    kept.frames.erase(kept.frames.begin());
+  }
+}
+
+RecorderBacklog::Owed RecorderBacklog::owed_to(const Child& recorder, const FrameCache& cache) const {
+  Owed owed;
+  if (absence_) {
+    for (const SharedFrame& key : {absence_->older_key, absence_->newer_key}) {
+      if (key) owed.frames.push_back(key);
+    }
+    for (const auto& [place, frame] : absence_->frames) owed.frames.push_back(frame);
+  }
+  owed.frames.insert(owed.frames.end(), cache.abandoned().begin(), cache.abandoned().end());
+  std::ranges::stable_sort(owed.frames, {},
+                           [](const SharedFrame& frame) { return frame->header().captured; });
+  if (!sound_.empty()) owed.sound_until = sound_.rbegin()->first;
+  const wire::Progress& has = recorder.progress().value();
+  std::erase_if(owed.frames, [&](const SharedFrame& frame) {
+    const bool has_it = has.run.epoch == epoch_ && frame->header().id <= has.newest_spine;
+    if (has_it) owed.sound_after = std::max(owed.sound_after, frame->header().captured - 1s);
+    return has_it;
+  });
+  return owed;
+}
+
+// In the order of their capture, since a copy is made as they arrive. No sound is repeated, since a recorder
+// has several relays.
+void RecorderBacklog::send_some(Instant now, Child& recorder, Owed& owed, const FrameCache& cache) const {
+  auto next = sound_.upper_bound(owed.sound_after);
+  SourceTime first = owed.frames.empty() ? owed.sound_until : owed.frames.front()->header().captured;
+  if (next != sound_.end()) first = std::min(first, next->first);
+  const SourceTime until = std::max(first, owed.sound_after) + kSentInATurn;
+  for (; !owed.frames.empty() && owed.frames.front()->header().captured <= until; owed.frames.pop_front())
+    recorder.send_missed(owed.frames.front(), cache);
+  owed.sound_after = until;
+  const auto is_due = [&] {
+    return next != sound_.end() && next->first <= std::min(until, owed.sound_until);
+  };
+  while (is_due()) {
+    wire::Sound sound{.epoch = wire::epoch_tag(epoch_)};
+    for (; is_due() && sound.packets.size() < wire::Sound::kMaxPackets; ++next)
+      sound.packets.push_back({next->first, next->second});
     recorder.say(now, wire::write(sound).view());
   }
 }

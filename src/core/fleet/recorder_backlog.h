@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <map>
 #include <memory>
 #include <span>
@@ -8,9 +9,8 @@
 
 namespace holdfast::inline core {
 
-// What a relay keeps beyond its cache, so that a recorder which comes back can play the last 30 s: their
-// sound, and the spine from where the recorder left, or from a key before them. It does nothing until it has
-// had one.
+// What a relay keeps beyond its cache, so that a recorder which comes back gets its last minutes whole: the
+// frames and the sound from where it left, or from a key. It does nothing until one has stayed with it.
 class RecorderBacklog {
  public:
   void poll(Instant now, const FrameCache& cache, std::span<const std::unique_ptr<Child>> children);
@@ -18,24 +18,30 @@ class RecorderBacklog {
   [[nodiscard]] bool has_had_recorder() const { return has_had_recorder_; }
 
  private:
-  // While no recorder is attached.
+  // While no recorder has all that the relay has had.
   struct Absence {
-    SourceTime marked_at;  // when it began, or the capture of the newer key
+    SourceTime from;     // the sound is kept since then
+    SourceTime key_due;  // the first key after this becomes the newer one
     SharedFrame older_key;
     SharedFrame newer_key;
-    std::map<FrameId, SharedFrame> spine;
+    std::map<std::pair<SourceTime, FrameId>, SharedFrame> frames;
+    SourceTime kept_until{};
     std::size_t bytes = 0;
+    std::size_t bytes_since_key = 0;
   };
-  // The sound that a recorder has yet to be sent.
+  // What a recorder has yet to be sent.
   struct Owed {
-    SourceTime after{};
-    SourceTime until{};
+    std::deque<SharedFrame> frames;
+    SourceTime sound_after{};
+    SourceTime sound_until{};
+
+    [[nodiscard]] bool is_empty() const { return frames.empty() && sound_after >= sound_until; }
   };
 
   void keep_sound(const FrameCache& cache);
-  void keep_spine(const FrameCache& cache);
-  void send_frames(Child& recorder, const FrameCache& cache) const;
-  void send_sound(Instant now, Child& recorder, Owed& owed) const;
+  void keep_frames(const FrameCache& cache);
+  [[nodiscard]] Owed owed_to(const Child& recorder, const FrameCache& cache) const;
+  void send_some(Instant now, Child& recorder, Owed& owed, const FrameCache& cache) const;
 
   bool has_had_recorder_ = false;
   Instant due_at_ = kLongAgo;

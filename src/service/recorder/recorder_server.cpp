@@ -246,7 +246,9 @@ void RecorderServer::follow_own_fleet(Instant now) {
   std::vector<Address> relays;
   for (const auto& [relay, heard_at] : callers_)
     relays.insert(offer_.id.number % 2 == 0 ? relays.begin() : relays.end(), relay);
-  tape_of(note);
+  // Any of them may have fed it before a restart.
+  const bool is_new = !tapes_.contains(note.lecture);
+  if (Tape& tape = tape_of(note); is_new) tape.tap.call_round(now);
   for (auto& [id, tape] : tapes_) {
     tape.tap.set_relays(relays);
     tape.due_at = kLongAgo;
@@ -312,6 +314,10 @@ void RecorderServer::keep_time(Instant now) {
 void RecorderServer::keep_house(Instant now) {
   if (keeper_) follow_own_fleet(now);
   revocations_.keep_house(now, !control_ || control_->is_current());
+  for (auto& [id, tape] : tapes_) {
+    if (now < tape.closes_at && tape.tap.is_catching_up(now))
+      tape.closes_at = std::max(tape.closes_at, now + 1s);
+  }
   std::erase_if(tapes_, [now](const auto& each) {
     return now >= each.second.closes_at && each.second.spool.is_empty();
   });

@@ -7,8 +7,11 @@
 namespace holdfast::inline service {
 namespace {
 
-// When a leader dies, its last frame may have reached only one relay.
 constexpr std::size_t kFeeds = 3;
+constexpr std::size_t kCallsAtOnce = 16;
+constexpr Duration kCall = 1s;
+// A relay has kept anything older for a recorder that was away.
+constexpr Duration kOld = FrameCache::kInnerKept;
 constexpr std::size_t kMarksKept = 4096;
 constexpr Duration kBreak = 500ms;
 constexpr Duration kCatchingUp = 2s;
@@ -63,6 +66,11 @@ void Tap::on_beacon(Instant now, Feed& feed, const wire::Beacon& beacon) {
   if (!feed.link.on_beacon(now, beacon) || status.run.epoch == Epoch{}) return;
   if (std::exchange(heard_at_, now) < now - kBreak) heard_since_ = now;
   if (!beacon.place.starved || epoch_ == Epoch{}) epoch_ = status.run.epoch;
+  if (status.run.epoch == epoch_ && (run_.epoch != epoch_ || status.run.term > run_.term)) {
+    // The former leader's last frames may have reached only one relay, which no other asks for them now.
+    if (std::exchange(run_, status.run).epoch == epoch_) call_round(now);
+  }
+  if (status.run == run_) feed.heard_since = std::min(feed.heard_since, now);
   if (status.source_now != SourceTime{})
     clocks_[wire::epoch_tag(status.run.epoch)].observe(now, status.source_now);
   if (beacon.place.starved) return;
@@ -77,6 +85,8 @@ void Tap::on_piece(Instant now, Feed& feed, const wire::Piece& piece) {
   std::optional<Frame> frame = assembler_.add(piece);
   if (!frame) return;
   frames_.add(mark_of(piece.frame));
+  if (feed.link.beacon() && frame->header().captured < feed.link.beacon()->stream_status.source_now - kOld)
+    feed.old_frame_at = now;
   undated_.push_back({now,
                       {.kind = EntryKind::kFrame,
                        .epoch = piece.frame.epoch,
@@ -104,6 +114,7 @@ void Tap::give_dated(Instant now) {
     } else if (!times_.pauses().empty()) {
       continue;
     }
+    if (captured_at < now - kOld) old_entry_at_ = now;
     entry.received = times_.clock().at(captured_at);
     if (!each.frame) {
       if (!is_off_the_record(times_.pauses(), entry.received)) sink_(std::move(entry));
@@ -166,19 +177,57 @@ void Tap::give_captions(Instant now) {
   }
 }
 
-void Tap::dial(Instant now) {
+Tap::Feed& Tap::dial(Instant now, const Address& relay) {
+  ++attach_.nonce;
+  Feed& feed = feeds_.try_emplace(relay, now, relay, attach_, port_).first->second;
+  feed.epoch = epoch_;
+  if (!is_catching_up(now)) feed.settled = lines_[epoch_].settled();
+  if (now < round_.until)
+    feed.settled = round_.epoch == epoch_ ? std::min(feed.settled, round_.settled) : FrameId{};
+  return feed;
+}
+
+void Tap::keep_feeds(Instant now) {
+  if (feeds_.size() - calls() >= std::min(kFeeds, relays_.size())) return;
   std::erase_if(failed_at_, [&](const auto& each) { return std::ranges::count(relays_, each.first) == 0; });
   std::vector<Address> relays = relays_;
   std::ranges::stable_sort(relays, {}, [&](const Address& relay) {
     return failed_at_.contains(relay) ? failed_at_.at(relay) : kLongAgo;
   });
   for (const Address& relay : relays) {
-    if (feeds_.size() == kFeeds || feeds_.contains(relay)) continue;
-    ++attach_.nonce;
-    Feed& feed = feeds_.try_emplace(relay, now, relay, attach_, port_).first->second;
-    feed.epoch = epoch_;
-    feed.settled = lines_[epoch_].settled();
+    if (feeds_.size() - calls() == kFeeds) return;
+    (feeds_.contains(relay) ? feeds_.at(relay) : dial(now, relay)).is_call = false;
   }
+}
+
+void Tap::call_round(Instant now) {
+  if (now >= round_.until) round_ = {.epoch = epoch_, .settled = lines_[epoch_].settled()};
+  round_.until = now + FrameCache::kInnerKept;
+  round_.called.clear();
+  for (auto& [relay, feed] : feeds_) feed.heard_since = kNever;
+}
+
+void Tap::keep_calls(Instant now) {
+  for (auto each = feeds_.begin(); each != feeds_.end();) {
+    Feed& feed = each->second;
+    if (feed.is_call && std::max(feed.heard_since, feed.old_frame_at) < now - kCall) {
+      feed.link.close(now);
+      round_.called.insert(each->first);
+      each = feeds_.erase(each);
+    } else {
+      ++each;
+    }
+  }
+  if (now >= round_.until) return;
+  for (const Address& relay : relays_) {
+    if (!feeds_.contains(relay) && !round_.called.contains(relay) && calls() < kCallsAtOnce)
+      dial(now, relay).is_call = true;
+  }
+}
+
+std::size_t Tap::calls() const {
+  return static_cast<std::size_t>(
+      std::ranges::count_if(feeds_, [](const auto& each) { return each.second.is_call; }));
 }
 
 void Tap::send_receipt(Instant now, Feed& feed) {
@@ -205,7 +254,8 @@ Instant Tap::poll(Instant now) {
     failed_at_[each.first] = now;
     return true;
   });
-  if (feeds_.size() < std::min(kFeeds, relays_.size())) dial(now);
+  keep_feeds(now);
+  keep_calls(now);
   give_dated(now);
   give_captions(now);
   Instant due = kNever;
@@ -222,6 +272,10 @@ void Tap::mend() {
 
 bool Tap::has_caught_up(Instant now) const {
   return heard_at_ >= now - kBreak && heard_since_ <= now - kCatchingUp;
+}
+
+bool Tap::is_catching_up(Instant now) const {
+  return old_entry_at_ > now - kCall;
 }
 
 std::size_t Tap::feeders() const {

@@ -30,11 +30,15 @@ class Tap {
   Instant poll(Instant now);
   // Some of what it gave was lost, so it gets a new picture to go on from.
   void mend();
+  // For some seconds it also calls at each other relay, which may have what its own lack.
+  void call_round(Instant now);
 
   // The relays that feed it.
   [[nodiscard]] std::size_t feeders() const;
   // Relays have fed it with no break for long enough to give it all that they have.
   [[nodiscard]] bool has_caught_up(Instant now) const;
+  // It is being sent what it has missed.
+  [[nodiscard]] bool is_catching_up(Instant now) const;
   // Of the source: since when it has been live, or else never, and the date at which it last was.
   [[nodiscard]] Instant live_since() const { return live_since_; }
   [[nodiscard]] ArchiveWallTime live_until() const { return live_until_; }
@@ -52,6 +56,16 @@ class Tap {
     FrameId settled{};
     std::uint32_t sound_epoch = 0;
     SoundTrack sound;
+    bool is_call = false;          // of a round
+    Instant heard_since = kNever;  // in the newest run
+    Instant old_frame_at = kLongAgo;
+  };
+
+  struct Round {
+    Instant until = kLongAgo;
+    Epoch epoch{};
+    FrameId settled{};
+    std::set<Address> called;
   };
 
   // A frame or a packet of sound, which waits for a beacon to tell its epoch's time.
@@ -72,7 +86,10 @@ class Tap {
     std::deque<std::uint64_t> order_;
   };
 
-  void dial(Instant now);
+  Feed& dial(Instant now, const Address& relay);
+  void keep_feeds(Instant now);
+  void keep_calls(Instant now);
+  [[nodiscard]] std::size_t calls() const;
   void on_beacon(Instant now, Feed& feed, const wire::Beacon& beacon);
   void on_piece(Instant now, Feed& feed, const wire::Piece& piece);
   void on_sound(Instant now, Feed& feed, const wire::Sound& sound);
@@ -88,6 +105,9 @@ class Tap {
   std::vector<Address> relays_;
   std::map<Address, Instant> failed_at_;
   std::map<Address, Feed> feeds_;
+  Round round_;
+  Run run_;  // the newest that it has heard of
+  Instant old_entry_at_ = kLongAgo;
   Assembler assembler_;
   Seen frames_;
   Seen sounds_;

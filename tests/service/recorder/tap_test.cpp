@@ -33,6 +33,12 @@ class Tapped : public testing::TestWithParam<std::uint32_t>, private ServerPort 
     tap->set_relays({MiniFleet::address_of(9), MiniFleet::address_of(2), MiniFleet::address_of(3)});
   }
 
+  void start_apart_from_the_viewer() {
+    start();
+    tap->set_relays({MiniFleet::address_of(2), MiniFleet::address_of(3),
+                     MiniFleet::address_of(fleet.add_relay()), MiniFleet::address_of(1)});
+  }
+
   void run(Duration span) {
     for (const Instant end = fleet.now() + span; fleet.now() < end; fleet.run(5ms)) {
       const std::vector<Packet> packets = std::exchange(inbox_, {});
@@ -49,7 +55,9 @@ class Tapped : public testing::TestWithParam<std::uint32_t>, private ServerPort 
     ArchiveReader reader({folder_});
     reader.read_to_end();
     std::set<std::uint64_t> pictures;
-    while (const auto played = reader.next()) pictures.insert(played->frame.value().picture_checksum());
+    while (const auto played = reader.next()) {
+      if (played->frame) pictures.insert(played->frame->picture_checksum());
+    }
     const auto displayed = fleet.events(EventKind::kDisplayed, since);
     EXPECT_GT(displayed.size(), 30U);
     std::vector<FrameId> missed;
@@ -182,9 +190,43 @@ TEST_P(Tapped, GetsTheLastPicturesOfALeaderThatReachedOnlyAnotherRelay) {
   EXPECT_THAT(missed_since(kLongAgo), IsEmpty());
 }
 
+// The cuts end on each place in a spine step.
+class TappedAtATakeover : public Tapped {
+ protected:
+  TappedAtATakeover() : Tapped(steady_screen(4000)) {}
+};
+
+INSTANTIATE_TEST_SUITE_P(Capture, TappedAtATakeover, testing::Range(0U, 12U),
+                         testing::PrintToStringParamName());
+
+TEST_P(TappedAtATakeover, GetsWhatOnlyABusyRelayHadThatDoesNotFeedIt) {
+  start_apart_from_the_viewer();
+  run(4s + GetParam() * 33ms);
+  const std::size_t leader = fleet.events(EventKind::kLed).back().event.count;
+  fleet.tamper = [this, leader, busy_until = fleet.now() + 145ms, usual = fleet.tamper](Packet& packet) {
+    const bool is_cut = packet.from == leader * MiniFleet::kSecondEncoder && packet.to != 1;
+    const bool is_late = packet.from == 1 && fleet.now() < busy_until;
+    return (packet.hop != Hop::kServerToRelay || !(is_cut || is_late)) && usual(packet);
+  };
+  run(35ms);
+  fleet.pause_encoder(1h, leader);
+  run(6s);
+  EXPECT_THAT(missed_since(kLongAgo), IsEmpty());
+  EXPECT_EQ(tap->feeders(), 3U);
+}
+
 class TappedWithSound : public Tapped {
  protected:
   TappedWithSound() : Tapped(with_sound(steady_screen(GetParam()))) {}
+
+  void expect_no_hole_in_the_sound() const {
+    std::set<std::uint32_t> numbers;
+    for (const ArchiveEntry& entry : entries) {
+      if (entry.kind == EntryKind::kSound) numbers.insert(sound_number(entry.captured));
+    }
+    ASSERT_GT(numbers.size(), 100U);
+    EXPECT_EQ(numbers.size(), *numbers.rbegin() - *numbers.begin() + 1);
+  }
 
   static ScreenModel with_sound(ScreenModel screen) {
     screen.has_sound = true;
@@ -202,12 +244,32 @@ TEST_P(TappedWithSound, LosesNoSoundInARestart) {
   run(20s);
   start();
   run(2s);
-  std::set<std::uint32_t> numbers;
-  for (const ArchiveEntry& entry : entries) {
-    if (entry.kind == EntryKind::kSound) numbers.insert(sound_number(entry.captured));
-  }
-  ASSERT_GT(numbers.size(), 100U);
-  EXPECT_EQ(numbers.size(), *numbers.rbegin() - *numbers.begin() + 1);
+  expect_no_hole_in_the_sound();
+}
+
+TEST_P(TappedWithSound, LosesNothingWhileItsHostTakesTwoMinutesToRestart) {
+  start();
+  run(5s);
+  tap.reset();
+  run(2min);
+  start();
+  run(8s);
+  EXPECT_THAT(missed_since(kLongAgo), IsEmpty());
+  expect_no_hole_in_the_sound();
+}
+
+TEST_P(TappedWithSound, GetsTheLastTwoMinutesOfALongAbsenceFromRelaysThatNoLongerFeedIt) {
+  start();
+  tap->set_relays({MiniFleet::address_of(1)});
+  run(5s);
+  tap.reset();
+  run(250s);
+  const Instant back = fleet.now();
+  start_apart_from_the_viewer();
+  tap->call_round(back);
+  run(8s);
+  EXPECT_THAT(missed_since(back - 2min), IsEmpty());
+  EXPECT_EQ(tap->feeders(), 3U);
 }
 
 }  // namespace
