@@ -28,7 +28,7 @@ export interface Painter<Status> {
   server: string;
   draw(status: Status): void;
   /** Called several times a second, to redraw what depends on the figures' age. */
-  age?(status: Status, isStale: boolean): void;
+  age?(status: Status, isStale: boolean, isSignedOut: boolean): void;
   facts(status: Status): string[];
 }
 
@@ -64,6 +64,8 @@ async function press(control: Control): Promise<void> {
   try {
     const response = await ask(`control/${control.name}${location.search}`, { method: "POST" });
     byId("outcome").textContent = await response.text();
+    const page = response.headers.get("Location");
+    if (page) byId("outcome").append(Object.assign(element("a", "", "See that lecture’s page."), { href: page }));
   } catch (error) {
     byId("outcome").textContent = `${control.label} failed: ${String(error)}`;
   }
@@ -95,7 +97,7 @@ export function keepFresh<Status extends Board>(painter: Painter<Status>): void 
     document.body.className = failure instanceof Absent ? "absent" : isStale ? "stale" : "";
     byId("sign-in").hidden = !isSignedOut;
     if (shown) {
-      painter.age?.(shown.status, isStale);
+      painter.age?.(shown.status, isStale, isSignedOut);
       refill("findings", drawVerdicts(shown.status, isStale));
     }
     let text = `${painter.server} does not answer.${age}`;

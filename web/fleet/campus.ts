@@ -13,7 +13,8 @@ let shown: Campus | undefined;
 /** A host's name finds only that host and its lectures, and not those whose names begin alike. */
 function isWanted(hosts: string[], words: string[]): boolean {
   const wanted = filter.value.trim().toLowerCase();
-  if (/^(relay|agent|ingest|recorder|control)-\d+$/.test(wanted)) return hosts.includes(wanted);
+  const name = /^(relay|agent|ingest|recorder|control)[- ]*(\d+)$/.exec(wanted);
+  if (name) return hosts.includes(name.slice(1).join("-"));
   return words.some((word) => word.toLowerCase().includes(wanted));
 }
 
@@ -55,7 +56,12 @@ function redraw(): void {
   drawList("hosts", shown.hosts.filter(isHostWanted), drawHost);
   drawList(
     "next",
-    lectures.filter((lecture) => !isOpen(lecture)),
+    lectures.filter(({ state }) => state === "planned"),
+    drawLecture,
+  );
+  drawList(
+    "ended",
+    lectures.filter(({ state }) => state === "ended"),
     drawLecture,
   );
 }

@@ -29,10 +29,12 @@ function drawName(lecture: Lecture): HTMLElement {
   return element("td", "name", element("strong", "", name), " ", element("bdi", "", lecture.title));
 }
 
-function describeState({ state, troubles, recorders }: Lecture): string {
+function describeState({ state, troubles, recorders, until }: Lecture): string {
   if (troubles[0]) return troubles[0].text;
   if (state === "open") return "It has not begun.";
-  return recorders.length > 0 ? `It is recorded on ${listSome(recorders)}.` : "";
+  if (state === "ended") return new Date(until) > new Date() ? "It was ended early." : "";
+  const names = recorders.map((id) => `recorder-${String(id)}`);
+  return names.length > 0 ? `It is recorded on ${names.join(" and ")}.` : "";
 }
 
 export function drawLecture(lecture: Lecture): HTMLElement {

@@ -31,7 +31,8 @@ export function drawCell(className: string, label: string, text: string): HTMLEl
 }
 
 export function drawState(state: string, text: string): HTMLElement {
-  return element("td", "state", element("strong", "", state.charAt(0).toUpperCase() + state.slice(1)), " ", text);
+  const word = state.charAt(0).toUpperCase() + state.slice(1);
+  return element("td", "state", element("strong", "", word), text.startsWith(word) ? text.slice(word.length) : ` ${text}`);
 }
 
 export function drawBar(amounts: number[], whole: number): HTMLElement {

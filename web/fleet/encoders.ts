@@ -13,10 +13,13 @@ function drawOther(other: OtherEncoder, isStale: boolean): HTMLElement {
 }
 
 /** Which encoder this page is from, and the way to the other. Old figures say nothing of who leads now. */
-export function drawEncoders({ encoder: { id, leads, is_lead_in_doubt, other } }: Status, isStale: boolean): HTMLElement[] {
+export function drawEncoders({ encoder: { id, leads, is_lead_in_doubt, other } }: Status, isStale: boolean, isSignedOut: boolean): HTMLElement[] {
   if (other === null) return [];
   const role = is_lead_in_doubt ? "Role unknown" : leads ? "Leader" : "Standby";
-  const own = element("span", isStale ? "bad" : "neutral", `Encoder ${String(id)}: ${isStale ? "No answer" : role}`);
+  const name = `Encoder ${String(id)}`;
+  const own = isSignedOut
+    ? element("span", "neutral", name)
+    : element("span", isStale ? "bad" : "neutral", `${name}: ${isStale ? "No answer" : role}`);
   own.id = "role";
   return [own, drawOther(other, isStale)];
 }

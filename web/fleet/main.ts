@@ -6,8 +6,10 @@ import { drawEncoders } from "./encoders";
 import { drawRelays, drawRemedies, drawTiles } from "./relays";
 import type { Status } from "./status";
 
-const isOfCampus = new URLSearchParams(location.search).has("stream");
+const stream = new URLSearchParams(location.search).get("stream");
+const isOfCampus = stream !== null;
 
+byId("stream").textContent = stream;
 byId("campus").hidden = !isOfCampus;
 keepFresh<Status>({
   server: isOfCampus ? "The encoder, or the control service," : "The encoder",
@@ -18,8 +20,8 @@ keepFresh<Status>({
     refill("charts", drawCharts(status));
     refill("relays", drawRelays(status.relays));
   },
-  age(status, isStale) {
-    refill("encoders", drawEncoders(status, isStale));
+  age(status, isStale, isSignedOut) {
+    refill("encoders", drawEncoders(status, isStale, isSignedOut));
   },
   facts: (status) => [`charts show ${String(spanOf(status))} s`],
 });

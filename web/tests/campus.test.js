@@ -52,7 +52,10 @@ scopedTest("the fleet page shows lectures and hosts, and leads down to one lectu
   await campus.relays[1].run.stop();
   await page.expect("relay-2", "^warning .*Down");
   await page.expect(`lecture-${physics.id}`, "^warning .*Relay 2 .down");
-  await page.page.type("#filter", "law");
+  await page.page.type("#filter", "Relay 3");
+  await page.expect("hosts", "^ relay-3 (?!.*relay-)");
+  await page.expect("now", "physics");
+  await page.page.locator("#filter").fill("law");
   await page.expect("now-foot", "None");
   await page.page.reload();
   await page.page.locator("#now a").click();
@@ -63,9 +66,24 @@ scopedTest("the fleet page shows lectures and hosts, and leads down to one lectu
   await page.expect("freshness", "no open lecture");
   await Promise.all([page.page.waitForNavigation(), page.page.click("#campus")]);
   await page.expect(`lecture-${physics.id}`, "^neutral .*Ended");
+  await page.expect("ended", "physics .* It was ended early");
+  assert.doesNotMatch(await page.text("next"), /physics/);
 
   await campus.control.run.stop();
   await page.expect("freshness", "control service does not answer");
   assert.equal(await page.page.$("#findings .good"), null);
   assert.deepEqual(await page.seen("errors"), []);
 });
+
+scopedTest(
+  "the page of a lecture whose input cannot be opened has its name and the reason",
+  async (scope) => {
+    const campus = await startCampus(scope);
+    const art = await campus.book("art", { title: "Fresco", input: "/nonexistent/fresco.mkv" });
+    const page = await FleetPage.show(scope, campus.page);
+    await page.expect(`lecture-${art.id}`, "^bad ");
+    await page.page.goto(`http://${campus.page}/lecture?stream=art`);
+    await page.expect("freshness", "Fresco.* has no running encoder.*fresco.mkv");
+    assert.equal(await page.text("stream"), "art");
+  },
+);

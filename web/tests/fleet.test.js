@@ -71,6 +71,9 @@ scopedTest("the demo's buttons cause faults that it shows", async (scope) => {
   await until("the demo", () => url);
   const tab = await FleetPage.show(scope, new URL(url).host);
   await tab.expectFinding("lectures", "good", "3 live");
+  await tab.page.click("button::-p-text(Stall a viewer)");
+  await tab.expect("outcome", 'In the lecture "networks"');
+  assert.match(await tab.page.$eval("#outcome a", (link) => link.href), /lecture\?stream=networks$/);
   await Promise.all([tab.page.waitForNavigation(), tab.page.locator("#now a::-p-text(networks)").click()]);
   const press = async (label, outcome) => {
     await tab.page.click(`button::-p-text(${label})`);

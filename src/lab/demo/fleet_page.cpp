@@ -14,15 +14,28 @@ struct Button {
   std::string_view name;
   std::string_view label;
   std::string (Stage::*act)(const std::string& stream);
+  bool hits_one_lecture = false;
 };
 
-constexpr std::array<Button, 7> kButtons{{{"add-loss", "Add loss", &Stage::add_loss},
-                                          {"stall-viewer", "Stall a viewer", &Stage::stall_viewer},
-                                          {"join-storm", "Start a join storm", &Stage::start_join_storm},
-                                          {"kill-relay", "Kill a relay", &Stage::kill_relay},
-                                          {"drain-relay", "Drain a relay", &Stage::drain_relay},
-                                          {"kill-encoder", "Kill the encoder", &Stage::kill_encoder},
-                                          {"kill-standby", "Kill the standby", &Stage::kill_standby}}};
+constexpr std::array<Button, 7> kButtons{
+    {{"add-loss", "Add loss", &Stage::add_loss},
+     {"stall-viewer", "Stall a viewer", &Stage::stall_viewer, true},
+     {"join-storm", "Start a join storm", &Stage::start_join_storm, true},
+     {"kill-relay", "Kill a relay", &Stage::kill_relay},
+     {"drain-relay", "Drain a relay", &Stage::drain_relay},
+     {"kill-encoder", "Kill the encoder", &Stage::kill_encoder, true},
+     {"kill-standby", "Kill the standby", &Stage::kill_standby, true}}};
+
+HttpResponse press(Stage& stage, const Button& button, const std::string& named) {
+  const std::vector<DemoLecture>& lectures = stage.lectures();
+  const bool is_named = std::ranges::count(lectures, named, &DemoLecture::stream) > 0;
+  const std::string& stream = is_named ? named : lectures.front().stream;
+  const std::string outcome = (stage.*button.act)(stream) + '\n';
+  if (is_named || lectures.size() == 1) return {.body = outcome};
+  // A campus's page shows only what harms a class.
+  return {.body = (button.hits_one_lecture ? "In the lecture \"" + stream + "\": " : "") + outcome,
+          .headers = {{"Location", "lecture?stream=" + stream}}};
+}
 
 }  // namespace
 
@@ -49,13 +62,9 @@ std::string DemoFleetPage::dress(const std::string& status_text) {
 
 HttpResponse DemoFleetPage::handle(const HttpRequest& request) {
   if (request.method != "GET") {
-    const std::vector<DemoLecture>& lectures = stage_.lectures();
-    const auto named = std::ranges::find(lectures, request.query("stream"), &DemoLecture::stream);
     for (const Button& button : kButtons) {
-      if (request.path() == std::string("/control/").append(button.name)) {
-        return {.body = (stage_.*button.act)((named == lectures.end() ? lectures.front() : *named).stream) +
-                        '\n'};
-      }
+      if (request.path() == std::string("/control/").append(button.name))
+        return press(stage_, button, request.query("stream"));
     }
     return {.status = 404, .body = "no such button\n"};
   }

@@ -309,10 +309,30 @@ bool is_ailing(const RelayVerdict& verdict) {
   return verdict.state != "overloaded" || verdict.relay->timeline.spell(&RelaySample::is_overloaded).is_fault;
 }
 
+// Viewers who leave take the evidence with them, and their freezes are still told of.
+void recall_poor_links(const FleetWatch& watch, Finding& links) {
+  for (const LectureSample& sample : watch.timeline().last(kFaultMemory / kWatchPeriod)) {
+    const Census& census = sample.relays.census;
+    if (sample.relays.freezes == 0 || census.frozen == 0 || census.on_poor_links * 2 < census.frozen)
+      continue;
+    if (watch.census().on_poor_links * 2 > census.on_poor_links) continue;
+    return add(links, kWarning,
+               fmt::format("{} froze {} ago, while {} had poor links.", census.frozen,
+                           in_words(watch.now() - sample.at), census.on_poor_links));
+  }
+}
+
+bool blames_nothing(const Diagnosis& diagnosis) {
+  return std::ranges::max(diagnosis.findings, {}, &Finding::level).level < kWarning;
+}
+
 // No area is good on old figures, and none is cleared of harm that nothing explains.
 void own_up(const FleetWatch& watch, Diagnosis& diagnosis) {
-  const bool is_unexplained = diagnosis.students.level >= kWarning &&
-                              std::ranges::max(diagnosis.findings, {}, &Finding::level).level < kWarning;
+  const std::uint64_t freezes = watch.timeline().sum(
+      [](const LectureSample& each) { return each.relays.freezes; }, kFaultMemory / kWatchPeriod);
+  if (freezes >= kTellingViewers && blames_nothing(diagnosis))
+    recall_poor_links(watch, *std::ranges::find(diagnosis.findings, "links", &Finding::area));
+  const bool is_unexplained = diagnosis.students.level >= kWarning && blames_nothing(diagnosis);
   if (is_unexplained) add(diagnosis.students, kWarning, "The cause is not known.");
   for (Finding& finding : diagnosis.findings) {
     const bool may_hide_cause = finding.area == "relays" || finding.area == "links";

@@ -102,7 +102,7 @@ void FleetWatch::add_relays(LectureSample& sample) const {
     // What a relay says of its share is old unless frames are being made.
     if (heartbeat.attached && sample.pace && sample.pace->frames > 0)
       sample.best_delivery = std::max<int>(sample.best_delivery.value_or(0), heartbeat.delivery_percent);
-    if (!heartbeat.has_lapsed_certificate && !underfed(relay).is_fault)
+    if (!heartbeat.has_lapsed_certificate && !underfed(relay).is_fault && !relay.was_just_deserted(now()))
       sample.free_seats += heartbeat.free_seats;
   }
   sample.are_seats_tight =

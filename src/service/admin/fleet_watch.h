@@ -30,6 +30,11 @@ struct LectureSample {
   Census audience;  // the census to show, in which those who change their relay count once
   std::uint64_t free_seats = 0;
   bool are_seats_tight = false;  // under a tenth are free for a joiner
+
+  [[nodiscard]] bool is_source_lost() const {
+    return source == SourceState::kDisconnected || is_source_awaited;
+  }
+  [[nodiscard]] bool is_stalled() const { return pace && pace->frames == 0; }
 };
 
 // One lecture over time, with its encoders and the hosts that carry it. It records, and the verdicts judge.

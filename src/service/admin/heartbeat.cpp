@@ -18,6 +18,7 @@ constexpr Duration kLongestInterval = 5s;
 // A standby is behind for a moment after each spine frame.
 constexpr Duration kReadyFor = 1s;
 constexpr std::size_t kMostOtherVersions = 4096;
+constexpr int kWholeDelivery = 95;  // percent
 
 // Heartbeats are heeded under any lecture's id, so that a relay of another stream is shown as such.
 std::uint32_t mark_of(std::string_view stream) {
@@ -232,6 +233,9 @@ bool HeartbeatCollector::on_datagram(Instant now, const Address& from, ByteView 
                 {.to_second = heartbeat.to_second, .is_detoured = heartbeat.is_detoured}))
       return;
     if (is_ours) sender.address = heartbeat.address;
+    if (heartbeat.uplink_loss_percent > 0 || heartbeat.delivery_percent < kWholeDelivery ||
+        heartbeat.census.do_most_suffer() || skipped_at_ > now - kLongestInterval)
+      sender.gauge.note_harm(now);
     sender.is_at_top = heartbeat.attached && heartbeat.parent == kRoot;
     if (!heartbeat.is_detoured && !heartbeat.rejected) {
       sender.from = from;
@@ -313,6 +317,8 @@ Instant HeartbeatCollector::try_link(Instant now) {
 void HeartbeatCollector::on_turn(Instant now, const EncoderStatus& status, const std::optional<Address>& peer,
                                  const SoundReading& sound) {
   if (status.ready) ready_at_ = now;
+  if (const std::uint64_t skipped = made_by(status).skipped; std::exchange(skipped_, skipped) != skipped)
+    skipped_at_ = now;
   const bool lacks_link = peer && !status.leads && prover_.is_in_doubt();
   const bool ready = !status.leads && !lacks_link && now - ready_at_ < kReadyFor;
   const Duration queue = link_queue(now);

@@ -186,6 +186,8 @@ class HeartbeatCollector {
   std::uint32_t generation_ = 0;
   PauseGauge pauses_;
   Instant ready_at_ = kLongAgo;
+  std::uint64_t skipped_ = 0;
+  Instant skipped_at_ = kLongAgo;
   LinkProver prover_;
   ReplyMemory peers_reply_;
   RecordingMark leaders_recording_;

@@ -82,6 +82,17 @@ std::optional<RelayVerdict> judge_recurring_fault(const HostWatch& hosts, const 
   return std::nullopt;
 }
 
+// Only a student who comes can show that it is mended, so after a minute nothing is known.
+std::optional<RelayVerdict> judge_desertion(const HostWatch& hosts, const WatchedRelay& relay) {
+  if (!relay.desertion) return std::nullopt;
+  const Instant now = hosts.watcher().now();
+  return fault(
+      "unreached", relay.was_just_deserted(now) ? kWarning : kUnknown, relay.desertion->at,
+      fmt::format("Its {} fell silent {} ago and went on at other relays, and nobody has come since. "
+                  "Run `holdfast doctor` on their network.",
+                  count_of(relay.desertion->viewers, "viewer"), in_words(now - relay.desertion->at)));
+}
+
 std::optional<RelayVerdict> judge_past_fault(const HostWatch& hosts, const WatchedRelay& relay) {
   const Outage* newest = std::max({&relay.restart, &relay.pause, &relay.starved},
                                   [](auto* one, auto* other) { return one->ended_at < other->ended_at; });
@@ -189,7 +200,7 @@ std::optional<RelayVerdict> judge_hosts_strain(const HostWatch& hosts, const Wat
         "It is fed, but is heard only through other relays. Check that its UDP reaches this encoder.");
   }
   if (relay.heartbeat.slow_link) return judge_slow_link(hosts, relay);
-  for (const auto judge : {judge_recurring_fault, judge_past_fault, judge_jam}) {
+  for (const auto judge : {judge_recurring_fault, judge_past_fault, judge_jam, judge_desertion}) {
     if (std::optional<RelayVerdict> verdict = judge(hosts, relay)) return verdict;
   }
   return std::nullopt;

@@ -41,6 +41,7 @@ void HostWatch::observe(const HeartbeatNews& news, std::vector<Outage> stops, bo
   for (const auto& [from, other] : news.other_versions) other_versions_.insert_or_assign(from, other);
   std::erase_if(other_versions_, [&](const auto& entry) { return now - entry.second.at > kSettling; });
   for (auto& [id, relay] : relays_) review(relay, freezes[id], is_feed_full);
+  for (auto& [id, relay] : relays_) note_desertion(relay);
   std::erase_if(relays_, [&](const auto& entry) {
     const WatchedRelay& relay = entry.second;
     return !relay.is_listed && relay.heartbeat.draining && now - *relay.heard_at > kForgetDrainedAfter;
@@ -80,7 +81,8 @@ void HostWatch::hear(const Heard<wire::RelayHeartbeat>& heard, std::map<RelayId,
   if (relay.take(heard)) {
     freezes[heartbeat.relay] = heartbeat.freezes - std::min(before.freezes, heartbeat.freezes);
     totals_.refusals += heartbeat.refusals - std::min(before.refusals, heartbeat.refusals);
-    totals_.silent_visits += static_cast<std::uint16_t>(heartbeat.silent_visits - before.silent_visits);
+    relay.silent_visits = static_cast<std::uint16_t>(heartbeat.silent_visits - before.silent_visits);
+    totals_.silent_visits += relay.silent_visits;
   } else {
     relay.dropped = before.draining ? before.census.viewers : 0;
     if (before.draining && relay.dropped == 0) relay.restart = {};
@@ -115,7 +117,8 @@ void HostWatch::review(WatchedRelay& relay, std::uint32_t freezes, bool is_feed_
                       .has_slow_link = heartbeat.slow_link,
                       .delivery_percent = heartbeat.delivery_percent,
                       .census = heartbeat.census,
-                      .freezes = freezes});
+                      .freezes = freezes,
+                      .silent_visits = std::exchange(relay.silent_visits, 0)});
   // A longer route looks like a queue too, but it does not begin with harm. Viewers back off or leave within
   // a second, so one sighting is enough if it comes as their links turn poor.
   if (heartbeat.census.do_most_suffer() || relay.outward_jam.was_just_seen(now)) {
@@ -130,6 +133,25 @@ void HostWatch::review(WatchedRelay& relay, std::uint32_t freezes, bool is_feed_
   totals_.freezes += freezes;
   // Its viewers may be counted elsewhere before it is known to be down.
   if (silence < 3 * heartbeat.interval) totals_.census += heartbeat.census;
+}
+
+// Those who leave, or are sent on, say so. Those whose own network fails turn up nowhere else.
+void HostWatch::note_desertion(WatchedRelay& relay) const {
+  constexpr std::size_t kSamples = 3 * kRecentSamples;
+  if (relay.heartbeat.census.viewers > 0 || !relay.is_present()) return relay.desertion.reset();
+  const std::uint64_t silent = relay.timeline.sum(&RelaySample::silent_visits, kSamples);
+  const Instant stopped_at = std::max(relay.pause.ended_at, relay.told_starved.ended_at);
+  if (relay.desertion || silent < kTellingViewers || stopped_at > watcher_.now() - kFaultMemory) return;
+  const auto viewers_in = [](const RelaySample& sample) { return sample.census.viewers; };
+  const std::uint32_t most = viewers_in(std::ranges::max(relay.timeline.last(kSamples), {}, viewers_in));
+  std::uint32_t moved = 0;
+  for (const auto& [id, other] : relays_) {
+    if (other.is_present())
+      moved += other.heartbeat.census.viewers -
+               viewers_in(std::ranges::min(other.timeline.last(kSamples), {}, viewers_in));
+  }
+  if (most >= kTellingViewers && 4 * silent >= 3ULL * most && 2 * moved >= most)
+    relay.desertion = {most, watcher_.now()};
 }
 
 // A relay that gets nothing is at fault only if no server above it stopped at about that time.

@@ -24,6 +24,7 @@ struct RelaySample {
   std::optional<int> delivery_percent;
   Census census;
   std::uint32_t freezes = 0;
+  std::uint32_t silent_visits = 0;
 
   [[nodiscard]] bool are_most_links_poor() const {
     return census.on_poor_links > std::max(census.viewers / 2, kTellingViewers - 1);
@@ -45,7 +46,18 @@ struct WatchedRelay : WatchedServer<wire::RelayHeartbeat> {
   std::optional<Outage> unjudged;  // a starvation that news of another server may yet explain
   Outage starved;                  // one that nothing explained
   Recurrence starvations;
+  std::uint32_t silent_visits = 0;  // since its last sample
 
+  // Its viewers fell silent together and went on elsewhere, and nobody has come since.
+  struct Desertion {
+    std::uint32_t viewers = 0;
+    Instant at;
+  };
+  std::optional<Desertion> desertion;
+
+  [[nodiscard]] bool was_just_deserted(Instant now) const {
+    return desertion && now - desertion->at < kFaultMemory;
+  }
   // It is there to vote, or to feed other relays.
   [[nodiscard]] bool takes_no_viewers() const {
     return heartbeat.capacity == Capacity{0, RefusalReason::kSeats};
@@ -85,6 +97,7 @@ class HostWatch {
   void follow(const std::vector<PlannedRelay>& planned);
   void hear(const Heard<wire::RelayHeartbeat>& heard, std::map<RelayId, std::uint32_t>& freezes);
   void review(WatchedRelay& relay, std::uint32_t freezes, bool is_feed_full);
+  void note_desertion(WatchedRelay& relay) const;
   void judge_starvations(std::vector<Outage> stops);
 
   const Watcher& watcher_;

@@ -24,6 +24,8 @@ constexpr Duration kRestAfterFailure = 700ms;
 constexpr Duration kRestAfterPass = 5s;
 // The burst that makes a new peak needs all of such a link.
 constexpr Duration kRestAfterGrowth = 2s;
+// A link can fail after its trial.
+constexpr Duration kProofLasts = 5min;
 constexpr Duration kRateMemory = 4s;
 // For repairs, sound and headers.
 constexpr double kOverhead = 1.25;
@@ -71,7 +73,8 @@ std::optional<Duration> LinkProver::poll(const wire::HeartbeatStamp& own, Server
     if (const std::optional<Duration> due = await_trains(own.uptime)) return due;
   }
   if (!trial_) {
-    const bool is_proven = proven_kbps_ && needed_kbps() <= kGrowthWorthATrial * *proven_kbps_;
+    const bool is_proven = proven_kbps_ && own.uptime < proven_at_ + kProofLasts &&
+                           needed_kbps() <= kGrowthWorthATrial * *proven_kbps_;
     if (is_proven) rests_until_ = std::max(rests_until_, own.uptime + kRestAfterGrowth);
     if (is_proven || relays_.empty()) return std::nullopt;
     if (own.uptime < rests_until_) return rests_until_;
@@ -148,6 +151,7 @@ void LinkProver::count_train(Duration uptime, bool was_fast) {
   ++(was_fast ? trial_->fast_trains : trial_->slow_trains);
   if (was_fast && trial_->fast_trains >= kTrainsInTrial) {
     proven_kbps_ = trial_->kbps;
+    proven_at_ = uptime;
     failed_trials_ = 0;
   } else if (trial_->slow_trains < kTellingFailures && !is_probing(failed_trials_, trial_->fast_trains)) {
     return;

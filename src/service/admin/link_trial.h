@@ -11,7 +11,7 @@
 namespace holdfast::inline service {
 
 // A standby sends next to nothing, so nothing shows whether its link could carry the stream. It tries that
-// link after its start, after it has led, and whenever the stream has outgrown the last trial.
+// link after its start, after it has led, and whenever the last trial is old or the stream has outgrown it.
 //
 // A trial is a run of short trains of full datagrams, each shared among a few relays, which time it. Timing
 // a burst gives the link's width even while the leader shares that link, and the whole run empties a
@@ -66,6 +66,7 @@ class LinkProver {
   std::vector<Address> relays_;
   std::optional<Trial> trial_;
   std::optional<double> proven_kbps_;
+  Duration proven_at_{};
   int failed_trials_ = 0;  // in a row
   Duration rests_until_{};
   std::optional<Instant> counted_at_;

@@ -17,7 +17,10 @@ struct PathQueues {
 class QueueGauge {
  public:
   void add(Instant now, Duration outward, Duration inward) {
-    least_round_trip_.add(now, outward + inward);
+    recent_round_trip_.add(now, outward + inward);
+    // A delay that lasts and harms nobody is a longer route.
+    if (now - 2 * kRouteSettles > harmed_at_) least_round_trip_ = RecentMinimum(kLongestJam);
+    least_round_trip_.add(now, recent_round_trip_.value());
     const Duration queue = outward + inward - least_round_trip_.value();
     if (queue < kEmpty) empty_outward_ = outward;
     const Duration of_outward = std::clamp(outward - empty_outward_, Duration{}, queue);
@@ -26,13 +29,19 @@ class QueueGauge {
     queues_.inward += (std::min(queue - of_outward, 2 * queues_.inward + kLargestStep) - queues_.inward) / 2;
   }
 
+  void note_harm(Instant now) { harmed_at_ = now; }
+
   [[nodiscard]] const PathQueues& queues() const { return queues_; }
 
  private:
   static constexpr Duration kEmpty = 5ms;
   static constexpr Duration kLargestStep = 50ms;
+  static constexpr Duration kRouteSettles = 25s;
+  static constexpr Duration kLongestJam = 600s;
 
-  RecentMinimum least_round_trip_{600s};
+  RecentMinimum recent_round_trip_{kRouteSettles};
+  RecentMinimum least_round_trip_{kLongestJam};
+  Instant harmed_at_ = kLongAgo;
   Duration empty_outward_{};
   PathQueues queues_;
 };

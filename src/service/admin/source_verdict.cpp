@@ -7,14 +7,6 @@ namespace {
 
 using enum Level;
 
-bool is_lost(const LectureSample& sample) {
-  return sample.source == SourceState::kDisconnected || sample.is_source_awaited;
-}
-
-bool is_stalled(const LectureSample& sample) {
-  return sample.pace && sample.pace->frames == 0;
-}
-
 bool skips(const LectureSample& sample) {
   return sample.pace && sample.pace->skipped * 2 > sample.pace->frames && !sample.is_feed_full;
 }
@@ -44,7 +36,7 @@ Finding judge_pictures(const FleetWatch& watch, SourceState source) {
   if (latest.is_source_awaited)
     return lost("The lecture has begun, and the source has not reached this leader.");
   if (source == SourceState::kDisconnected) return lost("The source is disconnected.");
-  if (is_stalled(latest)) return lost("The source is connected, but no frame has been made for 3 s.");
+  if (latest.is_stalled()) return lost("The source is connected, but no frame has been made for 3 s.");
   if (source == SourceState::kNotStarted)
     return {"source", kWarning, "Waiting for the source's first picture."};
   if (source == SourceState::kEnded) return {"source", kWarning, "The source has ended."};
@@ -77,9 +69,9 @@ Finding judge_source(const FleetWatch& watch) {
   if (sound == SoundState::kSilent) add(finding, kWarning, "Its sound is silent. Is the microphone muted?");
   if (finding.level == kBad) return finding;
   const Timeline<LectureSample>& timeline = watch.timeline();
-  const Spell loss = timeline.spell(is_lost, Duration{});
+  const Spell loss = timeline.spell(&LectureSample::is_source_lost, Duration{});
   recall(finding, watch.now(), loss, "It was lost");
-  if (Spell stall = timeline.spell(is_stalled, Duration{});
+  if (Spell stall = timeline.spell(&LectureSample::is_stalled, Duration{});
       stall.past.ended_at > loss.past.ended_at + kLasting) {
     stall.past.length += kLasting - kWatchPeriod;
     recall(finding, watch.now(), stall, "No frame was made");

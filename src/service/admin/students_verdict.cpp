@@ -36,12 +36,24 @@ void judge_freezes(const FleetWatch& watch, Finding& finding) {
     add(finding, kWarning, fmt::format("{} in the last minute.", count_of(past, "freeze")));
 }
 
+bool stands_in_mid_lecture(const LectureSample& sample) {
+  return sample.audience.viewers > 0 && (sample.is_source_lost() || sample.is_stalled());
+}
+
+// A viewer that is told of a lost source counts no freeze.
+void recall_standstill(const FleetWatch& watch, Finding& finding) {
+  const Spell seen = watch.timeline().spell(stands_in_mid_lecture, Duration{});
+  const Outage& at_start = watch.outage_at_start();
+  const bool is_newer = seen.past.ended_at > at_start.ended_at && !overlap(seen.past, at_start);
+  recall(finding, watch.now(), is_newer ? seen : Spell{.past = at_start}, "The picture stood");
+}
+
 // A viewer tells of a freeze only when it is over.
 void judge_standstill(const FleetWatch& watch, Finding& finding) {
   const LectureSample& latest = watch.latest();
   if (latest.source == SourceState::kEnded) return;
   if (!latest.source) return add(finding, kUnknown, "It is not known whether frames are made for them.");
-  if (latest.source != SourceState::kLive || (latest.pace && latest.pace->frames == 0))
+  if (latest.source != SourceState::kLive || latest.is_stalled())
     return add(finding, kWarning, "They have no live picture.");
   const auto do_most_trail = [](const LectureSample& sample) {
     return sample.relays.census.guests() > sample.relays.census.members;
@@ -74,7 +86,7 @@ Finding judge_students(const FleetWatch& watch) {
   }
   judge_freezes(watch, finding);
   if (watch.lost_class()) add(finding, kBad, "The class was cut off.");
-  recall(finding, watch.now(), watch.outage_at_start(), "The picture stood");
+  recall_standstill(watch, finding);
   if (finding.level == kGood && viewers > 0) add(finding, kGood, "No freeze in the last minute.");
   return finding;
 }

@@ -10,6 +10,7 @@
 #include "service/admin/answers.h"
 #include "service/admin/guard.h"
 #include "service/campus/campus_report.h"
+#include "service/campus/campus_verdict.h"
 #include "service/fetch/admin_call.h"
 #include "transport/net/clock.h"
 #include "transport/net/file_limit.h"
@@ -50,11 +51,18 @@ HttpResponse pass_on(const tl::expected<std::string, std::string>& body, const s
   return answer(kJson, dump(status));
 }
 
+std::string why_no_encoder_runs(const LectureVerdict& verdict) {
+  const std::string& title = verdict.lecture->title;
+  std::string text = (title.empty() ? "This lecture" : '"' + title + '"') + " has no running encoder.";
+  for (const Finding& trouble : verdict.troubles) text += ' ' + trouble.text;
+  return text;
+}
+
 class CampusAdmin {
  public:
   CampusAdmin(std::string admin_token, std::function<Roster()> roster)
       : admin_token_(std::move(admin_token)), roster_(std::move(roster)) {
-    observe(monotonic_now());
+    observe();
     asker_ = std::jthread([this](const std::stop_token& stop) { run(stop); });
   }
 
@@ -99,8 +107,11 @@ class CampusAdmin {
       return each.stream == stream && each.state == RosterLecture::State::kOpen;
     });
     if (lecture == lectures.end()) return answer(404, "This stream has no open lecture.");
-    if (lecture->encoders.empty()) return answer(404, "This lecture has no running encoder.");
     const auto* speaker = watch_.speaker(lecture->id);
+    const auto has_stopped = [](const RosterEncoder& each) { return !each.fault.empty(); };
+    if (speaker == nullptr &&
+        (lecture->encoders.empty() || std::ranges::any_of(lecture->encoders, has_stopped)))
+      return answer(404, why_no_encoder_runs(judge_lecture(watch_, *lecture)));
     errands_.push_back(
         {speaker != nullptr ? speaker->first : lecture->encoders.front().admin, lecture->title});
     return when_ready(errands_.back().response->get_future().share());
@@ -110,7 +121,7 @@ class CampusAdmin {
     HttpCalls calls(std::min(kMostKeptConnections, raise_file_limit() / 2));
     for (; !stop.stop_requested(); calls.run(kLongestSleep)) {
       if (const Instant now = monotonic_now(); now - watch_.now() >= kRosterPeriod) {
-        observe(now);
+        observe();
         ask_all(now, calls);
       }
       const std::scoped_lock lock(mutex_);
@@ -122,8 +133,10 @@ class CampusAdmin {
     }
   }
 
-  void observe(Instant now) {
+  void observe() {
     Roster roster = roster_();
+    // After the roster, so that any pause that its silences include is seen.
+    const Instant now = monotonic_now();
     for (RosterHost& host : roster.hosts) {
       if (host.role != RosterHost::Role::kControl || !peers_.contains(host.address)) continue;
       const Peer& peer = peers_[host.address];

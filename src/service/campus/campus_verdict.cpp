@@ -63,10 +63,16 @@ Finding judge_students(const CampusVerdict& campus) {
 
 // On a campus some presenter is always in trouble, so only what the servers fail at is red.
 Finding judge_lectures(Lectures lectures) {
-  Finding finding{"lectures", kGood,
-                  fmt::format("{} live, {} waiting for a presenter, and {} more within a day.",
-                              count_in(lectures, State::kLive), count_in(lectures, State::kWaiting),
-                              count_in(lectures, State::kPlanned))};
+  const auto cannot_begin = [](const LectureVerdict& each) {
+    return each.state == State::kWaiting && (each.level("encoder") == kBad || each.level("source") == kBad);
+  };
+  Finding finding{
+      "lectures", kGood,
+      fmt::format("{} live, {} waiting for a presenter, and {} more within a day.",
+                  count_in(lectures, State::kLive),
+                  count_in(lectures, State::kWaiting) - std::ranges::count_if(lectures, cannot_begin),
+                  count_in(lectures, State::kPlanned))};
+  name_lectures(finding, lectures, kWarning, "Cannot begin", cannot_begin);
   name_lectures(finding, lectures, kWarning, "The source is lost in", is_at("source", kBad));
   name_lectures(finding, lectures, kWarning, "The source needs a look in", is_at("source", kWarning));
   name_lectures(finding, lectures, kUnknown, "Not heard", std::mem_fn(&LectureVerdict::is_unheard));
@@ -77,17 +83,21 @@ Finding judge_role(std::string_view area, Hosts hosts, Role role, std::string_vi
   std::size_t all = 0;
   std::size_t serving = 0;
   std::size_t missing = 0;
+  std::size_t awaited = 0;
   Finding finding{area};
   std::vector<std::string> troubled;
   for (const HostVerdict& each : hosts) {
     if (each.host->role != role || each.host->is_retired) continue;
     ++all;
-    serving += each.serves() ? 1 : 0;
+    // A lecture misses a relay a moment before control does.
+    serving += each.serves() && each.state != "down" && each.state != "stopped" ? 1 : 0;
+    awaited += each.is_missing() && each.level == kUnknown ? 1 : 0;
     missing += each.is_missing() && each.level >= kWarning ? 1 : 0;
     finding.level = std::max(finding.level, each.level);
     if (each.state != "good") troubled.push_back(fmt::format("{} is {}", name_of(*each.host), each.state));
   }
   if (all == 0) return {area, kWarning, fmt::format("No {} has reported yet.", noun)};
+  if (awaited == all) return {area, kUnknown, fmt::format("Waiting for {}.", count_of(all, noun))};
   add(finding, missing * 2 > all ? kBad : kGood,
       fmt::format("{}{} in service{}{}.", serving == all ? "" : fmt::format("{} of ", serving),
                   count_of(all, noun), troubled.empty() ? "" : ": ", name_some(troubled)));
@@ -180,8 +190,8 @@ void sort_lectures(std::vector<LectureVerdict>& lectures) {
     const auto time =
         each.state == State::kEnded ? -lecture.until.time_since_epoch() : lecture.from.time_since_epoch();
     return std::tuple(std::max(each.state, State::kWaiting), -int{raw(each.level())}, each.state,
-                      each.state == State::kLive ? 0s : time, -std::int64_t{lecture.class_size},
-                      std::string_view(lecture.stream));
+                      each.state == State::kLive ? 0s : time, each.viewers == 0U,
+                      -std::int64_t{lecture.class_size}, std::string_view(lecture.stream));
   });
 }
 

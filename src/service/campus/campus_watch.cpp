@@ -8,6 +8,7 @@
 namespace holdfast::inline service {
 
 void CampusWatch::observe(Instant now, std::chrono::sys_seconds wall, Roster roster) {
+  if (now - now_ > kNewsLasts / 2) std::tie(deaf_since_, listening_since_) = std::pair(now_, now);
   now_ = now;
   wall_ = wall;
   roster_ = std::move(roster);
@@ -19,6 +20,9 @@ void CampusWatch::observe(Instant now, std::chrono::sys_seconds wall, Roster ros
     for (const RosterEncoder& encoder : listed.encoders)
       lecture.encoders[encoder.admin] = std::move(former[encoder.admin]);
     if (!listed.encoders.empty()) lecture.asked_since = std::min(lecture.asked_since, now);
+    const auto* heard = speaker(listed.id);
+    const bool is_fed = heard != nullptr && heard->second.summary && heard->second.summary->has_source;
+    lecture.unfed_since = listed.called_ingest && !is_fed ? std::min(lecture.unfed_since, now) : kNever;
   }
   auto former_hosts = std::exchange(hosts_, {});
   for (const RosterHost& listed : roster_.hosts) {

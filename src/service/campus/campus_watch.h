@@ -22,10 +22,11 @@ class CampusWatch {
   struct Lecture {
     Instant asked_since = kNever;
     bool has_begun = false;
+    Instant unfed_since = kNever;  // an ingest host has its presenter's call, and no encoder has a source
     std::map<std::string, Encoder> encoders;  // by their admin addresses
   };
 
-  explicit CampusWatch(Instant now) : now_(now), started_at_(now) {}
+  explicit CampusWatch(Instant now) : now_(now), listening_since_(now) {}
 
   void observe(Instant now, std::chrono::sys_seconds wall, Roster roster);
   void hear(Instant now, const RosterLecture& lecture, const std::string& admin,
@@ -34,7 +35,11 @@ class CampusWatch {
   [[nodiscard]] Instant now() const { return now_; }
   [[nodiscard]] std::chrono::sys_seconds wall() const { return wall_; }
   // Every host that runs has had time to report.
-  [[nodiscard]] bool has_listened() const { return now_ - started_at_ >= kSettling; }
+  [[nodiscard]] bool has_listened() const { return now_ - listening_since_ >= kSettling; }
+  // Whether its silence is its own, and not that of this process, which has just started or stood still.
+  [[nodiscard]] bool has_waited_for(const RosterHost& host) const {
+    return has_listened() || (host.silence && now_ - *host.silence + kNewsLasts < deaf_since_);
+  }
   [[nodiscard]] const Roster& roster() const { return roster_; }
   // Null unless the lecture is open.
   [[nodiscard]] const Lecture* lecture(LectureId id) const;
@@ -55,7 +60,8 @@ class CampusWatch {
   };
 
   Instant now_;
-  Instant started_at_;
+  Instant listening_since_;
+  Instant deaf_since_ = kNever;  // until then
   std::chrono::sys_seconds wall_;
   Roster roster_;
   std::map<LectureId, Lecture> lectures_;

@@ -47,7 +47,7 @@ HostVerdict ailing(std::string state, Level level, std::string text) {
 
 HostVerdict judge_absent(const CampusWatch& watch, const RosterHost& host) {
   if (host.is_retired) return {.state = "retired"};
-  if (!host.silence && !watch.has_listened()) return ailing("awaited", kUnknown, "");
+  if (!watch.has_waited_for(host)) return ailing("awaited", kUnknown, "");
   const std::string way_out =
       host.role == Role::kControl
           ? ""

@@ -70,6 +70,17 @@ void judge_waiting(const CampusWatch& watch, LectureVerdict& verdict) {
   }
 }
 
+// The presenter is not absent, so this counts against the servers.
+void judge_unfed_call(std::uint32_t ingest, LectureVerdict& verdict) {
+  std::erase_if(verdict.troubles, [](const Finding& each) { return each.area == "source"; });
+  verdict.troubles.push_back(
+      {"source", kBad,
+       fmt::format("The presenter is on the line at ingest-{}, but no picture reaches an encoder. "
+                   "Check that UDP passes between that host and the pool, and what is sent.",
+                   ingest)});
+  verdict.are_servers_well = false;
+}
+
 void judge_open(const CampusWatch& watch, LectureVerdict& verdict) {
   const RosterLecture& lecture = *verdict.lecture;
   verdict.state = watch.lecture(lecture.id)->has_begun ? State::kLive : State::kWaiting;
@@ -82,6 +93,8 @@ void judge_open(const CampusWatch& watch, LectureVerdict& verdict) {
     return;
   }
   verdict.state == State::kLive ? judge_live(watch, verdict) : judge_waiting(watch, verdict);
+  if (lecture.called_ingest && watch.lecture(lecture.id)->unfed_since < watch.now() - kWarmingUp)
+    judge_unfed_call(*lecture.called_ingest, verdict);
 }
 
 }  // namespace

@@ -61,6 +61,7 @@ struct RosterLecture {
   std::string fault;                    // a sentence, if it cannot be given the hosts that it needs
   std::optional<std::vector<std::uint32_t>> recorders;  // while it is open, if it is to be recorded
   bool is_unrecorded = false;                           // none of those keeps it
+  std::optional<std::uint32_t> called_ingest;           // that has its presenter's call
   std::optional<std::uint32_t> lost_ingest;             // that had its presenter's call when it fell silent
 };
 

@@ -90,11 +90,12 @@ void add_plan(RosterLecture& lecture, const OpenLecture& open, const CampusView&
   lecture.is_unrecorded = open.is_unrecorded;
 }
 
-void add_lost_calls(std::map<LectureId, RosterLecture>& lectures, const CampusView& view) {
+void add_calls(std::map<LectureId, RosterLecture>& lectures, const CampusView& view) {
   for (const auto& [id, host] : view.hosts) {
-    if (id.kind != HostKind::kIngest || !host.is_lost()) continue;
+    if (id.kind != HostKind::kIngest) continue;
     for (const LectureId lecture : host.report.carried) {
-      if (lectures.contains(lecture)) lectures.at(lecture).lost_ingest = id.number;
+      if (const auto found = lectures.find(lecture); found != lectures.end())
+        (host.is_lost() ? found->second.lost_ingest : found->second.called_ingest) = id.number;
     }
   }
 }
@@ -145,7 +146,7 @@ Roster roster_of(sys_seconds now, const ControlSettings& settings, const CampusV
   }
   for (const auto& [id, open] : view.bulletin->lectures) add_plan(add(open.booking), open, view);
   add_encoders(lectures, view);
-  add_lost_calls(lectures, view);
+  add_calls(lectures, view);
   for (auto& [id, lecture] : lectures) roster.lectures.push_back(std::move(lecture));
   return roster;
 }

@@ -1,2 +1,2 @@
 find_package(nlohmann_json REQUIRED)
-holdfast_test(holdfast_admin nlohmann_json::nlohmann_json)
+holdfast_test(holdfast_admin holdfast_known_kit nlohmann_json::nlohmann_json)

@@ -1,4 +1,5 @@
 // Two encoders: what each says of the other, and of the standby.
+#include "kits/known_kit/known_issue.h"
 #include "staged_fleet.h"
 
 namespace holdfast {
@@ -365,6 +366,22 @@ TEST_F(TrialTest, APolicerIsFoundFromFarAway) {
       ASSERT_FALSE(watch->encoders().can_take_over()) << round_trip / 1ms << " ms, " << second;
     }
   }
+}
+
+TEST_F(TrialTest, ALinkThatTurnsThinAfterItsTrialIsFound) {
+  lecture(30s);
+  ASSERT_TRUE(watch->encoders().can_take_over());
+  peers_packet_time = 5ms;
+  lecture(6min);
+  EXPECT_FALSE(watch->encoders().can_take_over());
+}
+
+TEST_F(TrialTest, AShaperWithABurstOfSecondsDoesNotPassForAWideLink) {
+  peers_packet_time = 5ms;
+  peers_bucket = 5000;
+  lecture(60s);
+  const KnownIssue issue("standby-behind-a-large-bucket", "can_take_over");
+  EXPECT_FALSE(watch->encoders().can_take_over());
 }
 
 TEST_F(TrialTest, AFarStandbyOnAWideLinkIsReady) {

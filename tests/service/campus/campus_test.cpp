@@ -311,6 +311,60 @@ TEST_F(CampusTest, EncodersThatHangOrTalkNonsenseHideNoOtherLecture) {
   EXPECT_THAT(told, is_right);
 }
 
+TEST_F(CampusTest, HostsAreAwaitedAfterControlsOwnPause) {
+  host(Role::kAgent, 2).silence = 30s;
+  run(1s);
+  pass(12s);
+  for (RosterHost& each : roster.hosts) each.silence = each.silence.value_or(0s) + 12s;
+  host(Role::kControl, 0).silence = 0s;
+  campus.observe(now, wall, roster);
+  EXPECT_THAT(campus_card("relays"), AllOf(StartsWith("unknown"), Not(HasSubstr("0 of 4"))));
+  EXPECT_THAT(campus_card("encoders"), Not(StartsWith("bad")));
+  EXPECT_EQ(row("hosts", "name", "relay-1")["state"], "awaited");
+  EXPECT_EQ(row("hosts", "name", "agent-2")["state"], "down");
+  run(6s);
+  EXPECT_THAT(campus_card("relays"), StartsWith("bad: 0 of 4"));
+}
+
+TEST_F(CampusTest, ARelayThatALectureCallsDownIsNotCountedInService) {
+  relays[2].runs = false;
+  run(4s);
+  EXPECT_THAT(campus_card("relays"), HasSubstr("3 of 4 relays in service: relay-2 is down"));
+}
+
+TEST_F(CampusTest, AWatchedLectureStandsBeforeALargerEmptyOne) {
+  roster.lectures[1].class_size = 900;
+  healthy.viewers = 0;
+  run(1s);
+  EXPECT_EQ(all()["lectures"][0]["stream"], "physics");
+}
+
+TEST_F(CampusTest, ALectureWhoseEncoderStopsWaitsForNoPresenterAndItsPageSaysWhy) {
+  RosterLecture& art = book("art", State::kOpen);
+  art.title = "Fresco";
+  art.encoders = {{0, "127.0.0.1:0", "the input refuses the connection"}};
+  run(1s);
+  EXPECT_THAT(campus_card("lectures"), AllOf(HasSubstr("0 waiting"), HasSubstr("Cannot begin: art.")));
+  std::erase_if(roster.lectures, [](const RosterLecture& each) { return each.stream != "art"; });
+  const HttpResponse page = campus_admin("token", [this] { return roster; }, {})(
+      {.method = "GET", .target = "/status?stream=art", .headers = {{"authorization", "Bearer token"}}});
+  EXPECT_EQ(page.status, 404);
+  EXPECT_THAT(page.body, AllOf(HasSubstr("Fresco"), HasSubstr("the input refuses the connection")));
+}
+
+TEST_F(CampusTest, ACallThatReachesNoEncoderIsTheServersFault) {
+  roster.lectures[0].called_ingest = 2;
+  status.source = SourceState::kDisconnected;
+  run(10s);
+  EXPECT_EQ(all()["well"], true);
+  run(10s);
+  EXPECT_EQ(all()["well"], false);
+  EXPECT_THAT(campus_status_json(campus), HasSubstr("on the line at ingest-2"));
+  status.source = SourceState::kLive;
+  run(3s);
+  EXPECT_EQ(all()["well"], true);
+}
+
 TEST_F(CampusTest, FreezesAreAddedUpAcrossAnEncodersRestart) {
   relays[0].status.own.freezes = 5;
   run(3s);
