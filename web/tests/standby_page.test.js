@@ -42,6 +42,12 @@ scopedTest("the standby's page says what it is, and status follows the leader", 
   assert.ok(number.top === state.top && state.right <= 390, "a phone shows the state beside the number");
   await first.screenshot("fleet-phone");
 
+  await first.page.evaluate(() => (window.fetch = async () => new Response("", { status: 401 })));
+  await first.expect("freshness", "sign in again");
+  assert.equal(await first.text("role"), "Encoder 1", "one that refuses the token has answered");
+  await first.page.reload();
+  await first.expect("role", "Encoder 1: Leader");
+
   await encoders[0].kill();
   await page.expect("role", "Encoder 2: Leader");
   await first.expect("role", "Encoder 1: No answer");

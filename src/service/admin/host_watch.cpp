@@ -146,9 +146,9 @@ void HostWatch::note_desertion(WatchedRelay& relay) const {
   const std::uint32_t most = viewers_in(std::ranges::max(relay.timeline.last(kSamples), {}, viewers_in));
   std::uint32_t moved = 0;
   for (const auto& [id, other] : relays_) {
-    if (other.is_present())
-      moved += other.heartbeat.census.viewers -
-               viewers_in(std::ranges::min(other.timeline.last(kSamples), {}, viewers_in));
+    if (!other.is_present()) continue;
+    moved += other.heartbeat.census.viewers -
+             viewers_in(std::ranges::min(other.timeline.last(kSamples), {}, viewers_in));
   }
   if (most >= kTellingViewers && 4 * silent >= 3ULL * most && 2 * moved >= most)
     relay.desertion = {most, watcher_.now()};
