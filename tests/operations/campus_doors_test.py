@@ -4,7 +4,7 @@ import unittest
 
 from control_rig import in_seconds
 from course_rig import CourseTest
-from doors_rig import PICTURE, AtTheDoors, Doors, platform_token
+from doors_rig import PICTURE, AtTheDoors, Doors, let_seconds_pass, platform_token
 from rig import free_port, until
 
 
@@ -12,8 +12,8 @@ class OnACampus(AtTheDoors, CourseTest):
     def ticket(self, *arguments, **options):
         return self.holdfast("ticket", "--bare", "--stream", "physics", *arguments, **options).split()[0]
 
-    def begin(self, line):
-        lecture, link = self.book("physics", 0, 3600, "--record", "--input", f"lavfi:{PICTURE}", "--class-size", 30)
+    def begin(self, line, start=0):
+        lecture, link = self.book("physics", start, 3600, "--record", "--input", f"lavfi:{PICTURE}", "--class-size", 30)
         self.until_recorded(lecture)
         token = self.api(f"/lectures/{lecture}/keys", "")["caption_token"]
         until("a caption", lambda: self.post(token, line) == 202)
@@ -32,13 +32,14 @@ class OnACampus(AtTheDoors, CourseTest):
                       "course": self.ticket("--valid", "120d"), "personal": self.ticket("--for", "ada"),
                       "expired": self.ticket("--from", in_seconds(-7200), "--valid", "1h", code=1),
                       "platform": platform_token("physics", sub="grace")}
+        let_seconds_pass(1)
         early = self.doors.join(self.kinds["platform"]).get("ticket")
         never = {"none": ("missing", []), "elsewhere": ("not_yet_valid", []), "revoked": ("revoked", []),
                  "tomorrow": ("not_yet_valid", []), "expired": ("expired", [])}
         of_all = ["course", "personal", "platform"]
         self.check("before", never | dict.fromkeys(of_all, ("not_yet_valid", [])))
 
-        one, self.kinds["one"], token = self.begin(b"First class")
+        one, self.kinds["one"], token = self.begin(b"First class", start=-600)
         self.add_passes("one", *of_all)
         with self.subTest("a pass to wait with"):
             self.assertEqual((self.doors.live(early), self.doors.recordings(early)), (one, {}))
@@ -52,9 +53,10 @@ class OnACampus(AtTheDoors, CourseTest):
         ended = never | dict.fromkeys(of_one, ("ended", [one]))
         self.check("between", ended | dict.fromkeys(of_all, ("not_yet_valid", [one])))
 
+        second_early = self.doors.join(self.kinds["platform"])["ticket"]
         two, self.kinds["two"], _ = self.begin(b"Second class")
         self.assertEqual(self.post(token, b"In private"), 401)
-        self.assertEqual(self.doors.live(early), "ended")
+        self.assertEqual([self.doors.live(early), self.doors.live(second_early)], ["ended", two])
         self.check("during the next", ended | dict.fromkeys(of_all, (two, [one, two])) | {"two": (two, [two])},
                    b"Second class", [b"First class", b"In private"])
 

@@ -19,10 +19,13 @@ CAPTIONS, SUMMARY, ASK_FOR_TRANSCRIPT, TRANSCRIPT = 9, 70, 71, 72
 PICTURE = "testsrc=size=320x180:rate=10"
 
 
-def platform_token(stream, seconds=600, **claims):
-    claims |= {"aud": "campus", "stream": stream, "exp": int(time.time()) + seconds}
+def signed(claims, key):
     text = ".".join(encoded(json.dumps(part).encode()) for part in ({"alg": "HS256"}, claims))
-    return f"{text}.{encoded(hmac.digest(PLATFORM_SECRET.encode(), text.encode(), 'sha256'))}"
+    return f"{text}.{encoded(hmac.digest(key.encode(), text.encode(), 'sha256'))}"
+
+
+def platform_token(stream, seconds=600, **claims):
+    return signed(claims | {"aud": "campus", "stream": stream, "exp": int(time.time()) + seconds}, PLATFORM_SECRET)
 
 
 class Doors:

@@ -1,10 +1,16 @@
 """Every kind of ticket and pass at every door of a hall, before, during and after a lecture."""
 
+import base64
+import contextlib
+import json
+import shutil
+import socket
 import unittest
 from concurrent.futures import ThreadPoolExecutor
 
 from control_rig import PLATFORM_SECRET, in_seconds
-from doors_rig import PICTURE, AtTheDoors, Doors, let_seconds_pass, platform_token
+from doors_rig import PICTURE, AtTheDoors, Doors, let_seconds_pass, platform_token, signed
+from protocol_test import HELLO, VERSION, Client
 from rig import HOLDFAST, SecuredFleetTest, free_port, until
 
 
@@ -27,9 +33,70 @@ class InAHall(AtTheDoors, SecuredFleetTest):
                           "zerolatency", "-g", 10, "-threads", 1, "-pix_fmt", "yuv420p", "-f", "mpegts",
                           f"{self.call}?connect_timeout=60000")
 
-    def test_each_class_gets_its_own_lecture_alone(self):
+    def open_doors(self):
         self.start(HOLDFAST, "recorder", "--id", 1, env=self.environment())
         self.doors = Doors("lecture", self.relays[0].ports["viewer_port"], self.recorder_port)
+
+    def wait_with(self, ticket):
+        client = Client(self.enterContext(socket.create_connection(("127.0.0.1", self.doors.relay))), ticket)
+        self.enterContext(client.incoming)
+        return client
+
+    def test_a_class_that_waits_beyond_its_hours_does_not_get_the_next_one(self):
+        self.open_doors()
+        self.kinds = {"course": self.ticket()}
+
+        def wait_with_last_seconds():
+            """Relays allow clocks 30 s."""
+            link = self.ticket("--from", in_seconds(-3626), "--valid", "1h", code=1)
+            with contextlib.suppress(KeyError, AssertionError):
+                return (given := self.doors.join(link)["ticket"]), self.wait_with(given)
+        self.kinds["pass"], waiter = until("a pass", wait_with_last_seconds)
+        invited = self.wait_with(self.kinds["course"])
+
+        def is_closed():
+            invited.send(HELLO, "Hello", {"version": VERSION, "stream": "lecture", "viewer": 1})
+            try:
+                waiter.send(HELLO, "Hello", {"version": VERSION, "stream": "lecture", "viewer": 2})
+            except ConnectionError:
+                return True
+        until("the waiter to be sent away", is_closed)
+        until("an archive", lambda: any(each.stat().st_size > 1000 for each in self.folder.rglob("*.hfa")))
+        self.kinds["link"] = self.ticket("--from", in_seconds(-3600), "--valid", "1h", code=1)
+        let_seconds_pass(1)
+        self.present()
+        one = self.doors.live(self.kinds["course"])
+        self.until_recorded(one)
+        self.assertEqual(self.doors.live(self.kinds["pass"]), "expired")
+        self.assertEqual([self.doors.recordings(self.kinds[kind]) for kind in ("pass", "link")], [{}, {}])
+
+    def test_a_link_for_one_lecture_outlasts_a_restart_and_not_a_new_count(self):
+        def restart(loses_disks):
+            for server in (self.encoder, *self.relays):
+                server.kill()
+                server.wait()
+            if loses_disks:
+                shutil.rmtree(f"{self.config}.state")
+            let_seconds_pass(1)
+            self.encoder = self.serve("encoder")
+            self.variables["HOLDFAST_FLEET_ENCODER"] = f"127.0.0.1:{self.encoder.ports['fleet_port']}"
+            self.relays = [self.serve("relay", "--id", 11)]
+            return Doors("lecture", self.relays[0].ports["viewer_port"], 0)
+        # It is made as old as clocks may differ.
+        claims = json.loads(base64.urlsafe_b64decode(self.ticket("--lecture", "next").split(".")[1] + "=="))
+        old = signed(claims | {"made": claims.get("made", 0) - 30}, self.setting("access", "signing_keys")[0])
+        until("the count on each disk", lambda: len(list(self.folder.rglob("*.plan"))) == 3)
+        self.assertEqual(restart(loses_disks=False).live(old), claims["lecture"])
+        self.assertEqual(restart(loses_disks=True).live(old), "ended")
+        self.open_doors()
+        one = claims["lecture"]
+        self.kinds = {"course": self.ticket(), "old": old, "new": self.ticket("--lecture", one)}
+        self.present()
+        self.until_recorded(one)
+        self.check("after the loss", {"course": (one, [one]), "old": ("ended", []), "new": (one, [one])})
+
+    def test_each_class_gets_its_own_lecture_alone(self):
+        self.open_doors()
         token = self.setting("access", "caption_token")
         one = self.doors.join(self.ticket())["lecture"]
         two = f"{int(one, 16) + 1:016x}"

@@ -119,11 +119,18 @@ class TwoControlHostsTest(WithPostgresql, CourseTest):
         self.serve_course()
         self.api("/courses", {"course": "7", "stream": "algebra"})
         # The first use outlasts the relay's patience, so that it turns to the other host.
-        self.run_to_end("psql", "-h", self.data, "-U", "holdfast", "postgres", "-c", """
+        psql = ("psql", "-h", self.data, "-U", "holdfast", "postgres", "-c")
+        self.run_to_end(*psql, """
             CREATE SEQUENCE uses; CREATE FUNCTION stall() RETURNS trigger LANGUAGE plpgsql AS
             'BEGIN IF nextval(''uses'') = 1 THEN PERFORM pg_sleep(3.2); END IF; RETURN NULL; END';
             CREATE TRIGGER stalls AFTER INSERT ON nonces EXECUTE FUNCTION stall()""")
-        self.assertIn(self.launch().status, (303, 503))
+
+        def launch():
+            """On a busy machine the other host may be too slow as well."""
+            self.run_to_end(*psql, "ALTER SEQUENCE uses RESTART")
+            began, launched = time.monotonic(), self.launch()
+            return launched.status != 503 and time.monotonic() > began + 3 and launched
+        self.assertEqual(self.door(self.ticket_of(until("a launch that outlasts the first host", launch))), "open")
 
     def test_a_launch_may_begin_at_one_and_end_at_the_other_but_only_once(self):
         self.add_platform()
@@ -153,7 +160,9 @@ class TwoControlHostsTest(WithPostgresql, CourseTest):
         self.holdfast("course", "link", "7", "--stream", "algebra")
         ada = self.ticket_of(self.launch({"name": '=HYPERLINK("x"), Åsa'}))
         grace = self.tickets("007")[0]
-        self.assertTrue(all(watching([self.person(2, self.link, 9)], 1)))
+        page = self.launch({"sub": "mary", LTI + "roles": [ROLES + "membership#Instructor"]}).text
+        instructor = page.partition("#ticket=")[2].partition('"')[0]
+        self.assertTrue(all(watching([self.person(2, self.link, 9), self.person(2, instructor, 8)], 1)))
         before = time.time()
         self.assertTrue(all(watching(devices := [self.person(1, ada, 1), self.person(2, ada, 2)], 1)))
         seated = time.time()

@@ -32,7 +32,7 @@ bool Bulletin::has_ended(LectureId id) const {
 
 void Bulletin::end(sys_seconds now, LectureId id) {
   lectures.erase(id);
-  ended.try_emplace(id, std::max<sys_seconds>(start_by_id(id) + kEndListedFor, now + 1h));
+  ended.try_emplace(id, std::max(start_by_id(id), now) + kEndListedFor);
 }
 
 void Bulletin::set_recalled(bool is_recalled) {

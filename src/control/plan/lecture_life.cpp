@@ -20,7 +20,7 @@ LecturePlan successor_of(const LecturePlan& plan, bool is_cut_off, std::chrono::
   next.revision = 0;
   next.phase = LecturePhase::kAwaited;
   next.needs_new_source = is_cut_off;
-  next.held_until = 0;
+  next.held_until = next.began = 0;
   next.last_end = static_cast<std::uint64_t>(std::max(end, {}).time_since_epoch().count());
   return next;
 }
@@ -84,6 +84,8 @@ std::optional<LecturePlan> LectureLife::judge(Instant now, const PlanExchange& p
   // A restart lets the old source begin it, so the other encoder may show that too.
   if (is_live && plan.phase == LecturePhase::kAwaited && started_at_ >= plans.revised_at())
     plan.needs_new_source = false;
+  if (is_live && plan.phase == LecturePhase::kAwaited)
+    plan.began = static_cast<std::uint64_t>(wall_().time_since_epoch().count());
   if (is_live) plan.phase = LecturePhase::kBegun;
   if (encoder.source == SourceState::kEnded && plan.phase == LecturePhase::kBegun)
     plan.phase = LecturePhase::kPlayedOut;

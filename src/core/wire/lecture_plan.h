@@ -36,6 +36,8 @@ struct LecturePlan {
   bool needs_new_source = false;  // the last lecture was cut off, so a source that goes on does not begin it
   std::uint64_t held_until = 0;   // in seconds since 1970. Before then it does not end by itself.
   std::uint64_t last_end = 0;     // the same: when the stream last had a lecture on, before this one
+  std::uint64_t began = 0;        // the same: its first picture, if that is known
+  std::uint64_t counted_since = 0;  // the same: when the fleet began to count from lecture 1
   // The rest is not in the message. It comes from control's bulletin, or from a server's own config file.
   std::uint32_t max_kbps = 0;
   std::uint32_t booked_seats = 0;
@@ -52,9 +54,13 @@ struct LecturePlan {
 
   [[nodiscard]] wire::VoterRound round() const { return {voter_round, voters, former_voters, is_recalled}; }
 
-  // Of two plans of one stream. That of a later lecture ends the earlier one.
+  // Of two plans of one stream. That of a later lecture ends the earlier one. A server with an empty disk
+  // gives way to an older count.
   [[nodiscard]] bool is_newer_than(const LecturePlan& other) const {
-    return std::tie(id, revision) > std::tie(other.id, other.revision);
+    const auto rank = [](const LecturePlan& plan) {
+      return std::tuple(plan.id, plan.revision, plan.counted_since != 0, ~plan.counted_since);
+    };
+    return rank(*this) > rank(other);
   }
 
   static void fields(auto& io, auto& self) {
@@ -65,6 +71,8 @@ struct LecturePlan {
     io.tagged(8, self.needs_new_source);
     io.tagged(9, self.held_until);
     io.tagged(10, self.last_end);
+    io.tagged(11, self.began);
+    io.tagged(12, self.counted_since);
   }
 };
 

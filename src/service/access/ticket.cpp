@@ -14,8 +14,6 @@ namespace {
 using nlohmann::json;
 using std::chrono::sys_seconds;
 
-constexpr std::chrono::seconds kClockLeeway{30};
-
 struct FaultText {
   const char* name;
   const char* sentence;
@@ -53,6 +51,24 @@ sys_seconds to_time(const json& seconds) {
   return sys_seconds{std::chrono::seconds{std::llround(std::clamp(seconds.get<double>(), 0.0, kYear9999))}};
 }
 
+// None unless it is an id, since a platform may have a claim of its own by that name.
+LectureId lecture_in(const json& claims, const char* name) {
+  const json named = claims.value(name, json());
+  return LectureId{parse_hex_id(named.is_string() ? named.get<std::string>() : "").value_or(0)};
+}
+
+// Those that mean nothing in a platform's token.
+void read_own_claims(const json& claims, bool is_of_control, Ticket& ticket) {
+  ticket.is_of_instructor = claims.contains("teaches");
+  ticket.made_at = to_time(claims.value("made", json(0)));
+  ticket.link_ends = to_time(claims.value("ends", json(0)));
+  if (ticket.is_pass || ticket.lecture == LectureId{})
+    ticket.given_at = to_time(claims.value("iat", json(0)));
+  if (ticket.is_pass || ticket.lecture != LectureId{} || is_of_control) return;
+  ticket.link_ends = ticket.expires;
+  if (ticket.starts == sys_seconds{}) ticket.made_at = ticket.given_at;
+}
+
 bool is_for_this_fleet(const json& claims, const AccessSettings& settings) {
   const json audience = claims.value("aud", json::array());
   return !audience.is_object() && std::ranges::count(audience, json(settings.platform_audience)) > 0 &&
@@ -67,6 +83,10 @@ json claims_of(const Ticket& ticket) {
   if (ticket.is_early_pass()) claims["early"] = true;
   if (ticket.lecture != LectureId{}) claims["lecture"] = format_lecture_id(ticket.lecture);
   if (ticket.given_at != sys_seconds{}) claims["iat"] = ticket.given_at.time_since_epoch().count();
+  if (ticket.made_at != sys_seconds{}) claims["made"] = ticket.made_at.time_since_epoch().count();
+  if (ticket.link_ends != sys_seconds{}) claims["ends"] = ticket.link_ends.time_since_epoch().count();
+  if (ticket.follows != LectureId{}) claims["follows"] = format_lecture_id(ticket.follows);
+  if (ticket.is_of_instructor) claims["teaches"] = true;
   if (ticket.serial != 0) claims["jti"] = std::to_string(ticket.serial);
   if (ticket.is_pass) claims["link"] = format_lecture_id(LectureId{raw(ticket.link)});
   return claims;
@@ -120,7 +140,12 @@ TicketFault fault_at_lecture(const Ticket& ticket, const CurrentLecture& lecture
     if (!are_of_one_stream(ticket.lecture, lecture.id)) return TicketFault::kWrongStream;
     return ticket.lecture < lecture.id ? TicketFault::kEnded : TicketFault::kNotYetValid;
   }
-  if (from > ticket.expires) return TicketFault::kExpired;
+  // A count that begins in the future is that of a wrong clock.
+  if (!ticket.is_pass && ticket.lecture != LectureId{} && ticket.made_at != sys_seconds{} &&
+      ticket.made_at + kClockLeeway < lecture.counted_since && lecture.counted_since <= until)
+    return TicketFault::kEnded;
+  if (from > ticket.expires || std::min(from, lecture.began) > ticket.latest_start(lecture))
+    return TicketFault::kExpired;
   return until < ticket.starts ? TicketFault::kNotYetValid : TicketFault::kNone;
 }
 
@@ -139,11 +164,10 @@ std::optional<std::string> claimed_stream(std::string_view text) {
   return claim != jwt->claims().end() && claim->is_string() ? claim->get<std::string>() : "";
 }
 
-std::optional<sys_seconds> claimed_early_at(std::string_view text) {
+std::optional<LectureId> claimed_to_follow(std::string_view text) {
   const std::optional<Jwt> jwt = text.size() > kMaxTicketBytes ? std::nullopt : Jwt::parse(text);
   if (!jwt || !jwt->claims().contains("early") || jwt->claims().contains("aud")) return std::nullopt;
-  const json given_at = jwt->claims().value("iat", json());
-  return given_at.is_number() ? to_time(given_at) : sys_seconds{};
+  return lecture_in(jwt->claims(), "follows");
 }
 
 RevocationId student_id(const std::string& holder, std::string_view stream) {
@@ -235,12 +259,8 @@ tl::expected<VerifiedTicket, TicketFault> Keyring::verify(std::string_view text,
   if (ticket.stream != stream) return tl::unexpected(TicketFault::kWrongStream);
   // A pass of a release that knew no lectures is for the one that the fleet had then.
   if (ticket.is_pass && !claims.contains("early")) ticket.lecture = first_lecture_of(stream);
-  // A platform may have a claim of its own by that name.
-  const json named = claims.value("lecture", json());
-  if (const auto id = parse_hex_id(named.is_string() ? named.get<std::string>() : ""))
-    ticket.lecture = LectureId{*id};
-  if (ticket.is_pass || (own_key != nullptr && ticket.lecture == LectureId{}))
-    ticket.given_at = to_time(claims.value("iat", json(0)));
+  if (const LectureId named = lecture_in(claims, "lecture"); named != LectureId{}) ticket.lecture = named;
+  if (own_key != nullptr) read_own_claims(claims, is_of_control, ticket);
   // Nobody is let in who could not be shut out.
   const std::string student = student_named_by(ticket.holder);
   if (student.empty() != ticket.holder.empty() || student.size() > kMaxHolderBytes)

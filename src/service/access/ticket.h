@@ -17,6 +17,7 @@
 namespace holdfast::inline service {
 
 inline constexpr std::size_t kMaxTicketBytes = 4096;
+inline constexpr std::chrono::seconds kClockLeeway{30};
 
 enum class TicketFault : std::uint8_t {
   kNone,
@@ -43,6 +44,8 @@ int http_status(TicketFault fault);
 struct CurrentLecture {
   LectureId id{};  // none if it has none, and a ticket may then name any
   std::chrono::sys_seconds last_end = std::chrono::sys_seconds::max();
+  std::chrono::sys_seconds began;  // zero if it is not known, and the greatest time if it surely has not
+  std::chrono::sys_seconds counted_since;  // as in LecturePlan
 
   // Whoever came after the last lecture was on has been waiting for this one, whatever id it was told.
   [[nodiscard]] bool is_awaited_by(LectureId told, std::chrono::sys_seconds came_at) const;
@@ -59,6 +62,11 @@ struct Ticket {
   std::chrono::sys_seconds given_at;  // of a pass, or a hall's link, that may be for more than one lecture
   std::uint32_t serial = 0;  // tells it from a link that says the same, so that each is revoked alone
   RevocationId link{};       // once it has been read: its own, or that of the link behind a pass
+  // Of a hall's link, and of its passes:
+  std::chrono::sys_seconds made_at;    // zero if it has a start of its own and names no lecture
+  std::chrono::sys_seconds link_ends;  // zero if it names a lecture
+  LectureId follows{};                 // of an early pass: the last of its stream that had ended
+  bool is_of_instructor = false;
 
   // It was given with no lecture in view, and is exchanged for a lecture's pass that lasts no longer.
   [[nodiscard]] bool is_early_pass() const { return is_pass && lecture == LectureId{}; }
@@ -66,6 +74,12 @@ struct Ticket {
   [[nodiscard]] std::chrono::sys_seconds since() const {
     if (!is_pass && lecture != LectureId{}) return {};
     return starts != std::chrono::sys_seconds{} ? starts : given_at;
+  }
+  // It does not open that lecture if that begins later. A link that has had none yet may wait for its first.
+  [[nodiscard]] std::chrono::sys_seconds latest_start(const CurrentLecture& lecture) const {
+    return link_ends == std::chrono::sys_seconds{} || made_at > lecture.last_end
+               ? std::chrono::sys_seconds::max()
+               : link_ends;
   }
 };
 
@@ -91,8 +105,8 @@ std::string sign_ticket(const Ticket& ticket, const ControlKey& key);
 // ticket.
 std::optional<std::string> claimed_stream(std::string_view text);
 
-// When it claims to have been given, if it claims to be an early pass.
-std::optional<std::chrono::sys_seconds> claimed_early_at(std::string_view text);
+// Its `follows`, if it claims to be an early pass.
+std::optional<LectureId> claimed_to_follow(std::string_view text);
 
 struct VerifiedTicket {
   Ticket ticket;

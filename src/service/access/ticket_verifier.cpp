@@ -7,6 +7,7 @@
 #include <mutex>
 #include <random>
 
+#include "control/bulletin/bulletin.h"
 #include "service/access/secrets.h"
 
 namespace holdfast::inline service {
@@ -25,6 +26,8 @@ std::optional<std::string> pass_for(const VerifiedTicket& verified, LectureId le
     if (pass.is_pass || (pass.expires >= visit_end && !verified.is_of_control)) return std::nullopt;
     pass.expires = std::max(pass.expires, visit_end);
   }
+  // After that, no relay could tell that the lecture which it waited for has ended.
+  if (lecture == LectureId{}) pass.expires = std::min<sys_seconds>(pass.expires, second + kEndListedFor - 1h);
   pass.is_pass = true;
   pass.starts = {};
   // A link for one lecture must not gain the next by way of its pass.
@@ -102,7 +105,8 @@ class TicketVerifier::State : public std::enable_shared_from_this<State> {
     const auto verified = common_->verify(*keys, text, stream_, lecture, now);
     if (!verified) return {verified.error()};
     const std::string holder = student_named_by(verified->ticket.holder);
-    Bearer bearer{ids_of(verified->ticket), verified->ticket.since(), holder};
+    Bearer bearer{ids_of(verified->ticket), verified->ticket.since(), verified->ticket.latest_start(lecture),
+                  holder, verified->ticket.is_of_instructor};
     if (holder.empty()) return {.bearer = std::move(bearer)};
     const std::lock_guard lock(mutex_);
     if (is_at_cap(holder, tab)) return {refuse(TicketFault::kTooManyConnections)};
@@ -175,15 +179,16 @@ ConnectDecision TicketVerifier::connect(WallTime now, CurrentLecture lecture, st
   return state_->connect(now, lecture, ticket, tab);
 }
 
-EarlyDecision TicketVerifier::come_early(WallTime now, std::string_view ticket) const {
+EarlyDecision TicketVerifier::come_early(WallTime now, std::string_view ticket, LectureId last) const {
   const std::string stream = claimed_stream(ticket).value_or("");
   const auto keys = common_->current_keys();
-  const auto verified = common_->verify(*keys, ticket, stream, {}, now);
+  auto verified = common_->verify(*keys, ticket, stream, {}, now);
   if (!verified) return {verified.error()};
   if (stream.empty()) return {common_->refuse(TicketFault::kWrongStream)};
   const LectureId only = verified->ticket.lecture;
   // A link's times say which lectures it is for, and those of a platform's token do not.
   if (!verified->is_of_platform) return {.only = only};
+  if (only == LectureId{}) verified->ticket.follows = last;
   return {.only = only, .pass = pass_for(*verified, only, now, keys->settings()).value_or("")};
 }
 

@@ -31,10 +31,12 @@ struct EarlyDecision {
 
 // Who has opened a connection.
 struct Bearer {
-  std::vector<RevocationId> ids;   // as ids_of()
-  std::chrono::sys_seconds since;  // as the ticket's
+  std::vector<RevocationId> ids;                                            // as ids_of()
+  std::chrono::sys_seconds since;                                           // as the ticket's
+  std::chrono::sys_seconds latest_start = std::chrono::sys_seconds::max();  // the same
   // Of a personal ticket:
   std::string holder;
+  bool is_instructor = false;
   HoldersDevice device;
 };
 
@@ -65,8 +67,8 @@ class TicketVerifier {
   [[nodiscard]] ConnectDecision connect(WallTime now, CurrentLecture lecture, std::string_view ticket,
                                         TabKey tab = {});
 
-  // For a ticket of any stream that has no lecture open.
-  [[nodiscard]] EarlyDecision come_early(WallTime now, std::string_view ticket) const;
+  // For a ticket of any stream that has no lecture open. `last` is the one that ended last.
+  [[nodiscard]] EarlyDecision come_early(WallTime now, std::string_view ticket, LectureId last = {}) const;
 
   // Refuses these holders, and no others, as having too many devices.
   void bar(HolderRoll::Barred holders);

@@ -66,9 +66,8 @@ std::vector<std::string> make_links(const Settings& settings, const LinkOrder& o
   Ticket ticket{.stream = settings.relay.server.stream, .lecture = order.lecture};
   if (!order.from.empty()) ticket.starts = parse_time("--from", order.from);
   ticket.expires = expiry_of(order, now);
-  // It then opens no recording of an earlier class.
-  if (!settings.recorder.listed.empty() && order.lecture == LectureId{})
-    ticket.given_at = floor<seconds>(now);
+  // It then opens nothing of an earlier class, and no lecture that gets its number again.
+  (order.lecture == LectureId{} ? ticket.given_at : ticket.made_at) = floor<seconds>(now);
   // A fragment is never sent, so the ticket stays out of proxies' logs and Referer headers.
   const std::string page =
       order.bare ? "" : settings.url + (settings.url.ends_with('/') ? "" : "/") + "#ticket=";

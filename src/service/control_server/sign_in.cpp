@@ -139,7 +139,8 @@ class SignInDesk {
     Ticket ticket{.stream = tables.note_course(launch.course, launch.course_title),
                   .holder = launch.student,
                   .expires = now + kShortestTicket,
-                  .serial = std::random_device()()};
+                  .serial = std::random_device()(),
+                  .is_of_instructor = launch.is_instructor};
     if (ticket.stream.empty()) {
       return refuse(404,
                     "This course has no lectures yet. Holdfast's operator must link it to its stream, by the "

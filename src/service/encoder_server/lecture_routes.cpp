@@ -51,6 +51,7 @@ struct LectureRoutes {
       return plain(409, "that lecture has ended");
     } else if (source().is_live) {
       // The operator's word that this source is of this lecture.
+      if (plan.phase == LecturePhase::kAwaited) plan.began = static_cast<std::uint64_t>(std::time(nullptr));
       plan.phase = LecturePhase::kBegun;
       plan.needs_new_source = false;
       ++plan.revision;

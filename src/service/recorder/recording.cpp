@@ -177,6 +177,8 @@ void Recording::learn(const RecordingNote& other) {
   if (note_.is_deleted) return;
   note_.recorders.insert(other.recorders.begin(), other.recorders.end());
   note_.live_until = std::max(note_.live_until, other.live_until);
+  note_.began = std::max(note_.began, other.began);
+  note_.counted_since = std::max(note_.counted_since, other.counted_since);
   if (note_.stream.empty()) note_.stream = other.stream;
   if (note_.title.empty() || (!note_.has_ended && !other.title.empty())) note_.title = other.title;
   const Duration age = note().age;

@@ -130,15 +130,18 @@ bool ReplayDesk::opens(const VerifiedTicket& verified, const RecordingNote& note
   if (!keys_.settings().asks_for_tickets()) return true;
   Ticket ticket = verified.ticket;
   if (ticket.is_early_pass()) return false;
-  CurrentLecture lecture{note.lecture};
+  CurrentLecture lecture{.id = note.lecture, .began = note.began, .counted_since = note.counted_since};
+  if (lecture.counted_since > note.until) lecture.counted_since = {};
   // With no campus the stream is a hall, and its other lectures are those of other classes.
   const bool goes_by_times = !server_.is_of_campus() && !verified.is_of_platform &&
                              (ticket.is_pass || ticket.lecture == LectureId{});
   if (!goes_by_times) return fault_at_lecture(ticket, lecture, {}, sys_seconds::max()) == TicketFault::kNone;
   const std::shared_ptr<Recording> before = library_.find(LectureId{raw(note.lecture) - 1});
   if (before && before->note().until != sys_seconds{}) lecture.last_end = last_picture_of(before->note());
+  if (number_of(note.lecture) == 1) lecture.last_end = {};
   ticket.starts = ticket.since();
-  return fault_at_lecture(ticket, lecture, note.from, last_picture_of(note)) == TicketFault::kNone;
+  return fault_at_lecture(ticket, lecture, std::max(note.from, note.began), last_picture_of(note)) ==
+         TicketFault::kNone;
 }
 
 // A link goes on playing what it let its holder watch. But on a campus one for a whole stream opens all of

@@ -43,6 +43,8 @@ std::string write_notes(const std::vector<RecordingNote>& notes) {
                     {"seconds", note.seconds},
                     {"age", note.age / 1s},
                     {"live_until", note.live_until.time_since_epoch().count()},
+                    {"began", note.began.time_since_epoch().count()},
+                    {"counted_since", note.counted_since.time_since_epoch().count()},
                     {"life", note.life},
                     {"format", note.format}});
     if (note.sound_digest != 0) list.back()["sound_digest"] = note.sound_digest;
@@ -83,6 +85,8 @@ std::vector<RecordingNote> read_notes(std::string_view text) try {
                        .seconds = each.value("seconds", 0.0),
                        .age = time("age").time_since_epoch(),
                        .live_until = time("live_until"),
+                       .began = time("began"),
+                       .counted_since = time("counted_since"),
                        .life = number("life"),
                        .pauses = read_pauses(each.value("pauses", json::array())),
                        .sound_digest = number("sound_digest"),

@@ -38,6 +38,9 @@ struct RecordingNote {
   // wrong.
   Duration age{};
   std::chrono::sys_seconds live_until;  // when its source was last live, if that is known
+  // In a hall, as its plan had them:
+  std::chrono::sys_seconds began;
+  std::chrono::sys_seconds counted_since;
   // Each deletion and each restore raises it, so that the later of them holds at every recorder.
   std::uint64_t life = 0;
   Pauses pauses;

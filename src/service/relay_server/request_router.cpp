@@ -96,15 +96,21 @@ std::string host_of(std::string_view authority) {
   return parse_advertised(authority, 1).value_or(HostPort()).host;
 }
 
+// A stream's ids rise in the order in which its lectures open.
+LectureId last_ended(const std::string& ticket, const Bulletin& bulletin) {
+  const LectureId first = first_lecture_of(claimed_stream(ticket).value_or(""));
+  LectureId last{};
+  for (auto each = bulletin.ended.lower_bound(first);
+       each != bulletin.ended.end() && are_of_one_stream(each->first, first); ++each)
+    last = each->first;
+  return last;
+}
+
 }  // namespace
 
 bool is_spent(const std::string& ticket, const Bulletin& bulletin) {
-  const std::optional<sys_seconds> given_at = claimed_early_at(ticket);
-  if (!given_at) return false;
-  const LectureId first = first_lecture_of(claimed_stream(ticket).value_or(""));
-  return std::ranges::any_of(bulletin.ended, [first, since = *given_at](const auto& each) {
-    return are_of_one_stream(each.first, first) && start_by_id(each.first) >= since;
-  });
+  const std::optional<LectureId> followed = claimed_to_follow(ticket);
+  return followed && last_ended(ticket, bulletin) > *followed;
 }
 
 HttpResponse behind_response() {
@@ -125,8 +131,10 @@ RequestRouter::RequestRouter(const RelaySettings& settings, const ServerClock& c
   lecture_.publish({first_lecture_of(stream_)});
 }
 
-void RequestRouter::set_lecture(const LecturePlan& plan) {
-  lecture_.publish({plan.id, std::chrono::sys_seconds(std::chrono::seconds(plan.last_end))});
+void RequestRouter::set_lecture(const LecturePlan& plan, bool has_surely_not_begun) {
+  const auto time = [](std::uint64_t seconds) { return sys_seconds(std::chrono::seconds(seconds)); };
+  lecture_.publish({plan.id, time(plan.last_end),
+                    has_surely_not_begun ? sys_seconds::max() : time(plan.began), time(plan.counted_since)});
 }
 
 HttpResponse RequestRouter::answer(const HttpRequest& request) {
@@ -184,13 +192,14 @@ HttpResponse RequestRouter::join(const HttpRequest& request) const {
 }
 
 HttpResponse RequestRouter::turn_away(const HttpRequest& request, const Bulletin& bulletin) const {
-  const EarlyDecision decision = verifier_.come_early(clock_.wall(), request.query("ticket"));
+  const std::string ticket = request.query("ticket");
+  const EarlyDecision decision = verifier_.come_early(clock_.wall(), ticket, last_ended(ticket, bulletin));
   const LectureId joined{parse_hex_id(request.query("lecture")).value_or(0)};
   for (const LectureId id : {joined, decision.only}) {
     if (id != LectureId{} && bulletin.has_ended(id)) return refusal(TicketFault::kEnded);
   }
   if (decision.fault != TicketFault::kNone) return refusal(decision.fault);
-  if (is_spent(request.query("ticket"), bulletin)) return refusal(TicketFault::kEnded);
+  if (is_spent(ticket, bulletin)) return refusal(TicketFault::kEnded);
   if (joined != LectureId{} || bulletin.revision == 0) return behind_response();
   // For `doctor`, which must do without a lecture.
   nlohmann::ordered_json more{{"version", kProtocolVersion},

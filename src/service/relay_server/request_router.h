@@ -49,7 +49,8 @@ class RequestRouter {
   // Only the join endpoint can tell a student with no seat that the lecture has not started, or has ended.
   void set_source(SourceState source) { source_ = source; }
   // The stream's earlier lectures have then ended.
-  void set_lecture(const LecturePlan& plan);
+  void set_lecture(const LecturePlan& plan, bool has_surely_not_begun = false);
+  [[nodiscard]] sys_seconds began() const { return lecture_.get().began; }
   [[nodiscard]] LectureId lecture() const { return lecture_.get().id; }
   [[nodiscard]] TicketVerifier& verifier() { return verifier_; }
   [[nodiscard]] CaptionDesk& desk() { return desk_; }

@@ -129,7 +129,7 @@ void ServedStreams::take_attendance(Instant now) {
   std::vector<Stay> seen;
   for (const LectureId lecture : server_.host->carried()) {
     for (const ConnectionId seat : server_.host->relay(lecture)->seats()) {
-      std::string holder = server_.ports->holder_of(seat);
+      std::string holder = server_.ports->student_of(seat);
       if (!holder.empty() && holder.size() <= kMaxHolderBytes)
         seen.push_back({lecture, std::move(holder), second, second + 1s});
     }

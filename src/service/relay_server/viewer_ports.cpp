@@ -96,13 +96,22 @@ void ViewerPorts::expel_revoked(const std::shared_ptr<const Revocations>& revoca
   if (std::exchange(revocations_, revocations) != revocations) cleared_ = 0;
   if (cleared_ == opened_ || revocations->words().empty()) return;
   const auto is_revoked = [&](RevocationId id) { return revocations->shuts_out(id); };
-  std::vector<ConnectionId> revoked;
+  expel_if([&, cleared = std::exchange(cleared_, opened_)](const Enrolled& each) {
+    return each.order > cleared && std::ranges::any_of(each.bearer.ids, is_revoked);
+  });
+}
+
+void ViewerPorts::expel_for_start_after(std::chrono::sys_seconds time) {
+  if (std::exchange(start_after_, time) != time)
+    expel_if([time](const Enrolled& each) { return time > each.bearer.latest_start; });
+}
+
+void ViewerPorts::expel_if(const std::function<bool(const Enrolled&)>& must_go) {
+  std::vector<ConnectionId> expelled;
   for (const auto& [connection, each] : roll_) {
-    if (each.order > cleared_ && std::ranges::any_of(each.bearer.ids, is_revoked))
-      revoked.push_back(connection);
+    if (must_go(each)) expelled.push_back(connection);
   }
-  cleared_ = opened_;
-  for (const ConnectionId connection : revoked) expel(connection);
+  for (const ConnectionId connection : expelled) expel(connection);
 }
 
 void ViewerPorts::enrol(ConnectionId connection, LectureId lecture, const Bearer& bearer) {
@@ -119,9 +128,9 @@ bool ViewerPorts::came_after(ConnectionId connection, std::chrono::sys_seconds t
   return found != roll_.end() && found->second.bearer.since > time;
 }
 
-std::string ViewerPorts::holder_of(ConnectionId connection) const {
+std::string ViewerPorts::student_of(ConnectionId connection) const {
   const auto found = roll_.find(connection);
-  return found == roll_.end() ? "" : found->second.bearer.holder;
+  return found == roll_.end() || found->second.bearer.is_instructor ? "" : found->second.bearer.holder;
 }
 
 HolderRoll::Seated ViewerPorts::personal_seats(const std::vector<ConnectionId>& seats) const {

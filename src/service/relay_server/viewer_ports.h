@@ -22,6 +22,8 @@ class ViewerPorts final : private WebSocketListener {
   void expel(ConnectionId connection);
   // It looks at each connection once for each such object.
   void expel_revoked(const std::shared_ptr<const Revocations>& revocations);
+  // Those whose tickets do not open a lecture that begins so late. It looks once for each `time`.
+  void expel_for_start_after(std::chrono::sys_seconds time);
   // As QuicEndpoint::flush(), on the machine's clock.
   Instant flush(Instant now);
   void set_certificate(const ServedCertificate& served);
@@ -34,8 +36,8 @@ class ViewerPorts final : private WebSocketListener {
   // None if it has closed.
   [[nodiscard]] LectureId lecture_of(ConnectionId connection) const;
   [[nodiscard]] bool came_after(ConnectionId connection, std::chrono::sys_seconds time) const;
-  // Empty unless it has a personal ticket.
-  [[nodiscard]] std::string holder_of(ConnectionId connection) const;
+  // Empty unless it has a student's personal ticket.
+  [[nodiscard]] std::string student_of(ConnectionId connection) const;
   [[nodiscard]] HolderRoll::Seated personal_seats(const std::vector<ConnectionId>& seats) const;
 
   [[nodiscard]] WorkerPorts& of(WorkerIndex worker) const { return *commons_.workers[worker]; }
@@ -53,6 +55,7 @@ class ViewerPorts final : private WebSocketListener {
 
   void listen(const std::vector<WorkerPorts::Thread>& threads, const RelaySettings& settings,
               const ServedCertificate& served);
+  void expel_if(const std::function<bool(const Enrolled&)>& must_go);
   void open_udp(const std::vector<WorkerPorts::Thread>& threads, const Address& local,
                 const Certificate& certificate);
 
@@ -65,6 +68,7 @@ class ViewerPorts final : private WebSocketListener {
   std::uint64_t opened_ = 0;
   std::uint64_t cleared_ = 0;  // so many of those, by `revocations_`
   std::shared_ptr<const Revocations> revocations_;
+  std::chrono::sys_seconds start_after_;
   std::unordered_map<ConnectionId, Enrolled> roll_;
   std::vector<Courier<Order>> orders_;  // to each worker
   std::mutex websockets_mutex_;

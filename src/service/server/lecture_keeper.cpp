@@ -53,7 +53,13 @@ LectureKeeper::LectureKeeper(EventLoop& loop, const ServerSettings& settings, co
       disk->store(disk->wanted.get());
       return SideThread::Sequel();
     });
+    const auto second = static_cast<std::uint64_t>(std::time(nullptr));
+    plans_.adopt(monotonic_now(), {.id = plan().id, .stream = settings.stream, .counted_since = second});
     load();
+    if (plan().counted_since == second) {
+      disk_->wanted.publish({plans_.written_plan(), system_clock::now()});
+      writer_->ask();
+    }
   }
   // No page or pass that came for an earlier lecture is taken to have waited for it.
   if (is_pinned_) {
