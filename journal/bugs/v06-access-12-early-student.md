@@ -10,6 +10,6 @@
 
 **Test.** `operations.campus_doors`, `browser.passes`, and `TicketVerifierTest.AStudentWhoComesEarlyFromAPlatformGetsAPassToWaitWith`.
 
-**What failed.** A second independent test kept that pass, and opened the stream's next lecture too. It now ends with any lecture that began after it was given. That misses one which is booked later with an earlier start. The same test found that a token for a later lecture got no pass while another was on.
+**What failed.** A second independent test kept that pass, and opened the stream's next lecture too. Ending it with any lecture that began after it was given missed one which is booked later with an earlier start. It now names the stream's last lecture that had ended, and is spent once a later one has. For that the bulletin lists an end for 25 hours, and the pass lasts 24 at most. The same test found that a token for a later lecture got no pass while another was on.
 
 **What remains.** A student who comes more than `access.visit_hours` early must come from the platform again.

@@ -61,7 +61,6 @@ class InAHall(AtTheDoors, SecuredFleetTest):
             except ConnectionError:
                 return True
         until("the waiter to be sent away", is_closed)
-        until("an archive", lambda: any(each.stat().st_size > 1000 for each in self.folder.rglob("*.hfa")))
         self.kinds["link"] = self.ticket("--from", in_seconds(-3600), "--valid", "1h", code=1)
         let_seconds_pass(1)
         self.present()

@@ -4,6 +4,7 @@ import contextlib
 import re
 import signal
 import socket
+import ssl
 import time
 import unittest
 
@@ -101,6 +102,30 @@ class ShuttingOutTest(CourseTest):
         until("the revocation", lambda: "revoked" in get(port, question)[1])
         self.assertIn("reload failed", recorder.log.read_text())
         self.assertRegex(" ".join(advice), "in this file and in every host's.* recorders")
+
+    def test_a_recorder_keeps_its_certificate_if_the_new_one_is_for_another_host(self):
+        self.config, port, file = self.folder / "hall.toml", free_port(), self.folder / "both.pem"
+
+        def issue(host):
+            self.run_to_end("openssl", "req", "-x509", "-newkey", "rsa:2048", "-nodes", "-keyout", file, "-out", file,
+                            "-subj", "/CN=test", "-addext", f"subjectAltName=IP:{host}")
+        self.holdfast("init")
+        self.config.write_text(self.config.read_text() + f"""[recorders.1]
+            address = "127.0.0.1:{free_port()}"
+            listen = "127.0.0.1:{port}"
+            certificate = "both.pem"
+            private_key = "both.pem"\n""")
+        issue("127.0.0.1")
+        first = file.read_text()
+        recorder = self.serve("recorder", "--config", self.config, "--id", 1)
+        issue("127.0.0.2")
+        recorder.send_signal(signal.SIGHUP)
+        until("its verdict", lambda: "reload failed" in recorder.log.read_text()
+              or ssl.get_server_certificate(("127.0.0.1", port)) not in first)
+        self.assertIn(ssl.get_server_certificate(("127.0.0.1", port)), first)
+        issue("127.0.0.1")
+        recorder.send_signal(signal.SIGHUP)
+        until("the renewal", lambda: ssl.get_server_certificate(("127.0.0.1", port)) in file.read_text())
 
     def test_no_host_of_a_campus_behind_a_proxy_starts_without_the_fleets_secret(self):
         self.hosts_config.write_text(self.hosts_config.read_text().replace(f'secret = "{SECRET}", ', ""))

@@ -15,6 +15,7 @@
 #include "service/server/own_address.h"
 #include "transport/net/file_limit.h"
 #include "transport/net/places.h"
+#include "transport/net/renewal.h"
 
 namespace holdfast::inline service {
 namespace {
@@ -34,10 +35,15 @@ constexpr Duration kCertificatePeriod = 1min;
 constexpr int kMostErrands = 64;
 constexpr std::size_t kMostStudentConnections = 8192;
 
-std::optional<Certificate> certificate_of(const RecorderSettings& settings) {
+// It throws for one that would shut out students whom `served` lets in.
+std::optional<Certificate> certificate_of(const RecorderSettings& settings,
+                                          const std::optional<Certificate>& served = {}) {
   if (settings.certificate.empty()) return std::nullopt;
   const auto certificate = load_certificate(settings.certificate, settings.private_key);
   if (!certificate) throw std::runtime_error("recorder.certificate: " + certificate.error());
+  const std::string host = parse_page_url(settings.url).value_or(HostPort()).host;
+  if (const auto setback = served ? find_setback(*served, *certificate, {host}) : std::nullopt)
+    throw std::runtime_error("recorder.certificate: " + *setback);
   return *certificate;
 }
 
@@ -131,32 +137,33 @@ void RecorderServer::start_side_threads(const std::filesystem::path& program, Re
   side_threads_.emplace_back(basics_.loop(), kScrubPeriod, [this, scrubber](bool /*is_asked*/) {
     return [this, fault = scrubber->step(monotonic_now())] { reading_fault_ = fault; };
   });
-  side_threads_.emplace_back(basics_.loop(), kCertificatePeriod,
-                             [this, settings = settings_, library = library_,
-                              load = std::move(reload)](bool is_asked) mutable -> Sequel {
-                               // A bad certificate must not hold a revocation back, nor a bad key a
-                               // certificate.
-                               const auto attempt = [](const auto& work) {
-                                 try {
-                                   work();
-                                 } catch (const std::exception& error) {
-                                   log_event(LogLevel::kError, "reload failed", {{"cause", error.what()}});
-                                 }
-                               };
-                               std::shared_ptr<ReplayDesk> desk;
-                               std::optional<Certificate> certificate;
-                               attempt([&] {
-                                 if (!is_asked) return;
-                                 settings = load();
-                                 desk = std::make_shared<ReplayDesk>(settings, *library);
-                               });
-                               attempt([&] { certificate = certificate_of(settings); });
-                               return [this, is_asked, access = settings.access, desk, certificate] {
-                                 if (certificate) students_->set_identity(serve(*certificate));
-                                 if (desk) desk_.publish(desk);
-                                 if (is_asked) revocations_.take(access);
-                               };
-                             });
+  side_threads_.emplace_back(
+      basics_.loop(), kCertificatePeriod,
+      [this, settings = settings_, library = library_, served = certificate_of(settings_),
+       load = std::move(reload)](bool is_asked) mutable -> Sequel {
+        // A bad certificate must not hold a revocation back, nor a bad key a
+        // certificate.
+        const auto attempt = [](const auto& work) {
+          try {
+            work();
+          } catch (const std::exception& error) {
+            log_event(LogLevel::kError, "reload failed", {{"cause", error.what()}});
+          }
+        };
+        std::shared_ptr<ReplayDesk> desk;
+        std::optional<Certificate> certificate;
+        attempt([&] {
+          if (!is_asked) return;
+          settings = load();
+          desk = std::make_shared<ReplayDesk>(settings, *library);
+        });
+        attempt([&] { served = certificate = certificate_of(settings, served); });
+        return [this, is_asked, access = settings.access, desk, certificate] {
+          if (certificate) students_->set_identity(serve(*certificate));
+          if (desk) desk_.publish(desk);
+          if (is_asked) revocations_.take(access);
+        };
+      });
 }
 
 HttpsIdentity RecorderServer::serve(const Certificate& certificate) {
@@ -241,7 +248,11 @@ void RecorderServer::follow_own_fleet(Instant now) {
   skip_taken_ids();
   std::erase_if(callers_, [now](const auto& each) { return now - each.second > kCallerMemory; });
   for (auto& [id, tape] : tapes_) tape.closes_at = std::min(tape.closes_at, now + tape.linger(now));
-  RecordingNote note{keeper_->plan().id, settings_.server.stream};
+  const LecturePlan& plan = keeper_->plan();
+  RecordingNote note{plan.id, settings_.server.stream};
+  note.began = sys_seconds(std::chrono::seconds(plan.began));
+  // Before that, the count may be only this recorder's own.
+  if (plan.began != 0) note.counted_since = sys_seconds(std::chrono::seconds(plan.counted_since));
   for (const ListedRecorder& recorder : settings_.listed) note.recorders.insert(recorder.id);
   std::vector<Address> relays;
   for (const auto& [relay, heard_at] : callers_)
