@@ -70,6 +70,7 @@ class Encoder::Core {
       return nullptr;
     if (!standby_) producer_->record_term(EventKind::kSteppedDown);
     config_.seed = seed;
+    config_.peer_may_have_lecture = false;
     auto next = std::make_unique<Core>(now, config_, source_, port_, recorder_);
     next->counts_ = counts_;
     next->fence_.inherit(fence_);
@@ -121,6 +122,7 @@ class Encoder::Core {
     status.voters_differ = fence_.do_voters_differ();
     status.speaks_for_fleet = !standby_ && !fence_.lacks_quorum(now) && !inputs_.may_be_outdone() &&
                               !inputs_.may_have_missed_lecture();
+    status.peer_may_have_lecture = inputs_.may_peer_have_lecture(now);
     status.peer_declared_dead = fence_.is_peer_declared_dead();
     status.successor = tenure_.replacement(now);
     status.is_twin = tenure_.is_twin(now);
@@ -220,13 +222,18 @@ class Encoder::Core {
     children_.set_feeding(now, false);
   }
 
+  [[nodiscard]] Succession succession(Instant now) const {
+    if (peer_.is_just_succeeded(now)) return Succession::kRivals;
+    return tenure_.has_just_taken_slot(now) ? Succession::kOwn : Succession::kNeither;
+  }
+
   void poll_standby(Instant now) {
     if (producer_ && producer_->wind_down(now)) producer_.reset();
     while (!producer_ && source_.take_capture(now - kCapturesKept)) continue;
     sound_.stand_by(now);
     replica_.poll(now);
     const std::optional<Inheritance> inheritance =
-        standby_->poll(now, inputs_, tenure_.holds(now), !producer_);
+        standby_->poll(now, inputs_, tenure_.holds(now), !producer_, succession(now));
     if (inheritance) lead(now, *inheritance);
   }
 
@@ -262,6 +269,9 @@ class Encoder::Core {
     stream_status.has_just_merged = producer_->has_just_merged(now);
     stream_status.may_be_outdone = inputs_.may_be_outdone();
     stream_status.source = inputs_.state();
+    // A copy that is cut between two frames looks whole.
+    if (stream_status.source == SourceState::kEnded && inputs_.is_peer_moving(now))
+      stream_status.source = SourceState::kDisconnected;
     if (stream_status.source == SourceState::kLive) {
       if (inputs_.is_withheld()) stream_status.source = SourceState::kDisconnected;
       if (cache_.newest() == FrameId{}) stream_status.source = SourceState::kNotStarted;

@@ -28,6 +28,7 @@ struct EncoderConfig {
   std::vector<RelayId> voters;  // sorted, and at most wire::kMaxVoters
   Duration playout = kDefaultPlayout;  // the delay from capture to display that the operator asks for
   bool has_only_test_picture = false;  // the operator gave it no input
+  bool peer_may_have_lecture = false;  // as the status of its last process said
 };
 
 enum class Withholding : std::uint8_t {
@@ -55,11 +56,12 @@ struct EncoderStatus {
       false;  // it leads, and hears neither the other encoder nor most voters, so joiners are refused
   bool voters_differ = false;  // the other encoder names other voters
   bool peer_declared_dead = false;
-  bool speaks_for_fleet = false;     // it leads, and the other encoder can be serving nobody from a source
-  bool has_begun = false;            // the lecture has had a source and is not over; its server knows that
-  std::optional<Address> successor;  // that host has its slot, so it serves nobody
-  bool is_twin = false;              // and has the same generation, which is a mistake
-  bool awaits_slot = false;          // it is getting ready to replace a host that still runs
+  bool speaks_for_fleet = false;       // it leads, and the other encoder can be serving nobody from a source
+  bool peer_may_have_lecture = false;  // the other encoder had a source when it was last heard
+  bool has_begun = false;              // the lecture has had a source and is not over; its server knows that
+  std::optional<Address> successor;    // that host has its slot, so it serves nobody
+  bool is_twin = false;                // and has the same generation, which is a mistake
+  bool awaits_slot = false;            // it is getting ready to replace a host that still runs
   Term term{};
   Epoch epoch{};
   SourceState source{};

@@ -36,8 +36,14 @@ std::optional<Address> only_address(const AddressBook& book) {
   return book.addresses().empty() ? std::nullopt : std::optional(book.addresses().front());
 }
 
+std::filesystem::path file_about_peer(const EncoderSettings& settings) {
+  if (settings.server.state_dir.empty() || settings.ends_after_s == 0) return {};
+  return std::filesystem::path(settings.server.state_dir) /
+         ("encoder-" + std::to_string(settings.index() + 1) + '.' + settings.server.stream + ".paired");
+}
+
 EncoderConfig core_config(const EncoderSettings& settings, const AddressBook& peer,
-                          const AddressBook& replaced) {
+                          const AddressBook& replaced, bool peer_may_have_lecture) {
   EncoderConfig config{.seed = draw_seed(),
                        .stream = settings.server.stream,
                        .max_mbps = settings.max_mbps,
@@ -46,7 +52,8 @@ EncoderConfig core_config(const EncoderSettings& settings, const AddressBook& pe
                        .replaces = only_address(replaced),
                        .is_replaceable = settings.needs_most_voters(),
                        .peer = only_address(peer),
-                       .has_only_test_picture = settings.input.empty()};
+                       .has_only_test_picture = settings.input.empty(),
+                       .peer_may_have_lecture = peer_may_have_lecture};
   if (settings.playout_ms) config.playout = *settings.playout_ms * 1ms;
   if (!config.peer && !config.is_replaceable) return config;
   for (const std::uint32_t voter : settings.voters) config.voters.push_back(RelayId{voter});
@@ -79,7 +86,9 @@ EncoderServer::EncoderServer(const EncoderSettings& settings, ServerClock& clock
                 [this] { encoder_.set_namesake(own_name_.addresses().front()); }),
       witnesses_(basics_.loop(), settings.witnesses, AddressBook::Start::kOnlyOnce,
                  [this] { encoder_.set_witnesses(witnesses_.addresses()); }),
-      encoder_(basics_.clock().now(), core_config(settings, peer_, replaced_), *source_, lecture_,
+      peer_may_have_lecture_(basics_.loop(), file_about_peer(settings)),
+      encoder_(basics_.clock().now(),
+               core_config(settings, peer_, replaced_, peer_may_have_lecture_.is_set()), *source_, lecture_,
                basics_.recorder_following([this] { return lecture_.plan().id; })),
       heartbeats_(monotonic_now(), draw_seed(), settings.server.stream, settings.encoders.size() > 1,
                   lecture_),
@@ -225,6 +234,7 @@ void EncoderServer::keep_house(Instant now) {
   const EncoderStatus before = published_.get().status;
   EncoderStatus status = encoder_.status(now);
   judge_lecture(status);
+  peer_may_have_lecture_.set(status.peer_may_have_lecture);
   lecture_.remind(peers());
   status.has_begun = lecture_.plan().phase == LecturePhase::kBegun;
   status.is_source_in_doubt = status.leads && status.source == SourceState::kLive &&

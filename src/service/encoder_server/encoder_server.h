@@ -8,6 +8,7 @@
 #include "media/input/sound_meter.h"
 #include "service/access/holder_seats.h"
 #include "service/admin/admin.h"
+#include "service/encoder_server/kept_flag.h"
 #include "service/encoder_server/lecture_routes.h"
 #include "service/encoder_server/open_source.h"
 #include "service/server/address_book.h"
@@ -74,6 +75,7 @@ class EncoderServer {
   AddressBook replaced_;
   AddressBook own_name_;
   AddressBook witnesses_;
+  KeptFlag peer_may_have_lecture_;
   Encoder encoder_;
   HeartbeatCollector heartbeats_;
   std::optional<EncoderCaptions> captions_;

@@ -448,6 +448,36 @@ TEST_F(MovedOneOfAPair, ThatLeadsLeavesOneLeaderAndAReadyStandby) {
   expect_no_freeze();
 }
 
+// The one that no relay follows would go on with a line of its own, which the next short stall turns them to.
+TEST_F(MovedOneOfAPair, ThatLeadsIsFollowedByOnlyOne) {
+  const Instant from = fleet.now();
+  fleet.add_encoder_on_new_host(screen, config_of(0, in_place_of(0)));
+  fleet.run(8s);
+  EXPECT_EQ(fleet.events(EventKind::kLed, from).size(), 1U);
+}
+
+TEST_F(MovedOneOfAPair, ThatLeadsFromTheSecondSlotIsFollowedByOnlyOne) {
+  fleet.pause_encoder(1s, 0);
+  fleet.run(8s);
+  ASSERT_TRUE(status(1).leads);
+  const Instant from = fleet.now();
+  fleet.add_encoder_on_new_host(screen, config_of(1, in_place_of(kSecond)));
+  fleet.run(8s);
+  EXPECT_EQ(fleet.events(EventKind::kLed, from).size(), 1U);
+}
+
+using APair = MovedOneOfAPair;
+
+TEST_F(APair, TellsOfNoEndWhileTheStandbysCopyGoesOn) {
+  fleet.end_source(0);
+  for (const Instant end = fleet.now() + 3s; fleet.now() < end; fleet.run(20ms))
+    ASSERT_NE(fleet.viewer(0).status(fleet.now()).state, ViewerState::kEnded);
+  EXPECT_TRUE(status(1).leads);
+  fleet.end_source(1);
+  fleet.run(1s);
+  EXPECT_EQ(fleet.viewer(0).status(fleet.now()).state, ViewerState::kEnded);
+}
+
 TEST_F(MovedOneOfAPair, SharesNoTermWithAnOldHostThatCannotBeTold) {
   split_off({1, 2, kThird}, 0);
   fleet.add_encoder_on_new_host(screen, config_of(1, in_place_of(kSecond)));

@@ -19,6 +19,12 @@ std::uint64_t votes(const Survey& survey) {
   return std::max(survey.deserted, survey.underfed);
 }
 
+Duration tie_break(const Candidate& candidate) {
+  if (candidate.succession == Succession::kRivals) return kTieBreak;
+  return candidate.has_equal_rival && candidate.succession != Succession::kOwn ? candidate.index * kTieBreak
+                                                                               : Duration{};
+}
+
 }  // namespace
 
 // A lone encoder has no rival that the other half could elect.
@@ -48,8 +54,7 @@ Verdict judge(const Survey& survey, const Candidate& candidate, const Spells& sp
   if (!candidate.is_source_idle) return kWindsDown;
   if (candidate.must_give_way) return kGivesWay;
   if (candidate.doubts_source) return kDoubtsSource;
-  const Duration tie_break = candidate.has_equal_rival ? candidate.index * kTieBreak : Duration{};
-  if (spells.has_won && *spells.has_won >= tie_break) return kElected;
+  if (spells.has_won && *spells.has_won >= tie_break(candidate)) return kElected;
   if (!is_leaderless(survey, candidate).has_value()) return kHasNoWitness;
   if (!spells.is_leaderless) return kFleetIsLed;
   if (candidate.only_fetches && candidate.is_up_to_date) return kResumes;

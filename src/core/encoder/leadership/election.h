@@ -24,6 +24,12 @@ struct Survey {
   std::uint64_t underfed = 0;
 };
 
+// The two do not yet hear each other for so long after a slot has changed hands.
+inline constexpr Duration kSuccessionLasts = 600ms;
+
+// Which of the two has just taken the slot of the leader.
+enum class Succession : std::uint8_t { kNeither, kOwn, kRivals };
+
 struct Candidate {
   std::uint32_t index = 0;
   bool has_peer = false;
@@ -33,6 +39,7 @@ struct Candidate {
   bool must_give_way = false;    // the other encoder has more to show, or may have
   bool doubts_source = false;    // what cut the leader off may have cut its own source off too
   bool has_equal_rival = false;  // the other encoder is a standby too, and has as much to show
+  Succession succession{};
   bool knows_of_picture = false;
   bool is_up_to_date = false;  // it has decoded that picture
   bool only_fetches = false;   // it stepped down for a later picture, and not for a living rival

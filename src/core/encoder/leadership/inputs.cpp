@@ -35,6 +35,7 @@ void Inputs::poll(Instant now) {
   judge_parting(now);
   misses_voter_ = peer_.word(now) == nullptr && !fence_.is_peer_declared_dead() &&
                   !std::ranges::all_of(fence_.voters(), [&](RelayId voter) { return roster_.hears(voter); });
+  has_restarted_apart_ = has_restarted_apart_ && misses_voter_;
   // After a recording's end, all that the other encoder could come back with is its start.
   const bool are_both_over = state() == SourceState::kEnded && peer_.word(now) != nullptr;
   if (rivals_ < lately_ && now - lately_at_ < kLongestAbsence && !are_both_over) return;
@@ -48,6 +49,15 @@ void Inputs::judge_parting(Instant now) {
   if (hears_peer) peer_moving_at_ = is_rival_moving ? now : kLongAgo;
   const bool has_lost_both = own() != wire::Input::kMoving && peer_moving_at_ > now - kSourceIsMissed;
   may_have_missed_lecture_ = !hears_peer && is_rival_moving && (may_have_missed_lecture_ || has_lost_both);
+}
+
+bool Inputs::may_peer_have_lecture(Instant now) const {
+  return may_have_missed_lecture() || peer_moving_at_ > now - kSourceIsMissed;
+}
+
+bool Inputs::is_peer_moving(Instant now) const {
+  const wire::PeerHello* peer = peer_.word(now);
+  return peer != nullptr && peer->input == wire::Input::kMoving;
 }
 
 // An encoder that is not heard may be alive beyond a split, unless every relay is on this side.

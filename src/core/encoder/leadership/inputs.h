@@ -39,7 +39,12 @@ class Inputs {
   // It has no source, and other relays than its own may have the lecture.
   [[nodiscard]] bool may_be_outdone() const;
   // It lost its source together with the other encoder, which may have served from that ever since.
-  [[nodiscard]] bool may_have_missed_lecture() const { return may_have_missed_lecture_; }
+  [[nodiscard]] bool may_have_missed_lecture() const {
+    return may_have_missed_lecture_ || has_restarted_apart_;
+  }
+  // It would have to think so if it restarted now.
+  [[nodiscard]] bool may_peer_have_lecture(Instant now) const;
+  [[nodiscard]] bool is_peer_moving(Instant now) const;
 
  private:
   void judge_parting(Instant now);
@@ -60,6 +65,7 @@ class Inputs {
   Instant moving_at_ = kLongAgo;
   Instant peer_moving_at_ = kLongAgo;
   bool may_have_missed_lecture_ = false;
+  bool has_restarted_apart_ = config_.peer && config_.peer_may_have_lecture;
   // And the other encoder too. That is the only sign of a split for servers that all started behind it.
   bool misses_voter_ = false;
   Instant uncontested_at_ = kLongAgo;  // the other encoder did not lead, or this one's merit rose

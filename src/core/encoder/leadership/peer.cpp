@@ -18,6 +18,9 @@ void Peer::on_name_changed(const Address& named) {
 
 void Peer::hear(Instant now, const Address& from, const wire::SlotNews& news) {
   if (!config_.peer) return;
+  if (news.holder.generation > slot_.holder().generation && word(now) != nullptr && newest_.run != Run{} &&
+      newest_.generation < news.holder.generation)
+    succeeded_at_ = now;
   slot_.hear(now, from, news);
   config_.peer = slot_.holder().host;
 }

@@ -4,6 +4,7 @@
 
 #include "core/base/recent_minimum.h"
 #include "core/encoder/encoder.h"
+#include "core/encoder/leadership/election.h"
 #include "core/fleet/slot_record.h"
 #include "core/wire/peer_hello.h"
 
@@ -30,6 +31,8 @@ class Peer {
   [[nodiscard]] const wire::PeerHello* word(Instant now) const {
     return now - heard_at_ < kEncoderSilence ? &newest_ : nullptr;
   }
+  // It led, and another host has just taken its slot.
+  [[nodiscard]] bool is_just_succeeded(Instant now) const { return now - succeeded_at_ < kSuccessionLasts; }
   // When the newest of our hellos that it has returned was sent.
   [[nodiscard]] Instant heard_at() const { return heard_at_; }
   [[nodiscard]] Duration round_trip() const { return round_trip_.value(); }
@@ -45,6 +48,7 @@ class Peer {
   wire::PeerHello newest_;
   Instant newest_came_at_ = kLongAgo;
   Instant heard_at_ = kLongAgo;
+  Instant succeeded_at_ = kLongAgo;
   RecentMinimum round_trip_;
 };
 

@@ -34,7 +34,7 @@ Standby::Standby(Instant now, const EncoderConfig& config, Random random, const 
       began_at_(now) {}
 
 std::optional<Inheritance> Standby::poll(Instant now, const Inputs& inputs, bool holds_slot,
-                                         bool is_source_idle) {
+                                         bool is_source_idle, Succession succession) {
   candidate_.has_peer = has_peer(config_);
   fetcher_.look(now);
   take_survey(now, inputs.merit_if_leading(now));
@@ -43,6 +43,7 @@ std::optional<Inheritance> Standby::poll(Instant now, const Inputs& inputs, bool
   candidate_.must_give_way = inputs.must_give_way();
   candidate_.doubts_source = may_have_lost_source(now, inputs.heard_until());
   candidate_.has_equal_rival = inputs.is_rival_candidate(now);
+  candidate_.succession = succession;
   candidate_.knows_of_picture = fetcher_.knows_of_picture();
   candidate_.is_up_to_date = fetcher_.is_up_to_date();
   const Spells spells = time_spells(now);

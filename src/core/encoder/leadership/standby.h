@@ -20,7 +20,8 @@ class Standby {
     return fetcher_.on_message(now, from, envelope);
   }
   // Gives something when this encoder should lead.
-  std::optional<Inheritance> poll(Instant now, const Inputs& inputs, bool holds_slot, bool is_source_idle);
+  std::optional<Inheritance> poll(Instant now, const Inputs& inputs, bool holds_slot, bool is_source_idle,
+                                  Succession succession);
   [[nodiscard]] Instant deadline() const;
 
   [[nodiscard]] bool hears_of_leader() const { return survey_.witnesses > 0 && leaderless_since_ == kNever; }

@@ -94,6 +94,7 @@ bool Tenure::poll(Instant now, const Fitness& own) {
   if (!has_taken_slot_ && may_take_slot(now, own)) {
     has_taken_slot_ = true;
     next_claim_at_ = now;
+    if (now - predecessor_heard_at_ < kEncoderSilence) relieved_at_ = now;
   }
   if (now >= std::min(slot_.deadline(), next_claim_at_)) tell_neighbours(now);
   if (std::exchange(namesake_, config_.namesake) != config_.namesake || now >= next_question_at_)

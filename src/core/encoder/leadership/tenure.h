@@ -3,6 +3,7 @@
 #include <optional>
 
 #include "core/encoder/encoder.h"
+#include "core/encoder/leadership/election.h"
 #include "core/fleet/children.h"
 #include "core/fleet/slot_record.h"
 
@@ -31,6 +32,8 @@ class Tenure {
 
   // It may lead, and vote.
   [[nodiscard]] bool holds(Instant now) const { return has_taken_slot_ && !replacement(now); }
+  // From a host that was alive.
+  [[nodiscard]] bool has_just_taken_slot(Instant now) const { return now - relieved_at_ < kSuccessionLasts; }
   // The host that has the slot in its place. It then serves nobody.
   [[nodiscard]] std::optional<Address> replacement(Instant now) const;
   [[nodiscard]] bool is_twin(Instant now) const { return now - twin_heard_at_ < kEncoderSilence; }
@@ -53,6 +56,7 @@ class Tenure {
   ServerPort& port_;
   SlotRecord slot_;
   bool has_taken_slot_;
+  Instant relieved_at_ = kLongAgo;
   Instant asked_since_;
   bool has_asked_ = false;
   wire::Input input_{};
