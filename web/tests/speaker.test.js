@@ -90,3 +90,8 @@ test("after a change to slow earphones the sound is in step again", () => {
   const { skewMs } = play(15, (packet) => ({ latencyMs: packet < 250 ? 40 : 180 }));
   assert.ok(Math.abs(skewMs) < 20, `the sound is ${skewMs} ms after the picture`);
 });
+
+test("pictures that were slow at the start leave the sound no later than the quick ones after them", () => {
+  const { skewMs } = play(2, (packet) => ({ pictureLagMs: packet < 50 ? 200 : 8 }));
+  assert.ok(Math.abs(skewMs) < 20, `the sound is ${skewMs} ms after the picture`);
+});

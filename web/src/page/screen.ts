@@ -12,13 +12,15 @@ const freshMs = 1000;
 const maxWaitMs = 500;
 // A decoder that takes this long cannot manage even the fewest frames that a relay sends.
 const slowDecodeMs = 400;
+const lagsKept = 21;
 
 export class Screen {
   private readonly player = element("player", HTMLElement);
   private readonly testCard = new TestCard();
   private paintedAt: number | undefined;
   private decodeMs = 0;
-  /** How long after its moment a picture is painted, smoothed. */
+  private lags: number[] = [];
+  /** How long after its moment a picture is usually painted. One slow picture says little of the next. */
   lagMs = 0;
   painted = 0;
   description = "";
@@ -37,7 +39,9 @@ export class Screen {
       );
     this.painted += 1;
     this.paintedAt = frame.showAt;
-    this.lagMs += (Math.min(performance.now() - dueAt, maxWaitMs) - this.lagMs) / 32;
+    this.lags = [...this.lags, performance.now() - dueAt].slice(-lagsKept);
+    const median = [...this.lags].sort((a, b) => a - b)[(this.lags.length - 1) >> 1] ?? 0;
+    this.lagMs += (Math.min(median, maxWaitMs) - this.lagMs) / 8;
     this.description = image ? `AV1, ${this.surface.width} × ${this.surface.height}` : "Synthetic";
     return true;
   }

@@ -11,6 +11,8 @@ const transitMs = 10;
 const noticeS = 0.015;
 const seamS = 0.004;
 const maxHoldMs = 300;
+// Opus looks so far ahead, and what it decodes is that much later than its packet says.
+const codecDelayMs = 6.5;
 
 // Sound that has drifted from its place is stretched back to it. Only past `maxDriftS` does it wait or skip.
 const unnoticedDriftS = 0.005;
@@ -63,6 +65,7 @@ export class Speaker {
   private readonly latency = new Average(32);
   private readonly pictureLag = new Average(128);
   private readonly drift = new Average(8);
+  private readonly lateness = new Average(16);
 
   constructor(private readonly onChange: () => void) {}
 
@@ -116,10 +119,11 @@ export class Speaker {
     const latency = latencyMs(context, now);
 
     const leastLagMs = this.latency.add(latency) + 1000 * (noticeS + seamS) + transitMs - coreNoticeMs;
-    const lagMs = this.pictureLag.add(pictureLagMs);
-    this.holdMs = Math.min(Math.max(leastLagMs - lagMs, 0), maxHoldMs);
-    const heardInMs = sound.playAt + Math.max(lagMs, leastLagMs) - performance.now();
-    this.place(context, sound, now, now + (heardInMs - latency) / 1000);
+    const lagMs = Math.max(this.pictureLag.add(pictureLagMs), leastLagMs);
+    this.place(context, sound, now, now + (sound.playAt + lagMs - performance.now() - latency) / 1000);
+    // Sound can move only slowly, so the picture waits for it wherever it is.
+    const heardAfterMs = lagMs + this.lateness.add(1000 * this.drift.value) + codecDelayMs;
+    this.holdMs = Math.min(Math.max(heardAfterMs - pictureLagMs, 0), maxHoldMs);
   }
 
   /** `ideal` is the context's time at which the packet would be exactly in step. */
