@@ -49,8 +49,10 @@ std::string LectureDesk::describe(LectureId lecture) {
   json["state"] = booking.input.empty() ? "open" : "own-input";
   json["title"] = booking.title.empty() ? booking.stream : booking.title;
   json["until"] = booking.until.time_since_epoch().count();
-  if (booking.record)
-    json["recording"] = open->second.is_unrecorded || open->second.recorders.empty() ? "failing" : "on";
+  const bool is_kept = watched.control_heard_at > watched.wanted_at - kMemory
+                           ? !open->second.is_unrecorded && !open->second.recorders.empty()
+                           : watched.kept_at > watched.wanted_at - kMemory;
+  if (booking.record) json["recording"] = is_kept ? "on" : "failing";
 
   const std::vector<Finding>& findings = watched.summary.findings;
   const auto students = std::ranges::find(findings, "students", &Finding::area);
@@ -92,6 +94,29 @@ void LectureDesk::ask_encoders(HttpCalls& calls, LectureId lecture) {
   }
 }
 
+void LectureDesk::ask_whether_kept(HttpCalls& calls, LectureId lecture, Duration silence_of_control) {
+  const std::shared_ptr<const Bulletin> bulletin = reception_.bulletin();
+  const auto open = bulletin->lectures.find(lecture);
+  if (open == bulletin->lectures.end() || !open->second.booking.record) return;
+  const auto ask = [&](const std::string& address, const std::string& path, Instant Watched::* yes_at) {
+    Call call = port_at(address).call(path);
+    call.timeout = 2 * kLookPeriod;
+    calls.start(std::move(call), [this, lecture, yes_at](const auto& reply) {
+      if (!reply || reply->status >= 500) return;
+      const std::scoped_lock lock(mutex_);
+      watched_[lecture].*yes_at = monotonic_now();
+    });
+  };
+  for (const std::string& control : settings_.control) ask(control, "/readyz", &Watched::control_heard_at);
+  if (silence_of_control < 2 * kLookPeriod) return;
+  for (const std::uint32_t number : open->second.recorders) {
+    const auto host = bulletin->hosts.find({HostKind::kRecorder, number});
+    if (host == bulletin->hosts.end()) continue;
+    ask(format_address(host->second.offer.address), "/keeps?lecture=" + format_lecture_id(lecture),
+        &Watched::kept_at);
+  }
+}
+
 void LectureDesk::ask_for_booking(HttpCalls& calls, LectureId lecture) {
   for (const std::string& control : settings_.control) {
     calls.start(port_at(control).call("/lectures/" + format_lecture_id(lecture)),
@@ -118,7 +143,7 @@ void LectureDesk::ask_control_to_end(HttpCalls& calls, LectureId lecture) {
 }
 
 void LectureDesk::run(const std::stop_token& stop) {
-  HttpCalls calls(2 * Reception::kMaxCalls);
+  HttpCalls calls(6 * Reception::kMaxCalls);
   while (!stop.stop_requested()) {
     calls.run(kRound);
     const Instant now = monotonic_now();
@@ -128,6 +153,7 @@ void LectureDesk::run(const std::stop_token& stop) {
       if (now < watched.next_look_at) continue;
       watched.next_look_at = now + kLookPeriod;
       ask_encoders(calls, lecture);
+      ask_whether_kept(calls, lecture, now - watched.control_heard_at);
       if (now >= watched.next_booking_look_at && !reception_.bulletin()->lectures.contains(lecture)) {
         watched.next_booking_look_at = now + kBookingPeriod;
         ask_for_booking(calls, lecture);

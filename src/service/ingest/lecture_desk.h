@@ -6,11 +6,13 @@
 #include "service/fetch/admin_call.h"
 #include "service/ingest/lecture_feed.h"
 #include "service/settings/server_settings.h"
+#include "transport/net/clock.h"
 
 namespace holdfast::inline service {
 
 // Does for a presenter's page what takes the fleet's credentials: it asks the encoders how the class fares,
-// and control when a lecture opens, or to end it. No method waits. Thread-safe.
+// control when a lecture opens, or to end it, and with no control the recorders whether they keep it. No
+// method waits. Thread-safe.
 class LectureDesk {
  public:
   LectureDesk(ServerSettings settings, const Reception& reception)
@@ -32,9 +34,13 @@ class LectureDesk {
     std::string title;
     std::optional<std::chrono::sys_seconds> opens;
     bool is_to_end = false;
+    // When control last answered, and when a recorder last said that it keeps the lecture.
+    Instant control_heard_at = monotonic_now();
+    Instant kept_at = kLongAgo;
   };
 
   void ask_encoders(HttpCalls& calls, LectureId lecture);
+  void ask_whether_kept(HttpCalls& calls, LectureId lecture, Duration silence_of_control);
   void ask_for_booking(HttpCalls& calls, LectureId lecture);
   void ask_control_to_end(HttpCalls& calls, LectureId lecture);
   const AdminPort& port_at(const std::string& address);
