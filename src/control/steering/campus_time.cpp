@@ -40,7 +40,7 @@ class Ballot {
 
 }  // namespace
 
-sys_seconds campus_time(Clock own, const HeardHosts& hosts, const std::string& own_machine) {
+Clock campus_clock(Clock own, const HeardHosts& hosts, const std::string& own_machine) {
   Ballot told;
   Ballot believed;
   Ballot steady;
@@ -57,8 +57,11 @@ sys_seconds campus_time(Clock own, const HeardHosts& hosts, const std::string& o
     believed.add(machine, has_leapt || is_presumed ? std::min(clock, own) : clock);
     if (abs(host.leapt) <= kClocksAgreeWithin) steady.add(machine, clock);
   }
-  return std::chrono::floor<std::chrono::seconds>(
-      told.is_agreed() ? believed.median() : std::min({own, believed.median(), steady.median()}));
+  return told.is_agreed() ? believed.median() : std::min({own, believed.median(), steady.median()});
+}
+
+sys_seconds campus_time(Clock own, const HeardHosts& hosts, const std::string& own_machine) {
+  return std::chrono::floor<std::chrono::seconds>(campus_clock(own, hosts, own_machine));
 }
 
 }  // namespace holdfast::inline control

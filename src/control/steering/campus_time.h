@@ -8,6 +8,9 @@ namespace holdfast::inline control {
 // each runs. If they do not, it is the earlier of their median and its own, since an end cannot be taken
 // back.
 // For that reason too, clocks that it has seen leap forward take it no further than its own.
+std::chrono::sys_time<Duration> campus_clock(std::chrono::sys_time<Duration> own, const HeardHosts& hosts,
+                                             const std::string& own_machine);
+// The same in whole seconds.
 sys_seconds campus_time(std::chrono::sys_time<Duration> own, const HeardHosts& hosts,
                         const std::string& own_machine = "");
 

@@ -176,7 +176,9 @@ struct ControlLink::Shared {
   bool call(const std::string& address, Poster& control) try {
     const std::optional<HostReport> said = next_report();
     if (!said) return false;
+    const Instant asked_at = monotonic_now();
     Poster::Answer reply = control.post("/reports", write_report(*said));
+    if (reply.time_ms != 0) note_time(asked_at, said->clock_ms, reply.time_ms);
     if (reply.status == kControlIsBehind) reply = control.post("/bulletin", text());
     if (reply.status != 200 && reply.status != kUpToDate)
       throw std::runtime_error(reply.body.substr(0, std::min(reply.body.find('\n'), kLongestCause)));
@@ -186,6 +188,16 @@ struct ControlLink::Shared {
   } catch (const std::exception& error) {
     note(address, error.what());
     return false;
+  }
+
+  // Control has read its clock at some moment since it was asked.
+  void note_time(Instant asked_at, std::uint64_t own_ms, std::uint64_t told_ms) {
+    const auto origin = [](std::uint64_t ms, Instant at) {
+      return std::chrono::sys_time<Duration>(std::chrono::milliseconds(ms)) - at.time_since_epoch();
+    };
+    const std::scoped_lock lock(mutex);
+    campus_origin = std::clamp(campus_origin.value_or(origin(own_ms, asked_at)),
+                               origin(told_ms, monotonic_now()), origin(told_ms, asked_at));
   }
 
   std::string text() {
@@ -224,6 +236,7 @@ struct ControlLink::Shared {
   std::uint64_t followed = 0;
   std::string disk_fault;
   Instant handed_back_at = kNever;
+  std::optional<std::chrono::sys_time<Duration>> campus_origin;  // its time when the monotonic clock began
   Instant answered_at = monotonic_now();
   std::map<std::string, std::string> troubles;  // by control host
 };
@@ -299,6 +312,12 @@ bool ControlLink::is_current() const {
   if (!trouble().empty()) return false;
   const std::scoped_lock lock(shared_->mutex);
   return bulletin_ == shared_->newest;
+}
+
+std::optional<std::chrono::sys_time<Duration>> ControlLink::campus_time(Instant now) const {
+  const std::scoped_lock lock(shared_->mutex);
+  const auto origin = shared_->campus_origin;
+  return origin ? std::optional(*origin + now.time_since_epoch()) : std::nullopt;
 }
 
 Duration ControlLink::silence() const {

@@ -44,6 +44,8 @@ class ControlLink {
   [[nodiscard]] bool is_current() const;
   // Since any control host last answered, or since this was made.
   [[nodiscard]] Duration silence() const;
+  // Run on from control's last word of it, which only a recorder gets.
+  [[nodiscard]] std::optional<std::chrono::sys_time<Duration>> campus_time(Instant now) const;
 
  private:
   struct Shared;

@@ -3,6 +3,7 @@
 #include <boost/asio/ssl.hpp>
 #include <boost/beast/core.hpp>
 #include <boost/beast/http.hpp>
+#include <charconv>
 
 #include "control/bulletin/bulletin.h"
 #include "service/access/secrets.h"
@@ -53,7 +54,10 @@ struct Poster::Line {
     parser.body_limit(kMaxBulletinBytes);
     await([&](auto done) { http::async_read(over, buffer, parser, done); });
     if (!parser.keep_alive()) stream.reset();
-    return {parser.get().result_int(), std::move(parser.get().body())};
+    Answer answer{parser.get().result_int(), std::move(parser.get().body())};
+    const auto time = parser.get()["X-Holdfast-Time"];
+    std::from_chars(time.begin(), time.end(), answer.time_ms);
+    return answer;
   }
 
   HostPort place;

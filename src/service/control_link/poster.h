@@ -14,6 +14,7 @@ class Poster {
   struct Answer {
     unsigned status = 0;
     std::string body;
+    std::uint64_t time_ms = 0;  // the campus's, if it says
   };
 
   // `address` is HOST:PORT. Beyond loopback the server must have the certificate that follows from the admin

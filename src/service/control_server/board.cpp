@@ -41,8 +41,9 @@ CampusView Board::view() const {
   const std::scoped_lock lock(mutex_);
   CampusView view = view_;
   view.hosts = roll_.hosts(monotonic_now(), *view.bulletin);
-  view.now =
-      campus_time(std::chrono::floor<Duration>(std::chrono::system_clock::now()), view.hosts, machine_);
+  view.exactly_now =
+      campus_clock(std::chrono::floor<Duration>(std::chrono::system_clock::now()), view.hosts, machine_);
+  view.now = std::chrono::floor<std::chrono::seconds>(view.exactly_now);
   return view;
 }
 

@@ -18,6 +18,7 @@ struct CampusView {
   bool steers = false;  // and no other control host does
   HeardHosts hosts;
   sys_seconds now;  // the campus's time
+  std::chrono::sys_time<Duration> exactly_now;
 };
 
 // What a control host's threads share. Nothing here waits for the database, so hosts are heard and served

@@ -110,9 +110,16 @@ HttpResponse ControlApi::hear(const HttpRequest& request) try {
   if (is_recorder && posted->revision == theirs && posted->read_at < monotonic_now() - 3s)
     return plain(503, "it cannot read its database");
   // After a change of keys, no host may be left with only the old signature.
-  if (posted->revision == theirs && (theirs == 0 || posted->signed_bulletin->starts_with(signature)))
-    return {.status = 204};
-  return {.body = *posted->signed_bulletin};
+  const bool has_it =
+      posted->revision == theirs && (theirs == 0 || posted->signed_bulletin->starts_with(signature));
+  HttpResponse response =
+      has_it ? HttpResponse{.status = 204} : HttpResponse{.body = *posted->signed_bulletin};
+  // Pauses are dated by this clock.
+  if (is_recorder) {
+    response.headers.emplace("X-Holdfast-Time",
+                             std::to_string(board_.view().exactly_now.time_since_epoch() / 1ms));
+  }
+  return response;
 } catch (const std::invalid_argument& error) {
   return plain(400, error.what());
 }
