@@ -95,6 +95,14 @@ std::vector<BookedLecture> Catalogue::select(const std::string& condition, const
   return bookings;
 }
 
+void Catalogue::transact(const std::function<void()>& changes) {
+  database_->transact([&] {
+    // A repeat confirms what it finds, and PostgreSQL waits for a synchronous standby only after a write.
+    database_->run("UPDATE revisions SET content = content WHERE name = 'format'", {});
+    changes();
+  });
+}
+
 void Catalogue::change_bookings(const std::function<void()>& statements) {
   database_->transact([&] {
     database_->run("UPDATE revisions SET revision = revision + 1 WHERE name = 'bookings'", {});

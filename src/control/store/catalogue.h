@@ -48,7 +48,8 @@ class Catalogue {
   [[nodiscard]] std::vector<BookedLecture> to_steer(sys_seconds now);
 
   // Nothing else changes the catalogue meanwhile, and all of the changes are stored or none.
-  void transact(const std::function<void()>& changes) { database_->transact(changes); }
+  void transact(const std::function<void()>& changes);
+  void await_standby() { database_->await_standby(); }
   // Gives the answer of `change`, or the same again if a request of that name has made it within an hour.
   std::string once(sys_seconds now, const std::string& request, const std::function<std::string()>& change);
   [[nodiscard]] Revisions revisions();
@@ -64,7 +65,7 @@ class Catalogue {
   sys_seconds creep_toward(sys_seconds now, std::chrono::seconds step);
 
   [[nodiscard]] RevocationTable revocations() { return RevocationTable(*database_); }
-  [[nodiscard]] StudentTables students() { return StudentTables(*database_); }
+  [[nodiscard]] StudentTables students(sys_seconds now = {}) { return StudentTables(*database_, now); }
 
  private:
   std::vector<BookedLecture> select(const std::string& condition, const Database::Row& values);

@@ -21,6 +21,8 @@ class Database {
   virtual void transact(const std::function<void()>& statements) = 0;
   // Runs them in a transaction now, or if no server is up, before the first statement that finds one.
   virtual void set_up(std::function<void(Database&)> statements) = 0;
+  // Returns once all that it has stored would outlast a failover, or if no standby is there to keep it.
+  virtual void await_standby() {}
 
   // Runs "INSERT INTO `table` VALUES ... `sequel`" for rows of one length, which have no key twice.
   void insert(const std::string& table, std::vector<Row> rows, const std::string& sequel);

@@ -32,6 +32,9 @@ constexpr std::chrono::seconds kLongestChore{3};
 constexpr std::chrono::seconds kLongestCheck{1};
 constexpr std::chrono::seconds kCheckLasts{1};
 constexpr std::chrono::milliseconds kPulsePeriod{250};
+constexpr std::chrono::milliseconds kStandbyPollPeriod{2};
+// So a standby whose host is dead holds up few changes.
+constexpr std::chrono::seconds kSilentStandbyLeftFor{30};
 
 // libpq's own messages would quote the password, or the parts of it that it takes for something else.
 void require_readable(const std::string& url) {
@@ -54,7 +57,9 @@ void require_readable(const std::string& url) {
 
 class Postgresql final : public Database {
  public:
-  explicit Postgresql(std::string url) : url_(std::move(url)), connection_(nullptr, PQfinish) {
+  // `role` is libpq's target_session_attrs, by which it chooses among the URL's servers.
+  Postgresql(std::string url, const char* role)
+      : url_(std::move(url)), role_(role), connection_(nullptr, PQfinish) {
     require_readable(url_);
   }
 
@@ -106,6 +111,30 @@ class Postgresql final : public Database {
     if (with_options(PQpingParams) == PQPING_OK) finish_set_up();
   }
 
+  void await_standby() override {
+    const bool names_several_servers = url_.find(',') != std::string::npos;
+    if (!names_several_servers) return;
+    const std::string stored = position();
+    const Clock::time_point deadline = Clock::now() + kLongestChore;
+    while (finds_standby()) {
+      const Result result = standby_->execute(
+          "SELECT pg_is_in_recovery() AND greatest(pg_last_wal_receive_lsn(), pg_last_wal_replay_lsn()) >= "
+          "$1",
+          {stored}, kLongestCheck);
+      if (is_success(result) && std::string_view(PQgetvalue(result.get(), 0, 0)) == "t") return;
+      if (Clock::now() >= deadline) {
+        standby_.reset();
+        throw std::runtime_error(
+            "the change is stored, but PostgreSQL's standby lacks it, so a failover would lose it; mend or "
+            "stop "
+            "that server, and repeat this");
+      }
+      std::this_thread::sleep_for(kStandbyPollPeriod);
+    }
+    // There is none either if it has just taken this server's place.
+    position();
+  }
+
  private:
   using Result = std::unique_ptr<PGresult, void (*)(PGresult*)>;
 
@@ -120,6 +149,27 @@ class Postgresql final : public Database {
   [[nodiscard]] bool may_be_the_servers_fault(const Result& result) const {
     const char* state = PQresultErrorField(result.get(), PG_DIAG_SQLSTATE);
     return connection_ && (!is_connected() || (state != nullptr && std::string_view(state) == "25006"));
+  }
+
+  // In the server's log. It makes no new connection, which might be to a server that lacks the last commit.
+  std::string position() {
+    const Result result = execute("SELECT pg_current_wal_flush_lsn()", {}, kLongestChore);
+    if (!is_success(result)) fail();
+    return PQgetvalue(result.get(), 0, 0);
+  }
+
+  bool finds_standby() {
+    if (standby_ && standby_->is_connected()) return true;
+    const Clock::time_point began_at = Clock::now();
+    if (began_at < seeks_standby_at_) return false;
+    try {
+      standby_ = std::make_unique<Postgresql>(url_, "standby");
+      standby_->connect();
+      return true;
+    } catch (const std::runtime_error&) {
+      if (Clock::now() - began_at > kLongestCheck) seeks_standby_at_ = Clock::now() + kSilentStandbyLeftFor;
+      return false;
+    }
   }
 
   void finish_set_up() {
@@ -186,14 +236,15 @@ class Postgresql final : public Database {
   // The URL overrides what comes before it.
   template <typename Outcome>
   Outcome with_options(Outcome (*call)(const char* const*, const char* const*, int)) const {
-    const std::array<const char*, 8> names{"connect_timeout",     "tcp_user_timeout",     "keepalives_idle",
-                                           "keepalives_interval", "target_session_attrs", "dbname",
+    const std::array<const char*, 8> names{"connect_timeout",     "tcp_user_timeout", "keepalives_idle",
+                                           "keepalives_interval", "dbname",           "target_session_attrs",
                                            "client_encoding"};
-    const std::array<const char*, 8> values{"3", "5000", "2", "1", "read-write", url_.c_str(), "UTF8"};
+    const std::array<const char*, 8> values{"3", "5000", "2", "1", url_.c_str(), role_, "UTF8"};
     return call(names.data(), values.data(), 1);  // `dbname` may be a URL
   }
 
   void connect() {
+    standby_.reset();
     connection_.reset(with_options(PQconnectdbParams));
     if (!is_connected()) fail();
     require_any_text();
@@ -218,17 +269,20 @@ class Postgresql final : public Database {
   }
 
   std::string url_;
+  const char* role_;
   std::function<void(Database&)> set_up_;  // until it is done
   std::mutex mutex_;                       // keeps the pulse out of a statement
   std::unique_ptr<PGconn, void (*)(PGconn*)> connection_;
   Clock::time_point checked_at_;  // that the server takes writes
   bool is_in_transaction_ = false;
+  std::unique_ptr<Postgresql> standby_;
+  Clock::time_point seeks_standby_at_;
 };
 
 }  // namespace
 
 std::unique_ptr<Database> open_postgresql(const std::string& url) {
-  return std::make_unique<Postgresql>(url);
+  return std::make_unique<Postgresql>(url, "read-write");
 }
 
 }  // namespace holdfast::inline control

@@ -95,11 +95,15 @@ std::vector<PlatformCourse> StudentTables::courses() {
   return all;
 }
 
+std::vector<Database::Row> StudentTables::known_students(const std::string& order) {
+  return database_.run("SELECT id, name, email FROM students WHERE seen_at >= $1 ORDER BY " + order,
+                       {text_of(now_ - kNameKeptFor)});
+}
+
 std::vector<KnownStudent> StudentTables::find_students(const std::string& text, std::size_t most) {
   const std::string part = folded(text);
   std::vector<KnownStudent> found;
-  for (const Database::Row& row :
-       database_.run("SELECT id, name, email FROM students ORDER BY name, id", {})) {
+  for (const Database::Row& row : known_students("name, id")) {
     if (found.size() < most && folded(row[0] + ' ' + row[1] + ' ' + row[2]).find(part) != std::string::npos)
       found.push_back({row[0], row[1], row[2]});
   }
@@ -112,7 +116,7 @@ std::vector<std::string> StudentTables::ids_behind(const std::vector<std::string
   for (const std::string& text : texts) wanted.insert(folded(text));
   std::vector<std::string> ids;
   if (texts.empty()) return ids;
-  for (const Database::Row& row : database_.run("SELECT id, name, email FROM students ORDER BY id", {})) {
+  for (const Database::Row& row : known_students("id")) {
     if (!given.contains(row[0]) &&
         std::ranges::any_of(row, [&](const std::string& cell) { return wanted.contains(folded(cell)); }))
       ids.push_back(row[0]);
@@ -132,6 +136,11 @@ void StudentTables::add_stays(std::vector<Stay> stays) {
   });
 }
 
+std::chrono::days StudentTables::attendance_period() {
+  const auto rows = database_.run("SELECT revision FROM revisions WHERE name = 'attendance_days'", {});
+  return std::chrono::days(rows.empty() ? 0 : std::stoi(rows[0][0]));
+}
+
 void StudentTables::forget_expired(sys_seconds now, std::chrono::days keeps_attendance) {
   database_.run("DELETE FROM students WHERE seen_at < $1", {text_of(now - kNameKeptFor)});
   if (keeps_attendance.count() > 0) {
@@ -140,14 +149,13 @@ void StudentTables::forget_expired(sys_seconds now, std::chrono::days keeps_atte
         "DO UPDATE SET revision = excluded.revision",
         {std::to_string(keeps_attendance.count())});
   }
-  for (const Database::Row& row :
-       database_.run("SELECT revision FROM revisions WHERE name = 'attendance_days'", {})) {
+  if (const std::chrono::days period = attendance_period(); period.count() > 0) {
     // By its last stay, since the first may be that of a relay with a wrong clock.
     database_.run(
         "DELETE FROM stays WHERE lecture IN (SELECT lecture FROM stays WHERE lecture IN "
         "(SELECT lecture FROM stays WHERE starts_at < $1) GROUP BY lecture "
         "HAVING max(starts_at) < CAST($1 AS BIGINT))",
-        {text_of(now - std::chrono::days(std::stoi(row[0])))});
+        {text_of(now - period)});
   }
 }
 
@@ -156,11 +164,15 @@ std::string StudentTables::attendance(const BookedLecture& lecture) {
   std::map<std::string, std::string> names;
   for (const Database::Row& row :
        database_.run("SELECT student, starts_at, ends_at, name FROM stays LEFT JOIN students ON id = student "
-                     "WHERE lecture = $1",
-                     {format_lecture_id(lecture.id)})) {
+                     "AND seen_at >= $2 WHERE lecture = $1",
+                     {format_lecture_id(lecture.id), text_of(now_ - kNameKeptFor)})) {
     stays.push_back({lecture.id, row[0], time_of(row[1]), time_of(row[2])});
     names[row[0]] = row[3];
   }
+  const std::chrono::days period = attendance_period();
+  if (period.count() > 0 &&
+      std::ranges::all_of(stays, [&](const Stay& stay) { return stay.from < now_ - period; }))
+    stays.clear();
   return attendance_csv(lecture, std::move(stays), names);
 }
 

@@ -21,7 +21,8 @@ struct PlatformCourse {
 // What the catalogue knows of sign-ins and attendance.
 class StudentTables {
  public:
-  explicit StudentTables(Database& database) : database_(database) {}
+  // What has expired by `now` is given out no more, even if it has not been deleted yet.
+  explicit StudentTables(Database& database, sys_seconds now = {}) : database_(database), now_(now) {}
 
   void create();
 
@@ -48,7 +49,12 @@ class StudentTables {
   [[nodiscard]] std::string attendance(const BookedLecture& lecture);
 
  private:
+  // Zero if attendance has never been on.
+  [[nodiscard]] std::chrono::days attendance_period();
+  [[nodiscard]] std::vector<Database::Row> known_students(const std::string& order);
+
   Database& database_;
+  sys_seconds now_;
 };
 
 }  // namespace holdfast::inline control

@@ -234,7 +234,11 @@ bool is_change(const HttpRequest& request) {
 
 HttpResponse route(const ControlSettings& settings, Catalogue& catalogue, const CampusView& view,
                    const HttpRequest& request) try {
-  return Exchange(settings, catalogue, view, request).answer();
+  HttpResponse response = Exchange(settings, catalogue, view, request).answer();
+  // Hosts keep the end of an open lecture.
+  if ((is_change(request) || request.path() == "/stays") && response.status != kEndIsStored)
+    catalogue.await_standby();
+  return response;
 } catch (const ApiRefusal& refusal) {
   return plain(refusal.status, refusal.line);
 } catch (const std::invalid_argument& error) {

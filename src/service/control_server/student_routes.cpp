@@ -84,13 +84,14 @@ class StudentExchange {
     if (!lecture) throw ApiRefusal(404, "no such lecture was booked");
     if (!view_.bulletin->takes_attendance)
       throw ApiRefusal(409, "attendance is off; control.attendance_days turns it on");
-    return {.content_type = "text/csv; charset=utf-8", .body = catalogue_.students().attendance(*lecture)};
+    return {.content_type = "text/csv; charset=utf-8",
+            .body = catalogue_.students(now_).attendance(*lecture)};
   }
 
   ordered_json students() {
     const std::string text = request_.query("find");
     require_line("find", text);
-    std::vector<KnownStudent> found = catalogue_.students().find_students(text, kMostStudentsFound + 1);
+    std::vector<KnownStudent> found = catalogue_.students(now_).find_students(text, kMostStudentsFound + 1);
     ordered_json body{{"students", ordered_json::array()}, {"more", found.size() > kMostStudentsFound}};
     found.resize(std::min(found.size(), kMostStudentsFound));
     for (const auto& [id, name, email] : found)
@@ -139,7 +140,7 @@ class StudentExchange {
   // The ids of those whose name or address was given in place of one.
   std::vector<std::string> perhaps_meant(std::vector<std::string> students) {
     std::ranges::transform(students, students.begin(), student_named_by);
-    return catalogue_.students().ids_behind(students);
+    return catalogue_.students(now_).ids_behind(students);
   }
 
   ordered_json revocations() {

@@ -39,6 +39,16 @@ TEST_F(StudentsData, AttendanceThatIsTurnedOffExpiresInItsTime) {
   EXPECT_THAT(tables.attendance(lecture), Not(HasSubstr("grace")));
 }
 
+TEST_F(StudentsData, WhatHasExpiredIsNotGivenOutThoughItsDeletionLags) {
+  tables.note_student(kMonday - days(399), {"ada", "Ada King", ""});
+  tables.forget_expired(kMonday, days(7));
+  StudentTables later = catalogue.students(kMonday + days(7) + 10min);
+  EXPECT_THAT(later.attendance(lecture), testing::AllOf(HasSubstr("ada"), Not(HasSubstr("King"))));
+  EXPECT_EQ(later.find_students("king", 1).size() + later.ids_behind({"Ada King"}).size(), 0);
+  EXPECT_EQ(std::ranges::count(catalogue.students(kMonday + days(8)).attendance(lecture), '\n'), 1);
+  EXPECT_THAT(tables.attendance(lecture), HasSubstr("Ada King")) << "the clocks may have been wrong";
+}
+
 TEST_F(StudentsData, ANameExpiresThoughNobodySignsIn) {
   tables.note_student(kMonday, {"ada", "Ada King", ""});
   tables.forget_expired(kMonday + days(399), days(0));
