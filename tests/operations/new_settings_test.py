@@ -20,6 +20,14 @@ class NewSettingsTest(PoolRig):
             until("their end", lambda: old.isdisjoint(self.processes(lecture)))
             until(state, lambda: self.api(f"/lectures/{lecture}")["state"] == state)
 
+    def test_a_camera_that_replaces_a_presenter_waits_for_its_hour(self):
+        lecture, _ = self.book("hall", 280)
+        booking = {name: self.api(f"/lectures/{lecture}")[name] for name in ("stream", "from", "until")}
+        until("their head start", lambda: len(self.processes(lecture)) == 2)
+        until("the change", lambda: self.call("/lectures", booking | {"input": "lavfi:color=s=320x180"})[0] == 200)
+        until("both to wait", lambda: list(self.states(lecture).values()) == ["waits"] * 2)
+        self.assertEqual(self.processes(lecture), {})
+
     def test_an_agent_with_a_new_secret_replaces_the_encoder_that_it_adopts(self):
         lecture, _ = self.book("hall", 0, 3600, "--input", "test")
         agent = self.until_pair(lecture)[1]

@@ -29,8 +29,9 @@ struct OpenLecture {
   // Since its voters last changed, the first round in which an encoder could catch up from them alone.
   std::uint32_t unpaired_round = 0;
   std::vector<std::uint32_t> recorders;
-  std::uint32_t playout_ms = 0;  // zero for the usual delay
-  bool is_unrecorded = false;    // it asks to be recorded, and none of its recorders keeps it
+  std::uint32_t playout_ms = 0;        // zero for the usual delay
+  bool is_unrecorded = false;          // it asks to be recorded, and none of its recorders keeps it
+  std::uint64_t input_changed_at = 0;  // a revision
 
   friend bool operator==(const OpenLecture&, const OpenLecture&) = default;
 
@@ -71,6 +72,8 @@ struct Bulletin {
   bool takes_attendance = false;
   // Also for a while after the end, for a recorder that was cut off and went on.
   std::map<LectureId, std::vector<RecordingPause>> pauses;
+  // The last life of each retired host that is listed no more, since it may only have been silent.
+  std::map<HostId, std::uint64_t> retired_lives;
 
   friend bool operator==(const Bulletin&, const Bulletin&) = default;
 

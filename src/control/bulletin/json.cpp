@@ -118,6 +118,7 @@ void fields(auto io, Is<OpenLecture> auto& self) {
   io("recalled", self.plan.is_recalled);
   io("recorders", self.recorders);
   io("unrecorded", self.is_unrecorded);
+  io("input_changed_at", self.input_changed_at);
 }
 
 void fields(auto io, Is<RecordingPause> auto& self) {
@@ -143,6 +144,7 @@ void fields(auto io, Is<Bulletin> auto& self) {
   io("revocations", self.revocations);
   io("attendance", self.takes_attendance);
   io("pauses", self.pauses);
+  io("retired_lives", self.retired_lives);
 }
 
 void require(bool holds, const char* cause) {

@@ -28,6 +28,20 @@ class Slots {
   [[nodiscard]] Hours hours() const { return hours_; }
   [[nodiscard]] bool is_placed() const { return !is_new_ || runs(leader_); }
 
+  // Nothing can tell such an encoder to stop, and relays leave it only for a successor. So with no other
+  // host, that shares one with the other encoder until it holds the slot.
+  void unseat_old_inputs() {
+    if (agent(0) == agent(1) && word(0).holds_slot && word(1).holds_slot) vacate_standby();
+    for (const std::size_t slot : {0, 1}) {
+      const PoolHost* host = ledger_->find(agent(slot));
+      const std::uint64_t known = word(slot).revision;
+      const bool is_deaf = host != nullptr && (host->is_lost || (host->takes_no_plan && known != 0));
+      if (is_deaf && known < lecture_->input_changed_at && runs(1 - slot) &&
+          word(1 - slot).revision >= lecture_->input_changed_at)
+        move(slot, agent(1 - slot));
+    }
+  }
+
   void find_leader() {
     if (runs(leader_) || !move(leader_, ledger_->best_for_leader(hours_))) return;
     // That may be the host on which the other has failed.
@@ -152,6 +166,7 @@ std::map<LectureId, std::string> place_encoders(sys_seconds now, std::span<const
   }
   for (auto& [id, slots] : all) slots.find_standby();
   for (auto& [id, slots] : all) slots.leave_draining_host();
+  for (auto& [id, slots] : all) slots.unseat_old_inputs();
 
   std::map<LectureId, std::string> shortfalls;
   for (auto& [id, slots] : all) {

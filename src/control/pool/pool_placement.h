@@ -20,6 +20,7 @@ struct PoolHost {
   HostReport report;  // its agent's last
   bool is_lost = false;
   bool is_retired = false;
+  bool takes_no_plan = false;
 
   [[nodiscard]] bool drains() const { return is_retired || report.is_draining; }
 };

@@ -128,7 +128,10 @@ HeardHosts HostRoll::hosts(Instant now, const Bulletin& bulletin) const {
     hosts[id] = {{listed.offer}, now - started_at_, false, listed.is_retired};
   for (const auto& [id, entry] : entries_) {
     if (!hosts.contains(id) && now - entry.heard_at >= kHostLostAfter) continue;
+    const auto retired = bulletin.retired_lives.find(id);
     HeardHost& host = hosts[id];
+    if (retired != bulletin.retired_lives.end() && retired->second == entry.report.life)
+      host.is_retired = true;
     host = {entry.report,
             now - entry.heard_at,
             true,

@@ -29,7 +29,7 @@ std::vector<PoolHost> pool_of(const HeardHosts& hosts) {
   std::vector<PoolHost> pool;
   for (const auto& [id, host] : hosts) {
     if (id.kind != HostKind::kAgent) continue;
-    pool.push_back({host.report, host.is_lost(), host.is_retired});
+    pool.push_back({host.report, host.is_lost(), host.is_retired, host.takes_no_plan});
     pool.back().report.fault = host.fault();
   }
   return pool;

@@ -80,6 +80,30 @@ bool lacks_its_site(const HeardHosts& hosts, const OpenLecture& lecture) {
          });
 }
 
+void list_hosts(const HeardHosts& hosts, Bulletin& next) {
+  for (const auto& [id, host] : hosts) {
+    next.hosts[id].offer = host.report.offer;
+    if (next.retired_lives.erase(id) > 0) next.hosts[id].is_retired = host.is_retired;
+  }
+}
+
+void forget_retired_hosts(const HeardHosts& hosts, Bulletin& next) {
+  for (const auto& [id, host] : hosts) {
+    if (!host.is_retired || host.silence < kHostGoneAfter || next.lectures_on(id) > 0) continue;
+    next.hosts.erase(id);
+    if (next.retired_lives.size() >= kMaxHosts) next.retired_lives.erase(next.retired_lives.begin());
+    if (host.report.life != 0) next.retired_lives[id] = host.report.life;
+  }
+}
+
+void note_new_inputs(std::uint64_t revision, const Bulletin& last, Bulletin& next) {
+  for (auto& [id, lecture] : next.lectures) {
+    const auto before = last.lectures.find(id);
+    if (before != last.lectures.end() && before->second.booking.input != lecture.booking.input)
+      lecture.input_changed_at = revision;
+  }
+}
+
 }  // namespace
 
 Steered steer(sys_seconds now, const Bulletin& last, const HeardHosts& hosts,
@@ -87,13 +111,14 @@ Steered steer(sys_seconds now, const Bulletin& last, const HeardHosts& hosts,
   Steered steered{last};
   Bulletin& next = steered.bulletin;
   const std::uint64_t revision = last.revision + 1;
-  for (const auto& [id, host] : hosts) next.hosts[id].offer = host.report.offer;
+  list_hosts(hosts, next);
   end_lectures(now, next, bookings);
   list_closed(now, next, bookings);
   open_lectures(now, next, hosts, bookings);
   steer_relays(revision, hosts, next.lectures);
   note_pauses(now, last, next);
   steer_recorders(hosts, next.lectures);
+  note_new_inputs(revision, last, next);
   steered.faults = place_encoders(now, pool_of(hosts), next.lectures);
   keep_seats(now, Room(hosts, bookings, next), bookings, next);
   for (auto& [id, lecture] : next.lectures) {
@@ -104,9 +129,7 @@ Steered steer(sys_seconds now, const Bulletin& last, const HeardHosts& hosts,
     note_agents(hosts, before == last.lectures.end() ? lecture : before->second, lecture);
     if (before == last.lectures.end() || before->second != lecture) lecture.plan.revision = revision;
   }
-  for (const auto& [id, host] : hosts) {
-    if (host.is_retired && host.silence >= kHostGoneAfter && next.lectures_on(id) == 0) next.hosts.erase(id);
-  }
+  forget_retired_hosts(hosts, next);
   // One that was made while every clock was ahead calls lectures ended that are yet to come. One that a
   // control host of release 0.6.0 made has gone out with no pauses.
   if (next != last || last.horizon() > now ||

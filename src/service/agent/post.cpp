@@ -43,6 +43,7 @@ void Post::keep(Instant now, sys_seconds wall, const Bulletin& bulletin, Lecture
   planned_ = EncoderReport{.lecture = lecture, .slot = slot, .generation = place.generation};
   planned_->port = place.address.port;
   needless_for_ = {};
+  if (wall >= open.booking.from) has_hour_come_ = true;
   if (process_ && process_->has_ended() && process_->last_words() == LastWords::kHasNewSettings) {
     log(LogLevel::kInfo, "encoder stopped for new settings");
     process_.reset();
@@ -67,6 +68,10 @@ void Post::keep(Instant now, sys_seconds wall, const Bulletin& bulletin, Lecture
 bool Post::is_due(sys_seconds wall, const BookedLecture& booking, const Address& address) {
   // A lecture's own input is live at once, so it gets no head start.
   const bool awaits_presenter = booking.input.empty();
+  if (!awaits_presenter && !has_hour_come_) {
+    close_doorbell();
+    is_wanted_ = false;
+  }
   if (wall >= booking.from - (awaits_presenter ? kHeadStart : 0min) && wall < booking.until)
     is_wanted_ = true;
   if (is_wanted_ || doorbell_ || !awaits_presenter) return is_wanted_;

@@ -58,6 +58,7 @@ class Post {
   // It holds the source's port until the encoder does. A presenter's call rings it.
   std::optional<UdpSocket> doorbell_;
   bool is_wanted_ = false;
+  bool has_hour_come_ = false;
   std::unique_ptr<EncoderProcess> process_;
   Instant started_at_ = kLongAgo;
   Instant next_start_at_ = kLongAgo;

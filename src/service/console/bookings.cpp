@@ -174,6 +174,8 @@ bool retire_host(const Sources& sources, const std::string& host, std::ostream& 
     const json all = control.get("/hosts").at("hosts");
     const auto found = std::ranges::find_if(all, [&](const json& each) { return each.at("host") == host; });
     if (found == all.end()) return true;
+    // The list learns of it a moment after the database.
+    if (!found->value("retired", false)) return false;
     own = *found;
     return own.value("lectures", 0) == 0 &&
            ((own.value("viewers", 0) == 0 && own.value("handed_over", true)) ||

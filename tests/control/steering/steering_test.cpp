@@ -277,6 +277,42 @@ TEST_F(Campus, ARetiredRelayIsGivenUpLastAndThenForgotten) {
   EXPECT_FALSE(bulletin.hosts.contains(host_of(retired)));
 }
 
+TEST_F(Campus, ARetiredHostJoinsAnewOnlyIfItIsStartedAgain) {
+  const HostId retired = host_of(open_hall()[0]);
+  hosts[retired].report.life = 1;
+  bulletin.hosts[retired].is_retired = true;
+  for (const std::uint64_t life : {1, 2}) {
+    run(10s);
+    silent = {retired};
+    run(1min);
+    ASSERT_FALSE(bulletin.hosts.contains(retired));
+    silent = {};
+    hosts[retired].report.life = life;
+    run(1s);
+    EXPECT_EQ(bulletin.hosts.at(retired).is_retired, life == 1);
+  }
+}
+
+TEST_F(Campus, AnEncoderThatCannotLearnOfANewInputLosesItsSlot) {
+  for (const std::uint32_t number : {3, 4, 5}) hosts.erase({HostKind::kAgent, number});
+  open_hall();
+  const HostId dead = agent(0);
+  silent = {dead};
+  run(3s);
+  bookings.front().input = "rtsp://camera";
+  run(5s);
+  EXPECT_THAT(bulletin.lectures.begin()->second.agents,
+              testing::UnorderedElementsAre(3 - dead.number, kNoAgent));
+  EXPECT_EQ(plan().encoders[0].generation, 1U);
+  silent = {};
+  run(2s);
+  EXPECT_THAT(bulletin.lectures.begin()->second.agents, Contains(dead.number));
+  silent = {dead};
+  run(10s);
+  EXPECT_THAT(bulletin.lectures.begin()->second.agents, Contains(dead.number))
+      << "one that has the new input may be left to itself";
+}
+
 TEST_F(Campus, ThreeRelaysKeepTheirVotersWhileOneIsDown) {
   hosts.erase({HostKind::kRelay, 4});
   hosts.erase({HostKind::kRelay, 5});
