@@ -37,15 +37,23 @@ void PlanExchange::adopt(Instant revised_at, const LecturePlan& plan) {
   plan_ = plan;
   written_ = write_plan(plan);
   revised_at_ = revised_at;
+  is_age_by_clock_ = false;
+}
+
+void PlanExchange::restore(Instant revised_at, const LecturePlan& plan) {
+  if (!gives_way_to(plan)) return;
+  adopt(revised_at, plan);
+  is_age_by_clock_ = true;
 }
 
 void PlanExchange::on_news(Instant now, const Address& from, const PlanNews& news) {
   const std::optional<LecturePlan> theirs = read_plan(news.written_plan);
   if (!theirs || !are_of_one_stream(theirs->id, plan_.id)) return;
-  if (gives_way_to(*theirs)) {
+  if (gives_way_to(*theirs) || (*theirs == plan_ && is_age_by_clock_ && !news.is_age_by_clock)) {
     plan_ = *theirs;
     written_ = news.written_plan;
     revised_at_ = now - std::min(news.age, kGreatestAge);
+    is_age_by_clock_ = news.is_age_by_clock;
   }
   if (news.answer != Duration{} && news.answer <= now - origin_)
     confirmed_at_ = std::max(confirmed_at_, origin_ + news.answer);

@@ -18,15 +18,17 @@ std::optional<LecturePlan> read_plan(ByteView bytes);
 struct PlanNews {
   static constexpr std::uint8_t kType = 53;
   Bytes written_plan;
-  Duration age{};       // of that revision
-  Duration question{};  // the sender's stamp, if it wants an answer
-  Duration answer{};    // the stamp of the question that this answers
+  Duration age{};                // of that revision
+  Duration question{};           // the sender's stamp, if it wants an answer
+  Duration answer{};             // the stamp of the question that this answers
+  bool is_age_by_clock = false;  // it was reckoned from a time on a disk, and not counted
 
   static void fields(auto& io, auto& self) {
     io.text(self.written_plan, 1100);
     io.duration(self.age);
     io.duration(self.question);
     io.duration(self.answer);
+    io.tagged(1, self.is_age_by_clock);
   }
 };
 
@@ -44,10 +46,15 @@ class PlanExchange {
   [[nodiscard]] Instant revised_at() const { return revised_at_; }
   // When it asked the last question that was answered. Its plan was then no older than the other's.
   [[nodiscard]] Instant confirmed_at() const { return confirmed_at_; }
-  [[nodiscard]] PlanNews news(Instant now) const { return {written_, now - revised_at_}; }
+  [[nodiscard]] PlanNews news(Instant now) const {
+    return {.written_plan = written_, .age = now - revised_at_, .is_age_by_clock = is_age_by_clock_};
+  }
 
   // Takes `plan`, if it is a newer one of this stream.
   void adopt(Instant revised_at, const LecturePlan& plan);
+  // The same, from a disk. The machine's clock may be wrong, so an age that another has counted replaces
+  // this.
+  void restore(Instant revised_at, const LecturePlan& plan);
   void on_news(Instant now, const Address& from, const PlanNews& news);
   // Does nothing if it has asked too often.
   void ask(Instant now, const Address& whom);
@@ -60,6 +67,7 @@ class PlanExchange {
   LecturePlan plan_;
   Bytes written_;
   Instant revised_at_;
+  bool is_age_by_clock_ = false;
   Instant confirmed_at_ = kLongAgo;
   TokenBucket questions_{4, 4};
 };

@@ -72,6 +72,12 @@ void Av1Source::take_back_end() {
   if (state_.compare_exchange_strong(ended, SourceState::kDisconnected)) wake_();
 }
 
+void Av1Source::note_delay(Instant now, Duration delay) {
+  const std::scoped_lock lock(mutex_);
+  negated_delays_.add(now, -delay);
+  input_delay_ = -negated_delays_.value();
+}
+
 void Av1Source::hold_still() {
   step_.leave();
   is_still_image_ = true;

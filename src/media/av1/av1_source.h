@@ -6,6 +6,7 @@
 #include <functional>
 #include <mutex>
 
+#include "core/base/recent_minimum.h"
 #include "core/source/slot_table.h"
 #include "core/source/source.h"
 #include "media/av1/capturer.h"
@@ -36,6 +37,7 @@ class Av1Source : public Source {
   // For an input that comes over a network: its sender could be reached at that time.
   void hear(Instant sent_at) { heard_until_ = sent_at; }
   void set_presented_since(Instant since) { presented_since_ = since; }
+  void note_delay(Instant now, Duration delay);
   void set_called() { is_called_ = true; }
   [[nodiscard]] bool may_await_presenter() const { return may_await_presenter_; }
   // No picture will follow the one shown.
@@ -55,6 +57,7 @@ class Av1Source : public Source {
   [[nodiscard]] bool is_called() const override { return is_called_; }
   void await_nobody() override { may_await_presenter_ = false; }
   [[nodiscard]] Instant heard_until() const override { return heard_until_; }
+  [[nodiscard]] Duration input_delay() const override { return input_delay_; }
   [[nodiscard]] Duration played(Instant now) const override;
   void keep_step(Instant said_at, Duration played) override;
   [[nodiscard]] RecordingMark recording() const override;
@@ -88,6 +91,7 @@ class Av1Source : public Source {
   std::atomic<Instant> presented_since_ = kLongAgo;
   std::atomic<Instant> next_part_at_ = kNever;
   std::atomic<Duration> last_encode_time_{};
+  std::atomic<Duration> input_delay_{};
   std::atomic<PictureSize> coded_size_;
   std::atomic<bool> is_called_ = false;
   std::atomic<bool> may_await_presenter_ = true;
@@ -98,6 +102,7 @@ class Av1Source : public Source {
   std::mutex mutex_;
   std::deque<Finished> finished_;  // a frame and a join key at most
   std::deque<AudioPacket> audio_;
+  RecentMinimum negated_delays_{20s};
   bool is_streaming_ = false;
   std::condition_variable_any streaming_;
 

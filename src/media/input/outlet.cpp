@@ -5,6 +5,15 @@
 #include "transport/net/clock.h"
 
 namespace holdfast::inline media {
+namespace {
+
+// By then a lecture with no source has ended by itself.
+constexpr Duration kLongestOutage = 5min;
+constexpr Duration kStampSlack = 2s;
+constexpr std::int64_t kTsTicksASecond = 90'000;
+constexpr std::int64_t kLastTsStamp = (std::int64_t{1} << 33) - 1;
+
+}  // namespace
 
 OutputSwitch::Turn OutputSwitch::offer(Instant now, std::size_t output, const SharedPicture& picture) {
   const std::scoped_lock lock(mutex_);
@@ -60,7 +69,15 @@ void Outlet::disconnect() {
   if (switch_->lose(output_)) source_.disconnect();
 }
 
+void Outlet::note_first_stamp(Instant now, std::int64_t stamp) {
+  const Instant broke_at = std::exchange(broke_at_, kLongAgo);
+  if (broke_at < now - kLongestOutage) return;
+  const Duration step = Duration{1s} * ((stamp - last_stamp_) & kLastTsStamp) / kTsTicksASecond;
+  if (step <= now - broke_at + kStampSlack) note_call(last_called_at_);
+}
+
 void Outlet::note_call(Instant at) {
+  if (at != kNever) last_called_at_ = std::exchange(called_at_, at);
   if (const Instant since = switch_->note_call(output_, at); since != kNever)
     source_.set_presented_since(since);
 }

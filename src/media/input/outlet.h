@@ -54,7 +54,13 @@ class Outlet {
   void note_call(Instant at);
   // Whether it is below the last that this reader had, even in an earlier opening.
   bool note_stamp(std::int64_t stamp) { return stamp < std::exchange(last_stamp_, stamp); }
+  // Its call has ended with no goodbye.
+  void note_break(Instant heard_at) { broke_at_ = heard_at; }
+  // For a call's first picture, before note_stamp(). One that carries on from a broken call is as old as
+  // that.
+  void note_first_stamp(Instant now, std::int64_t stamp);
   void note_damage();
+  void note_delay(Instant now, Duration delay) { source_.note_delay(now, delay); }
   void set_called() { source_.set_called(); }
   [[nodiscard]] bool may_await_presenter() const { return source_.may_await_presenter(); }
   void end() { source_.end(); }
@@ -70,6 +76,9 @@ class Outlet {
   std::shared_ptr<OutputSwitch> switch_ = std::make_shared<OutputSwitch>();
   std::size_t output_ = 0;
   std::int64_t last_stamp_ = 0;
+  Instant called_at_ = kLongAgo;
+  Instant last_called_at_ = kLongAgo;
+  Instant broke_at_ = kLongAgo;
 };
 
 }  // namespace holdfast::inline media

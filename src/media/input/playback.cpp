@@ -15,6 +15,8 @@ constexpr std::uint64_t kMaxSoundBeforeVideo = 500;
 // Sound never pauses, so a sender that has sound and sends nothing has gone. It is hung up on only later.
 constexpr Duration kDisconnectedSilence = 1s;
 constexpr Duration kLiveSilence = 3s;
+// A goodbye comes sooner after the last packet.
+constexpr Duration kSilenceOfABreak = 2500ms;
 constexpr Duration kRecordingSilence = 30s;
 constexpr Duration kLongestStill = 24h;
 // So much sound with no picture is a screen that stands still.
@@ -99,6 +101,7 @@ Playback::~Playback() {
 
 tl::expected<void, std::string> Playback::run(const std::stop_token& stop) {
   auto ended = read_to_end(stop);
+  if (read_at_ < monotonic_now() - kSilenceOfABreak && pictures_.track) output_.note_break(read_at_);
   tell_of_lost_part();
   play_out(stop);
   if (!ended) return ended;
@@ -264,16 +267,21 @@ tl::expected<void, std::string> Playback::deliver(const std::stop_token& stop, O
       place_.kind == InputKind::kNetwork) {
     return tl::unexpected<std::string>("it has sound but no video");
   }
-  // A server that was killed says no goodbye, but its next run counts from the start.
-  if (is_video && !place_.listens && demuxer_->is_transport_stream() && packet->dts != AV_NOPTS_VALUE &&
-      output_.note_stamp(packet->dts) && route.track->packets() == 0)
-    output_.note_call(monotonic_now());
+  if (is_video && demuxer_->is_transport_stream() && packet->dts != AV_NOPTS_VALUE) note_stamp(packet->dts);
   place_in_time(*packet, route);
   const std::optional<int> before = is_video ? std::exchange(joints_at_silence_, {}) : std::nullopt;
   const bool is_new_sender = before && *before != joints();
   if (is_new_sender && (place_.takes_any_sender || place_.is_pipe)) output_.note_call(monotonic_now());
   route.track->push(stop, std::move(packet), std::move(decoder), is_new_sender);
   return {};
+}
+
+void Playback::note_stamp(std::int64_t stamp) {
+  const bool is_first = pictures_.track->packets() == 0;
+  if (is_first && place_.listens && !place_.takes_any_sender)
+    output_.note_first_stamp(monotonic_now(), stamp);
+  // A server that was killed says no goodbye, but its next run counts from the start.
+  if (output_.note_stamp(stamp) && is_first && !place_.listens) output_.note_call(monotonic_now());
 }
 
 void Playback::place_in_time(AVPacket& packet, Route& route) {
@@ -305,6 +313,8 @@ void Playback::place_in_time(AVPacket& packet, Route& route) {
     timeline_.on_sound_read(Duration{packet.dts}, now, demuxer_->was_held());
   }
   if (wanted_.pictures) output_.step().on_read(timeline_.length());
+  if (place_.kind == InputKind::kNetwork || demuxer_->is_live_playlist())
+    output_.note_delay(now, timeline_.in_hand(now) + latency_ + demuxer_->longest_segment());
 }
 
 // The time between the pictures of a live sender that has always had few, or else zero. Each of those is held

@@ -59,6 +59,7 @@ class Playback {
   tl::expected<void, std::string> read_to_end(const std::stop_token& stop);
   tl::expected<Owned<AVPacket>, std::string> read(const std::stop_token& stop);
   tl::expected<void, std::string> deliver(const std::stop_token& stop, Owned<AVPacket> packet);
+  void note_stamp(std::int64_t stamp);
   void place_in_time(AVPacket& packet, Route& route);
   Duration slow_frame_period(Duration picture);
   bool has_waited_out_a_still(Duration picture, Duration period);

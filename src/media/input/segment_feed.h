@@ -54,6 +54,7 @@ class SegmentFeed final : public ByteFeed {
   void set_in_hand(Duration in_hand) { in_hand_ = in_hand; }
   // Why a list could not be read or a segment was left out, as an AVERROR, or zero.
   int take_failure() { return std::exchange(failure_, 0); }
+  [[nodiscard]] Duration longest() const { return place_.list().target; }
   // The timestamp at which a run of bare sound begins, in ticks of 90 kHz. Other runs have their own.
   [[nodiscard]] std::int64_t packed_stamp() const { return packed_stamp_; }
 

@@ -84,8 +84,13 @@ std::vector<LectureId> Reception::lectures_with_a_call() const {
   return lectures;
 }
 
+std::map<LectureId, std::uint32_t> Reception::latencies_ms() const {
+  const std::scoped_lock lock(mutex_);
+  return latencies_ms_;
+}
+
 LectureFeed::LectureFeed(Reception& reception, LectureId lecture, const Address& presenter,
-                         const CallKind& kind)
+                         const CallKind& kind, std::uint32_t latency_ms)
     : reception_(reception),
       lecture_(lecture),
       key_(reception.key_of(lecture)),
@@ -93,6 +98,7 @@ LectureFeed::LectureFeed(Reception& reception, LectureId lecture, const Address&
   const std::scoped_lock lock(reception_.mutex_);
   if (is_full(reception_.calls_, lecture)) refusal_ = kTooManyCalls;
   reception_.calls_.insert(lecture);
+  reception_.latencies_ms_[lecture] = std::max(reception_.latencies_ms_[lecture], latency_ms);
 }
 
 LectureFeed::~LectureFeed() {
@@ -100,6 +106,7 @@ LectureFeed::~LectureFeed() {
   log_call(lecture_, cause_.empty() ? "has dropped" : "is hung up on: " + cause_);
   const std::scoped_lock lock(reception_.mutex_);
   reception_.calls_.extract(lecture_);
+  if (!reception_.calls_.contains(lecture_)) reception_.latencies_ms_.erase(lecture_);
 }
 
 std::optional<Reception::Refusal> LectureFeed::pass_on(ByteView bytes) {

@@ -38,6 +38,7 @@ class Reception {
   [[nodiscard]] tl::expected<CalledName, std::string> admit(std::string_view name,
                                                             const std::string& key) const;
   [[nodiscard]] std::vector<LectureId> lectures_with_a_call() const;
+  [[nodiscard]] std::map<LectureId, std::uint32_t> latencies_ms() const;
 
  private:
   friend class LectureFeed;
@@ -47,13 +48,15 @@ class Reception {
   mutable std::mutex mutex_;
   std::shared_ptr<const Bulletin> bulletin_ = std::make_shared<Bulletin>();
   std::multiset<LectureId> calls_;
+  std::map<LectureId, std::uint32_t> latencies_ms_;
 };
 
 // The stream of one caller who has shown a lecture's key. It goes to that lecture's encoders wherever they
 // are, and nowhere while there are none. It belongs to one thread.
 class LectureFeed {
  public:
-  LectureFeed(Reception& reception, LectureId lecture, const Address& presenter, const CallKind& kind);
+  LectureFeed(Reception& reception, LectureId lecture, const Address& presenter, const CallKind& kind,
+              std::uint32_t latency_ms = 0);
   ~LectureFeed();
   LectureFeed(const LectureFeed&) = delete;
   LectureFeed& operator=(const LectureFeed&) = delete;

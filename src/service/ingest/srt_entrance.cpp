@@ -32,7 +32,7 @@ void SrtEntrance::serve(const std::stop_token& stop, const SrtPort::Caller& call
   const auto [lecture, kind] = parse_called_name(caller.stream_id).value_or(CalledName{});
   log_call(lecture, "comes from " + format_ip(caller.peer) + ", with a latency of " +
                         std::to_string(caller.latency_ms) + " ms");
-  LectureFeed feed(reception_, lecture, caller.peer, kind);
+  LectureFeed feed(reception_, lecture, caller.peer, kind, caller.latency_ms);
   SrtCall call(caller.socket, caller.peer, std::bind_front(log_call, lecture));
   feed.pass_on_all(stop, call);
 }

@@ -75,7 +75,7 @@ void LectureKeeper::load() try {
   const std::optional<PlanFile::Entry> entry = disk_->file.load();
   if (!entry) return;
   const auto age = std::chrono::floor<Duration>(system_clock::now() - entry->revised_at);
-  plans_.adopt(monotonic_now() - std::max(age, Duration{}), read_plan(entry->written_plan).value());
+  plans_.restore(monotonic_now() - std::max(age, Duration{}), read_plan(entry->written_plan).value());
 } catch (const std::runtime_error& error) {
   log_event(LogLevel::kWarn, "stored lecture not read",
             {{"cause", error.what()}, {"effect", "it learns the lecture from the other servers"}});

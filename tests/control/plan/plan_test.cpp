@@ -61,6 +61,18 @@ TEST_F(Plans, AnOlderOneIsRefusedAndAnsweredWithTheNewer) {
   EXPECT_TRUE(sent.empty());
 }
 
+TEST_F(Plans, AnAgeThatARelayHasCountedCorrectsARestartedEncodersClock) {
+  run(10s, kLive);
+  for (const Duration ahead : {Duration{1h}, Duration{-5s}}) {
+    encoder = make();
+    encoder.restore(relay.revised_at() - ahead, relay.plan());
+    consult_relay();
+    EXPECT_EQ(encoder.revised_at(), relay.revised_at());
+    run(1s, kSourceless);
+    EXPECT_EQ(number(), 1U);
+  }
+}
+
 TEST_F(Plans, OneOfAnotherStreamIsRefused) {
   PlanExchange other = make("maths");
   other.adopt(now, successor_of(other.plan(), true, {}));
