@@ -6,7 +6,7 @@ import signal
 import unittest
 from concurrent.futures import ThreadPoolExecutor
 
-from control_rig import ControlTest, WithPostgresql, in_seconds
+from control_rig import WRITER, ControlTest, WithPostgresql, in_seconds
 from rig import free_port, until
 
 
@@ -36,7 +36,7 @@ class FailoverTest(WithPostgresql, ControlTest):
         return self.run_to_end("psql", "-XAtq", "-h", data, "-U", "holdfast", "postgres", "-c", statement).strip()
 
     def try_booking(self, stream):
-        return self.call("/lectures", self.times | {"stream": stream})
+        return self.call("/lectures", self.times | {"stream": stream}, WRITER | {"Idempotency-Key": stream})
 
     def test_a_failover_loses_no_confirmed_booking(self):
         sender = int(self.sql(self.data, "SELECT pid FROM pg_stat_replication"))

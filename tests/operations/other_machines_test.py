@@ -9,16 +9,12 @@ import time
 import unittest
 
 from control_rig import READER, SECRET, ControlTest, derive, in_seconds
+from pool_rig import PoolRig
 from rig import until
 
 
-class OtherMachinesTest(ControlTest):
-    def setUp(self):
-        super().setUp()
-        self.control, self.relay = self.serve_control(), self.serve_relay(1)
-        self.offer_encoders(4)
-        self.until_hosts(2)
-        self.ahead_s, self.kept = 0, 0
+class WithMachines:
+    ahead_s = kept = 0
 
     def add_machine(self, number):
         headers, ended = READER | {"X-Holdfast-Command": derive(SECRET, "host reports")}, threading.Event()
@@ -33,6 +29,26 @@ class OtherMachinesTest(ControlTest):
                         said["revision"] = json.loads(text.partition("\n")[2])["revision"]
         threading.Thread(target=report, daemon=True).start()
         self.addCleanup(ended.set)
+
+
+class PoolHostsClockTest(WithMachines, PoolRig):
+    ahead_s = -720
+
+    def test_a_pool_host_whose_clock_is_ahead_starts_no_input_before_its_hour(self):
+        for number in (2, 3):
+            self.add_machine(number)
+        self.until_hosts(9)
+        later, _ = self.book("hall", self.ahead_s + 600, 3600, "--input", "test")
+        self.until_pair(self.book("lab", self.ahead_s, 3600, "--input", "test")[0])
+        self.assertEqual(list(self.states(later).values()), ["waits", "waits"])
+
+
+class OtherMachinesTest(WithMachines, ControlTest):
+    def setUp(self):
+        super().setUp()
+        self.control, self.relay = self.serve_control(), self.serve_relay(1)
+        self.offer_encoders(4)
+        self.until_hosts(2)
 
     def sql(self, statement, *values):
         with contextlib.closing(sqlite3.connect(self.database(), timeout=60)) as database, database:

@@ -13,6 +13,8 @@ namespace {
 
 // Slides at 1440p take under one, and scrolling takes several for as long as it lasts.
 constexpr std::uint32_t kCoresOfALeader = 2;
+// A control host that has just started too may listen for 5 s before it tells the time.
+constexpr Duration kLongestWaitForTheTime = 7s;
 
 HostOffer offer_of(const AgentSettings& settings) {
   return {.id = {HostKind::kAgent, settings.id.value()},
@@ -49,7 +51,11 @@ AgentServer::AgentServer(AgentSettings settings, ServerClock& clock, const std::
 
 void AgentServer::keep_posts(Instant now) {
   const Bulletin& bulletin = control_.bulletin();
-  const auto wall = std::chrono::floor<std::chrono::seconds>(basics_.clock().wall());
+  started_at_ = std::min(started_at_, now);
+  sys_seconds wall = control_.best_time(now);
+  // Its own clock may be ahead, and would then put a room on the air before its hour.
+  if (!control_.campus_time(now) && now - started_at_ < kLongestWaitForTheTime)
+    wall = std::min(wall, bulletin.made_at);
   std::set<std::string> planned;
   for (const auto& [id, lecture] : bulletin.lectures) {
     for (std::uint32_t slot = 0; slot < lecture.agents.size(); ++slot) {

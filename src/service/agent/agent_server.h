@@ -29,6 +29,7 @@ class AgentServer {
   SelfTest self_test_{host_, offer_.address};
   std::map<std::string, Post> posts_;
   ControlLink control_;
+  Instant started_at_ = kNever;
   bool leaves_encoders_ = false;
 };
 

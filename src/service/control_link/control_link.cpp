@@ -320,6 +320,11 @@ std::optional<std::chrono::sys_time<Duration>> ControlLink::campus_time(Instant 
   return origin ? std::optional(*origin + now.time_since_epoch()) : std::nullopt;
 }
 
+sys_seconds ControlLink::best_time(Instant now) const {
+  const auto own = std::chrono::floor<Duration>(std::chrono::system_clock::now());
+  return std::chrono::floor<std::chrono::seconds>(campus_time(now).value_or(own));
+}
+
 Duration ControlLink::silence() const {
   const std::scoped_lock lock(shared_->mutex);
   return monotonic_now() - shared_->answered_at;

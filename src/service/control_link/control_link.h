@@ -44,8 +44,10 @@ class ControlLink {
   [[nodiscard]] bool is_current() const;
   // Since any control host last answered, or since this was made.
   [[nodiscard]] Duration silence() const;
-  // Run on from control's last word of it, which only a recorder gets.
+  // Run on from control's last word of it.
   [[nodiscard]] std::optional<std::chrono::sys_time<Duration>> campus_time(Instant now) const;
+  // That, or this host's own time while it has been told none.
+  [[nodiscard]] sys_seconds best_time(Instant now) const;
 
  private:
   struct Shared;

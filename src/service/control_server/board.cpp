@@ -32,6 +32,11 @@ void Board::post(CampusView view) {
   }
   if (view.database_fault.empty()) posted.read_at = monotonic_now();
   const std::scoped_lock lock(mutex_);
+  if (const Instant now = monotonic_now(); roll_.knows_enough(now, *view.bulletin)) {
+    const auto own = std::chrono::floor<Duration>(std::chrono::system_clock::now());
+    posted.campus_origin =
+        campus_clock(own, roll_.hosts(now, *view.bulletin), machine_) - now.time_since_epoch();
+  }
   posted_ = std::move(posted);
   roll_.note_posted(posted_.revision);
   std::swap(view_, view);
@@ -41,9 +46,8 @@ CampusView Board::view() const {
   const std::scoped_lock lock(mutex_);
   CampusView view = view_;
   view.hosts = roll_.hosts(monotonic_now(), *view.bulletin);
-  view.exactly_now =
-      campus_clock(std::chrono::floor<Duration>(std::chrono::system_clock::now()), view.hosts, machine_);
-  view.now = std::chrono::floor<std::chrono::seconds>(view.exactly_now);
+  view.now =
+      campus_time(std::chrono::floor<Duration>(std::chrono::system_clock::now()), view.hosts, machine_);
   return view;
 }
 

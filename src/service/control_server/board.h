@@ -18,7 +18,6 @@ struct CampusView {
   bool steers = false;  // and no other control host does
   HeardHosts hosts;
   sys_seconds now;  // the campus's time
-  std::chrono::sys_time<Duration> exactly_now;
 };
 
 // What a control host's threads share. Nothing here waits for the database, so hosts are heard and served
@@ -30,6 +29,8 @@ class Board {
     std::shared_ptr<const std::string> signed_bulletin;
     std::uint64_t revoked = 0;   // as in a HostReport
     Instant read_at = kLongAgo;  // when the database last had none newer
+    // The campus's time when the monotonic clock began, once enough hosts have been heard to know it.
+    std::optional<std::chrono::sys_time<Duration>> campus_origin;
   };
 
   explicit Board(const ControlKey& key);

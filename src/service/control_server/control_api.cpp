@@ -114,10 +114,9 @@ HttpResponse ControlApi::hear(const HttpRequest& request) try {
       posted->revision == theirs && (theirs == 0 || posted->signed_bulletin->starts_with(signature));
   HttpResponse response =
       has_it ? HttpResponse{.status = 204} : HttpResponse{.body = *posted->signed_bulletin};
-  // Pauses are dated by this clock.
-  if (is_recorder) {
-    response.headers.emplace("X-Holdfast-Time",
-                             std::to_string(board_.view().exactly_now.time_since_epoch() / 1ms));
+  if (posted->campus_origin) {
+    const auto time = *posted->campus_origin + monotonic_now().time_since_epoch();
+    response.headers.emplace("X-Holdfast-Time", std::to_string(time.time_since_epoch() / 1ms));
   }
   return response;
 } catch (const std::invalid_argument& error) {
