@@ -53,6 +53,8 @@ class Doors:
             assert get(self.recorder, folder + "index.m3u8")[0] != 403
             assert get(self.recorder, folder.replace(own_pass, ticket) + "index.m3u8")[0] == 403
             assert "code" in self.join(own_pass)
+            again = json.loads(get(self.recorder, f"/recordings?ticket={own_pass}")[1]).get("recordings", [])
+            assert [each["url"].split("/")[2:4] for each in again] == [folder.split("/")[2:4]], again
             for other in set(folders.values()) - {folder}:
                 assert get(self.recorder, other.replace(other.split("/")[3], own_pass) + "index.m3u8")[0] == 403
         return folders

@@ -5,13 +5,20 @@ import contextlib
 import json
 import shutil
 import socket
+import subprocess
+import time
 import unittest
 from concurrent.futures import ThreadPoolExecutor
 
 from control_rig import PLATFORM_SECRET, in_seconds
 from doors_rig import PICTURE, AtTheDoors, Doors, let_seconds_pass, platform_token, signed
 from protocol_test import HELLO, VERSION, Client
+from recording_test import fetch
 from rig import HOLDFAST, SecuredFleetTest, free_port, until
+
+
+def claims_of(ticket):
+    return json.loads(base64.urlsafe_b64decode(ticket.split(".")[1] + "=="))
 
 
 class InAHall(AtTheDoors, SecuredFleetTest):
@@ -37,6 +44,9 @@ class InAHall(AtTheDoors, SecuredFleetTest):
         self.start(HOLDFAST, "recorder", "--id", 1, env=self.environment())
         self.doors = Doors("lecture", self.relays[0].ports["viewer_port"], self.recorder_port)
 
+    def link(self, **claims):
+        return signed({"stream": "lecture"} | claims, self.setting("access", "signing_keys")[0])
+
     def wait_with(self, ticket):
         client = Client(self.enterContext(socket.create_connection(("127.0.0.1", self.doors.relay))), ticket)
         self.enterContext(client.incoming)
@@ -47,8 +57,7 @@ class InAHall(AtTheDoors, SecuredFleetTest):
         self.kinds = {"course": self.ticket()}
 
         def wait_with_last_seconds():
-            """Relays allow clocks 30 s."""
-            link = self.ticket("--from", in_seconds(-3626), "--valid", "1h", code=1)
+            link = self.link(nbf=int(time.time()) - 3600, exp=int(time.time()) + 3)
             with contextlib.suppress(KeyError, AssertionError):
                 return (given := self.doors.join(link)["ticket"]), self.wait_with(given)
         self.kinds["pass"], waiter = until("a pass", wait_with_last_seconds)
@@ -68,6 +77,13 @@ class InAHall(AtTheDoors, SecuredFleetTest):
         self.until_recorded(one)
         self.assertEqual(self.doors.live(self.kinds["pass"]), "expired")
         self.assertEqual([self.doors.recordings(self.kinds[kind]) for kind in ("pass", "link")], [{}, {}])
+        with self.subTest("a link for the next hour"):
+            hour = int(time.time()) + 29
+            self.assertTrue(self.doors.join(self.link(nbf=hour, exp=hour + 3600)).get("code") == "not_yet_valid"
+                            or time.time() >= hour)
+        with self.subTest("no slow clock at the end can make a watcher's pass one that waited for the next"):
+            until("a pass with no time", lambda: "iat" not in claims_of(
+                self.doors.join(platform_token("lecture"))["ticket"]))
 
     def test_a_link_for_one_lecture_outlasts_a_restart_and_not_a_new_count(self):
         def restart(loses_disks):
@@ -82,8 +98,8 @@ class InAHall(AtTheDoors, SecuredFleetTest):
             self.relays = [self.serve("relay", "--id", 11)]
             return Doors("lecture", self.relays[0].ports["viewer_port"], 0)
         # It is made as old as clocks may differ.
-        claims = json.loads(base64.urlsafe_b64decode(self.ticket("--lecture", "next").split(".")[1] + "=="))
-        old = signed(claims | {"made": claims.get("made", 0) - 30}, self.setting("access", "signing_keys")[0])
+        claims = claims_of(self.ticket("--lecture", "next"))
+        old = self.link(**claims | {"made": claims.get("made", 0) - 30})
         until("the count on each disk", lambda: len(list(self.folder.rglob("*.plan"))) == 3)
         self.assertEqual(restart(loses_disks=False).live(old), claims["lecture"])
         self.assertEqual(restart(loses_disks=True).live(old), "ended")
@@ -116,6 +132,8 @@ class InAHall(AtTheDoors, SecuredFleetTest):
         presenter = self.present()
         self.until_recorded(one)
         until("a caption", lambda: self.post(token, b"First class") == 202)
+        command = (HOLDFAST, "caption", "--url", f"http://127.0.0.1:{self.doors.relay}")
+        captioner = self.enterContext(subprocess.Popen(command, stdin=subprocess.PIPE, env=self.environment()))
         during = early | dict.fromkeys(of_all + of_one, (one, [one]))
         self.check("during", during, b"First class")
 
@@ -144,7 +162,11 @@ class InAHall(AtTheDoors, SecuredFleetTest):
         let_seconds_pass(1)
         self.present()
         self.until_recorded(two)
-        until("a caption", lambda: self.post(token, b"Second class") == 202)
+        until("captions to be taken", lambda: self.post(token, b"Good morning") == 202)
+        captioner.communicate(b"Second class\n")
+        self.assertEqual(captioner.returncode, 0)
+        late = f"http://127.0.0.1:{self.doors.relay}/captions?lecture={one}"
+        self.assertEqual(fetch(late, {"Authorization": f"Bearer {token}"}, b"In private")[0], 409)
         self.check("during the next", ended | dict.fromkeys(of_all, (two, [one, two]))
                    | dict.fromkeys(of_two, (two, [two])), b"Second class", [b"First class", b"In private"])
         self.assertEqual(list(self.doors.recordings(past)), [one])

@@ -60,3 +60,15 @@ test("the recording is found by the pass", async () => {
   });
   assert.equal((await findRecordings([])).copies[0]?.url, "https://tape.example.edu/copy/");
 });
+
+test("a student whose token has ended finds the other recorder's copy by the first one's pass", async () => {
+  const recordings = [{ lecture: "1", seconds: 60, url: "/replay/1/replay-pass/1/" }];
+  let valid = "token";
+  const { findRecordings } = load("replay/catalogue.ts", {}, (path, ticket) => {
+    if (path === "/recorders") return [200, { recorders: ["https://recorder.example.edu"] }];
+    return ticket === valid ? [200, { recordings }] : expired;
+  });
+  assert.equal((await findRecordings([])).copies.length, 1);
+  valid = "replay-pass";
+  assert.equal((await findRecordings([], "1")).copies.length, 1);
+});

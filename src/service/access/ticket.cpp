@@ -13,6 +13,9 @@ namespace {
 
 using nlohmann::json;
 using std::chrono::sys_seconds;
+using namespace std::chrono_literals;
+
+constexpr std::chrono::seconds kClockLeeway{30};
 
 struct FaultText {
   const char* name;
@@ -144,7 +147,7 @@ TicketFault fault_at_lecture(const Ticket& ticket, const CurrentLecture& lecture
   if (!ticket.is_pass && ticket.lecture != LectureId{} && ticket.made_at != sys_seconds{} &&
       ticket.made_at + kClockLeeway < lecture.counted_since && lecture.counted_since <= until)
     return TicketFault::kEnded;
-  if (from > ticket.expires || std::min(from, lecture.began) > ticket.latest_start(lecture))
+  if (from > ticket.expires || std::min(until, lecture.began) > ticket.latest_start(lecture))
     return TicketFault::kExpired;
   return until < ticket.starts ? TicketFault::kNotYetValid : TicketFault::kNone;
 }
@@ -265,7 +268,10 @@ tl::expected<VerifiedTicket, TicketFault> Keyring::verify(std::string_view text,
   const std::string student = student_named_by(ticket.holder);
   if (student.empty() != ticket.holder.empty() || student.size() > kMaxHolderBytes)
     return tl::unexpected(TicketFault::kMalformed);
-  const TicketFault fault = fault_at_lecture(ticket, lecture, now - kClockLeeway, now + kClockLeeway);
+  // Just before a hall's link begins, another class may be on, and a pass would keep all of its lecture.
+  const bool goes_by_hours = ticket.link_ends != sys_seconds{};
+  const TicketFault fault =
+      fault_at_lecture(ticket, lecture, now - kClockLeeway, now + (goes_by_hours ? 0s : kClockLeeway));
   if (fault != TicketFault::kNone) return tl::unexpected(fault);
   return VerifiedTicket{std::move(ticket), own_key != nullptr ? *own_key : platform_pass_keys_.at(0),
                         is_of_control, own_key == nullptr};

@@ -17,7 +17,6 @@
 namespace holdfast::inline service {
 
 inline constexpr std::size_t kMaxTicketBytes = 4096;
-inline constexpr std::chrono::seconds kClockLeeway{30};
 
 enum class TicketFault : std::uint8_t {
   kNone,
@@ -46,6 +45,7 @@ struct CurrentLecture {
   std::chrono::sys_seconds last_end = std::chrono::sys_seconds::max();
   std::chrono::sys_seconds began;  // zero if it is not known, and the greatest time if it surely has not
   std::chrono::sys_seconds counted_since;  // as in LecturePlan
+  bool is_live = false;
 
   // Whoever came after the last lecture was on has been waiting for this one, whatever id it was told.
   [[nodiscard]] bool is_awaited_by(LectureId told, std::chrono::sys_seconds came_at) const;

@@ -14,8 +14,8 @@ namespace holdfast::inline service {
 namespace {
 
 // Nothing if the ticket will do as it is.
-std::optional<std::string> pass_for(const VerifiedTicket& verified, LectureId lecture, WallTime now,
-                                    const AccessSettings& settings) {
+std::optional<std::string> pass_for(const VerifiedTicket& verified, const CurrentLecture& lecture,
+                                    WallTime now, const AccessSettings& settings) {
   Ticket pass = verified.ticket;
   const auto second = std::chrono::floor<std::chrono::seconds>(now);
   const auto visit_end = second + std::chrono::hours(settings.visit_hours);
@@ -27,12 +27,14 @@ std::optional<std::string> pass_for(const VerifiedTicket& verified, LectureId le
     pass.expires = std::max(pass.expires, visit_end);
   }
   // After that, no relay could tell that the lecture which it waited for has ended.
-  if (lecture == LectureId{}) pass.expires = std::min<sys_seconds>(pass.expires, second + kEndListedFor - 1h);
+  if (lecture.id == LectureId{})
+    pass.expires = std::min<sys_seconds>(pass.expires, second + kEndListedFor - 1h);
   pass.is_pass = true;
   pass.starts = {};
-  // A link for one lecture must not gain the next by way of its pass.
-  if (pass.lecture == LectureId{}) pass.given_at = second;
-  pass.lecture = lecture;
+  // A link for one lecture must not gain the next by way of its pass. Nor must one who came while
+  // this was live, whatever the clocks say.
+  if (pass.lecture == LectureId{}) pass.given_at = lecture.is_live ? sys_seconds{} : second;
+  pass.lecture = lecture.id;
   return sign_ticket(pass, verified.pass_key);
 }
 
@@ -88,7 +90,7 @@ class TicketVerifier::State : public std::enable_shared_from_this<State> {
       const auto early = keys->verify(text, stream_, {}, std::chrono::floor<std::chrono::seconds>(now));
       if (early && early->is_of_platform) {
         return {verified.error(),
-                pass_for(*early, early->ticket.lecture, now, keys->settings()).value_or("")};
+                pass_for(*early, {early->ticket.lecture}, now, keys->settings()).value_or("")};
       }
     }
     if (!verified) return {verified.error()};
@@ -96,7 +98,7 @@ class TicketVerifier::State : public std::enable_shared_from_this<State> {
     if (const std::lock_guard lock(mutex_); is_at_cap(verified->ticket.holder, tab)) {
       return {refuse(TicketFault::kTooManyConnections)};
     }
-    return {.pass = pass_for(*verified, lecture.id, now, keys->settings()).value_or(std::string(text))};
+    return {.pass = pass_for(*verified, lecture, now, keys->settings()).value_or(std::string(text))};
   }
 
   ConnectDecision connect(WallTime now, CurrentLecture lecture, std::string_view text, TabKey tab) {
@@ -189,7 +191,7 @@ EarlyDecision TicketVerifier::come_early(WallTime now, std::string_view ticket, 
   // A link's times say which lectures it is for, and those of a platform's token do not.
   if (!verified->is_of_platform) return {.only = only};
   if (only == LectureId{}) verified->ticket.follows = last;
-  return {.only = only, .pass = pass_for(*verified, only, now, keys->settings()).value_or("")};
+  return {.only = only, .pass = pass_for(*verified, {only}, now, keys->settings()).value_or("")};
 }
 
 void TicketVerifier::bar(HolderRoll::Barred holders) {

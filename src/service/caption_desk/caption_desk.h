@@ -33,6 +33,7 @@ class CaptionDesk {
   void reload(const AccessSettings& access);
   // What is said between two lectures of a hall is meant for neither class.
   void set_hour(Hour hour) { hour_ = hour; }
+  [[nodiscard]] Hour hour() const { return hour_; }
 
   Answer answer(Instant now, const HttpRequest& request);
   Answer answer_again(Instant now, std::uint64_t awaited);

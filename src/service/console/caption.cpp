@@ -3,6 +3,7 @@
 #include <deque>
 #include <map>
 #include <thread>
+#include <utility>
 
 #include "core/captions/caption_log.h"
 #include "service/access/secrets.h"
@@ -41,9 +42,11 @@ class Captioner {
   // the cause.
   std::optional<std::string> deliver(const std::string& text) {
     const Instant began_at = monotonic_now();
-    const CaptionPost line{.text = text,
-                           .key = make_secret(),
-                           .after = began_at - last_.posted_at < kLongestCaptionGap ? last_.id : ""};
+    CaptionPost line{.text = text,
+                     .key = make_secret(),
+                     .after = began_at - last_.posted_at < kLongestCaptionGap ? last_.id : "",
+                     .lecture = lecture_};
+    bool was_taken = false;
     for (Instant turned_at = began_at;;) {
       const CaptionCaller::Outcome outcome = post(line, CaptionCaller::kPatienceWithRelay);
       const Instant now = monotonic_now();
@@ -53,6 +56,9 @@ class Captioner {
         copy_to_others(line);
         return std::nullopt;
       }
+      was_taken = was_taken || outcome.status == 202;
+      // The first line of another lecture.
+      if (outcome.status == 409 && !was_taken && std::exchange(line.lecture, lecture_) != lecture_) continue;
       if (outcome.is_final() || now - began_at > CaptionCaller::kPatienceWithLine) return outcome.cause;
       if (outcome.status == 429) {
         turned_at = now;
@@ -72,6 +78,7 @@ class Captioner {
 
   CaptionCaller::Outcome post(const CaptionPost& line, Duration timeout) {
     CaptionCaller::Outcome outcome = caller_.post(urls_.front(), line, timeout);
+    if (!outcome.lecture.empty()) lecture_ = outcome.lecture;
     for (const std::string& url : outcome.relays) {
       if (urls_.size() < kMostRelays && std::ranges::count(urls_, url) == 0) urls_.push_back(url);
     }
@@ -91,6 +98,7 @@ class Captioner {
   CaptionCaller caller_{token_, ca_file_};
   std::map<std::string, CaptionCopier> copiers_;
   Delivered last_;
+  std::string lecture_;
 };
 
 }  // namespace

@@ -12,7 +12,7 @@ namespace holdfast::inline service {
 CaptionCaller::Outcome CaptionCaller::post(const std::string& url, const CaptionPost& post,
                                            Duration timeout) {
   using nlohmann::json;
-  Call call{.url = url + "/captions" + (post.after.empty() ? "" : "?after=" + post.after),
+  Call call{.url = url + "/captions?lecture=" + post.lecture + "&after=" + post.after,
             .headers = {"Content-Type: text/plain; charset=utf-8", "Idempotency-Key: " + post.key},
             .post = true,
             .body = post.text,
@@ -22,6 +22,7 @@ CaptionCaller::Outcome CaptionCaller::post(const std::string& url, const Caption
   const auto reply = client_.fetch(call);
   if (!reply) return {0, fmt::format("{} does not answer: {}", url, reply.error())};
   const json answer = json::parse(reply->body, nullptr, /*allow_exceptions=*/false);
+  const std::string lecture = answer.contains("lecture") ? answer.value("lecture", "") : "";
   if (answer.contains("contacts")) {
     Outcome outcome{reply->status, "no encoder has confirmed it", answer.value("id", "")};
     // The scheme is kept, so that a token that was meant for HTTPS never travels in the clear.
@@ -30,13 +31,17 @@ CaptionCaller::Outcome CaptionCaller::post(const std::string& url, const Caption
         outcome.relays.push_back(url.substr(0, url.find("://") + 3) + format_host_port(contact->place));
     }
     std::ranges::reverse(outcome.relays);
+    outcome.lecture = lecture;
     return outcome;
   }
   std::string cause = answer.contains("error") ? answer.value("error", "") : reply->body;
   cause.erase(std::ranges::find_if(cause, [](unsigned char c) { return c < ' '; }), cause.end());
   // Any other site may say 200.
   return {reply->status < 400 ? 0 : reply->status,
-          fmt::format("{} says {}: {:.200}", url, reply->status, cause)};
+          fmt::format("{} says {}: {:.200}", url, reply->status, cause),
+          {},
+          {},
+          lecture};
 }
 
 }  // namespace holdfast::inline service

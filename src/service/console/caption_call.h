@@ -10,7 +10,8 @@ namespace holdfast::inline service {
 struct CaptionPost {
   std::string text;
   std::string key;
-  std::string after;  // the id of the post before, if any
+  std::string after;    // the id of the post before, if any
+  std::string lecture;  // the only one that may show it, if that is known
 };
 
 // Posts captions to relays, one at a time.
@@ -24,6 +25,7 @@ class CaptionCaller {
     std::string cause;
     std::string id;
     std::vector<std::string> relays;  // the URLs of some, its own last
+    std::string lecture;              // the last that has begun
 
     // No repeat would change it.
     [[nodiscard]] bool is_final() const {

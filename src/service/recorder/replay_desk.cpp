@@ -167,7 +167,7 @@ std::string ReplayDesk::url_of(sys_seconds now, const RecordingNote& note,
   if (!pass.is_pass) pass.expires = now + std::chrono::hours(keys_.settings().visit_hours);
   pass.is_pass = true;
   pass.stream = std::string(kReplayOf) + note.stream;
-  pass.starts = pass.given_at = {};
+  pass.starts = pass.given_at = pass.made_at = pass.link_ends = {};
   pass.lecture = note.lecture;
   return "/replay/" + format_lecture_id(note.lecture) + '/' +
          (verified.pass_key.empty() ? "-" : sign_ticket(pass, verified.pass_key)) + '/' +
@@ -176,9 +176,14 @@ std::string ReplayDesk::url_of(sys_seconds now, const RecordingNote& note,
 
 HttpResponse ReplayDesk::list(sys_seconds now, const Revocations& revoked, const HttpRequest& request) const {
   const std::string text = request.query("ticket");
-  const std::string stream = server_.is_of_campus() ? claimed_stream(text).value_or("") : server_.stream;
+  std::string stream = claimed_stream(text).value_or("");
+  // With one recorder's pass, a page finds the other's copy.
+  const bool is_replay_pass = stream.starts_with(kReplayOf);
+  if (!server_.is_of_campus() && !is_replay_pass) stream = server_.stream;
   const Verdict verdict = verify(now, revoked, text, stream);
   if (!verdict) return refusal(verdict.error());
+  if (is_replay_pass && !verdict->ticket.is_pass) return refusal(TicketFault::kWrongStream);
+  if (is_replay_pass) stream.erase(0, kReplayOf.size());
   const LectureId named{parse_hex_id(request.query("lecture")).value_or(0)};
   json recordings = json::array();
   for (const RecordingNote& note : library_.notes_of(stream) | std::views::reverse) {

@@ -131,10 +131,13 @@ RequestRouter::RequestRouter(const RelaySettings& settings, const ServerClock& c
   lecture_.publish({first_lecture_of(stream_)});
 }
 
-void RequestRouter::set_lecture(const LecturePlan& plan, bool has_surely_not_begun) {
+void RequestRouter::set_lecture(const LecturePlan& plan, std::optional<SourceState> heard) {
+  const bool is_live = heard == SourceState::kLive;
+  const bool has_surely_not_begun = heard && !is_live && plan.phase == LecturePhase::kAwaited;
   const auto time = [](std::uint64_t seconds) { return sys_seconds(std::chrono::seconds(seconds)); };
   lecture_.publish({plan.id, time(plan.last_end),
-                    has_surely_not_begun ? sys_seconds::max() : time(plan.began), time(plan.counted_since)});
+                    has_surely_not_begun ? sys_seconds::max() : time(plan.began), time(plan.counted_since),
+                    is_live});
 }
 
 HttpResponse RequestRouter::answer(const HttpRequest& request) {
@@ -214,6 +217,12 @@ HttpResponse RequestRouter::post_captions(const HttpRequest& request) {
   if (request.method != "POST") {
     return {.status = 405, .body = "captions are sent with POST\n", .headers = {{"Allow", "POST"}}};
   }
+  const LectureId named{parse_hex_id(request.query("lecture")).value_or(0)};
+  if (!request.query("lecture").empty() && named != lecture() && desk_.is_opened_by(request)) {
+    if (are_of_one_stream(named, lecture()) && named > lecture())
+      return caption_response({503, "This relay has not heard of that lecture yet. Try another."});
+    return caption_response({409, "Its lecture has ended, so this is left out."});
+  }
   return caption_response(desk_.answer(monotonic_now(), request));
 }
 
@@ -224,8 +233,13 @@ HttpResponse RequestRouter::caption_response(const CaptionDesk::Answer& answer) 
     }};
   }
   const auto& [status, error, id, awaited] = answer;
-  if (error.empty()) return json_response(status, {{"id", id}, {"contacts", contacts_.get()}});
-  HttpResponse response = json_response(status, {{"error", error}});
+  nlohmann::ordered_json body{{"error", error}};
+  if (error.empty()) body = {{"id", id}, {"contacts", contacts_.get()}};
+  // So that no line from before a lecture's start can name it.
+  const bool has_begun = desk_.hour() == CaptionDesk::Hour::kInLecture;
+  if (status != 401 && status != 403)
+    body["lecture"] = format_lecture_id(LectureId{raw(lecture()) - (has_begun ? 0 : 1)});
+  HttpResponse response = json_response(status, body);
   if (status == 401) response.headers["WWW-Authenticate"] = "Bearer";
   if (status == 429) response.headers["Retry-After"] = "1";
   return response;

@@ -48,8 +48,8 @@ class RequestRouter {
   void set_contacts(std::vector<std::string> contacts) { contacts_.publish(std::move(contacts)); }
   // Only the join endpoint can tell a student with no seat that the lecture has not started, or has ended.
   void set_source(SourceState source) { source_ = source; }
-  // The stream's earlier lectures have then ended.
-  void set_lecture(const LecturePlan& plan, bool has_surely_not_begun = false);
+  // The stream's earlier lectures have then ended. `heard` is from the leader, if the relay hears that.
+  void set_lecture(const LecturePlan& plan, std::optional<SourceState> heard = {});
   [[nodiscard]] sys_seconds began() const { return lecture_.get().began; }
   [[nodiscard]] LectureId lecture() const { return lecture_.get().id; }
   [[nodiscard]] TicketVerifier& verifier() { return verifier_; }

@@ -247,10 +247,9 @@ void ServedStream::follow_source(const RelayStatus& status) {
   const bool hears_leader = status.attached && !status.starved;
   const bool is_live = hears_leader && status.source == SourceState::kLive;
   if (is_live) live_at_ = monotonic_now();
-  router_->set_lecture(keeper_.plan(),
-                       hears_leader && !is_live && keeper_.plan().phase == LecturePhase::kAwaited);
+  router_->set_lecture(keeper_.plan(), hears_leader ? std::optional(status.source) : std::nullopt);
   const auto second = std::chrono::floor<std::chrono::seconds>(server_.basics.clock().wall());
-  server_.ports->expel_for_start_after(std::min(router_->began(), second - kClockLeeway));
+  server_.ports->expel_for_start_after(std::min(router_->began(), second));
   last_picture_.reset();
   if (!is_live && keeper_.plan().phase != LecturePhase::kAwaited) {
     // The plan is revised only while there is a source, and a restart does not forget that.

@@ -32,6 +32,8 @@ export interface Catalogue extends Recorders {
 
 const timeoutMs = 3000;
 const mostRelays = 3;
+/** By lecture. Each outlasts the link, and opens that recording at any recorder. */
+const replayPasses = new Map<string | undefined, string | undefined>();
 
 async function get<Answer>(
   url: string,
@@ -48,7 +50,12 @@ async function get<Answer>(
 }
 
 async function copiesAt(recorder: string, lecture?: string): Promise<Recording[]> {
-  const { recordings = [] } = await get<{ recordings: Recording[] }>(`${recorder}/recordings`, lecture);
+  const list = async (ticket?: string) =>
+    (await get<{ recordings: Recording[] }>(`${recorder}/recordings`, lecture, ticket)).recordings ?? [];
+  let recordings = await list();
+  const pass = replayPasses.get(lecture);
+  if (recordings.length === 0 && pass !== undefined) recordings = await list(pass);
+  for (const each of recordings) replayPasses.set(each.lecture, each.url.split("/")[3]);
   return recordings
     .filter(({ seconds }) => seconds > 0)
     .map((each) => ({ ...each, url: recorder + each.url, listedAt: performance.now() }));
