@@ -13,6 +13,13 @@
 namespace holdfast::inline service {
 namespace {
 
+// It will be compared with the lecture's end by an encoder's clock. So this relay's own is used only if the
+// last picture may have passed.
+sys_seconds arrival_at(const CurrentLecture& lecture, sys_seconds now) {
+  if (lecture.is_live) return {};
+  return lecture.began == sys_seconds::max() ? lecture.last_end + 1s : now;
+}
+
 // Nothing if the ticket will do as it is.
 std::optional<std::string> pass_for(const VerifiedTicket& verified, const CurrentLecture& lecture,
                                     WallTime now, const AccessSettings& settings) {
@@ -31,9 +38,8 @@ std::optional<std::string> pass_for(const VerifiedTicket& verified, const Curren
     pass.expires = std::min<sys_seconds>(pass.expires, second + kEndListedFor - 1h);
   pass.is_pass = true;
   pass.starts = {};
-  // A link for one lecture must not gain the next by way of its pass. Nor must one who came while
-  // this was live, whatever the clocks say.
-  if (pass.lecture == LectureId{}) pass.given_at = lecture.is_live ? sys_seconds{} : second;
+  // A link for one lecture must not gain the next by way of its pass.
+  if (pass.lecture == LectureId{}) pass.given_at = arrival_at(lecture, second);
   pass.lecture = lecture.id;
   return sign_ticket(pass, verified.pass_key);
 }

@@ -1,6 +1,6 @@
 # A class that stayed on its page got the hall's next lecture
 
-**Found by** reading, after an independent test of control and access had asked whether a link could open a recording that begins after it has expired.
+**Found by** an independent test of the doors, and by reading, after an independent test of control and access had asked whether a link could open a recording that begins after it has expired.
 
 **How it showed.** A link for 9 to 11 was opened again at 10:55, after its lecture. It got a pass of four hours for the awaited lecture, and so showed the class of 11:15, and its recording.
 
