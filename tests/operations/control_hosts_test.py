@@ -5,7 +5,7 @@ import re
 import unittest
 
 from control_rig import ControlTest, WithPostgresql
-from rig import SOURCE, free_port, until
+from rig import HOLDFAST, SOURCE, free_port, until
 
 
 class ControlHostsTest(WithPostgresql, ControlTest):
@@ -43,11 +43,10 @@ class MoveTest(WithPostgresql, ControlTest):
 
         self.kill(control)
         self.config.write_text(text)
-        control = self.serve_control()
-        until("the tables", lambda: self.call("/lectures")[0] == 200)
-        self.kill(control)
-        steps = re.search(r"(?s)for table in .*?done", (SOURCE / "docs/control.md").read_text())[0]
-        self.run_to_end("bash", "-e", "-c", steps, env=os.environ | {"FILE": str(file), "URL": url})
+        steps = re.search(r"(?s)timeout --preserve-status.*?done", (SOURCE / "docs/control.md").read_text())[0]
+        self.run_to_end("bash", "-e", "-c", steps, env=os.environ | {
+            "FILE": str(file), "URL": url, "HOLDFAST_CONFIG": str(self.config),
+            "PATH": f"{HOLDFAST.parent}:{os.environ['PATH']}"})
         self.serve_control()
         self.until_hosts(2)
         self.until_door(self.book("annex")[1], "open")

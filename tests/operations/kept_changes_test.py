@@ -56,6 +56,15 @@ class KeptChangesTest(ControlTest):
         self.assertEqual(self.call("/lectures", self.hall, headers), answer)
         self.assertEqual(self.streams(), [])
 
+    def test_the_repeat_of_a_refused_request_is_refused(self):
+        lecture = self.api("/lectures", self.hall)["lecture"]
+        rival, headers = self.hall | {"from": in_seconds(600)}, WRITER | {"Idempotency-Key": "rival"}
+        answer = self.call("/lectures", rival, headers)
+        self.assertEqual(answer[0], 409)
+        self.holdfast("lecture", "remove", lecture)
+        self.assertEqual(self.call("/lectures", rival, headers), answer)
+        self.assertEqual(self.streams(), [])
+
     def test_an_end_is_confirmed_only_once_it_outlasts_the_database(self):
         lecture, ticket = self.open_hall()
         self.relay.send_signal(signal.SIGSTOP)

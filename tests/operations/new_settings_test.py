@@ -28,6 +28,15 @@ class NewSettingsTest(PoolRig):
         until("both to wait", lambda: list(self.states(lecture).values()) == ["waits"] * 2)
         self.assertEqual(self.processes(lecture), {})
 
+    def test_an_input_that_an_orphaned_encoder_cannot_take_is_not_confirmed(self):
+        lecture, _ = self.book("hall", 0, 3600, "--input", "lavfi:color=s=320x180")
+        booking = {name: self.api(f"/lectures/{lecture}")[name] for name in ("stream", "from", "until")}
+        leader, _ = self.until_pair(lecture)
+        self.kill(self.agents[leader])
+        status, text = self.call("/lectures", booking | {"input": ""})
+        self.assertIn(status, (409, 504))
+        self.assertRegex(text, f"agent-{leader} .* may go on with the old one")
+
     def test_an_agent_with_a_new_secret_replaces_the_encoder_that_it_adopts(self):
         lecture, _ = self.book("hall", 0, 3600, "--input", "test")
         agent = self.until_pair(lecture)[1]

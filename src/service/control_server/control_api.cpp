@@ -8,6 +8,7 @@
 
 #include "core/wire/lecture_id.h"
 #include "service/access/secrets.h"
+#include "service/control_server/new_inputs.h"
 #include "service/control_server/requests.h"
 #include "service/control_server/routes.h"
 #include "service/control_server/student_routes.h"
@@ -143,24 +144,24 @@ HttpResponse ControlApi::pass_to_clerk(HttpRequest request) {
   ++clerk->waiting;
   const Instant came_at = monotonic_now();
   const Duration patience = patience_of(request);
+  const Instant hosts_deadline = came_at + std::min(patience / 2, kLongestWaitForAHost);
   const LectureId lecture{parse_hex_id(lecture_in(request)).value_or(0)};
   request.is_abandoned = [has_hung_up = request.is_abandoned, deadline = came_at + patience] {
     return monotonic_now() >= deadline || has_hung_up();
   };
-  std::packaged_task<HttpResponse()> task([this, clerk, came_at, asked = std::move(request)] {
+  std::packaged_task<HttpResponse()> task([this, clerk, came_at, hosts_deadline, asked = std::move(request)] {
     --clerk->waiting;
     if (is_from_host(asked) && asked.is_abandoned()) return plain(503, "its caller has given up");
     while (is_change(asked) && monotonic_now() < came_at + kLongestCatchingUp && may_be_behind(board_.view()))
       std::this_thread::sleep_for(10ms);
     HttpResponse response = route(settings_, clerk->catalogue, board_.view(), asked);
     if (asked.method == "POST") on_change_();
-    return response;
+    return confirm_inputs(board_, clerk->catalogue, asked, std::move(response), hosts_deadline);
   });
   const std::shared_future<HttpResponse> answer = task.get_future();
   boost::asio::post(clerk->thread, [own = std::move(task)]() mutable { own(); });
   answer.wait_for(2ms);
-  return confirm_end(board_, lecture, once_ready(answer),
-                     came_at + std::min(patience / 2, kLongestWaitForAHost));
+  return confirm_end(board_, lecture, once_ready(answer), hosts_deadline);
 }
 
 }  // namespace holdfast::inline service

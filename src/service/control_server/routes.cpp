@@ -82,14 +82,25 @@ class Exchange {
       if (request_.is_abandoned()) throw std::runtime_error("its caller has given up, so nothing is changed");
     };
     const std::string name = name_of(request_);
-    HttpResponse response{.content_type = "application/json"};
-    catalogue_.transact([&] {
-      require_caller();
-      if (catalogue_.revisions().bulletin < view_.bulletin->revision) catalogue_.catch_up(*view_.bulletin);
-      response.body = name.empty() ? answer() : catalogue_.once(now_, name, answer);
-      require_caller();
-    });
-    return response;
+    std::string body;
+    try {
+      catalogue_.transact([&] {
+        require_caller();
+        if (catalogue_.revisions().bulletin < view_.bulletin->revision) catalogue_.catch_up(*view_.bulletin);
+        body = name.empty() ? answer() : catalogue_.once(now_, name, answer);
+        require_caller();
+      });
+    } catch (const ApiRefusal& refusal) {
+      if (name.empty()) throw;
+      // A late copy must not do what its caller was told had not been done.
+      body = catalogue_.once(now_, name, [&] {
+        return ordered_json{refusal.status, refusal.line}.dump(-1, ' ', false,
+                                                               ordered_json::error_handler_t::replace);
+      });
+    }
+    if (!body.starts_with('[')) return {.content_type = "application/json", .body = body};
+    const ordered_json refusal = ordered_json::parse(body);
+    throw ApiRefusal(refusal.at(0), refusal.at(1));
   }
 
   HttpResponse change(const std::function<ordered_json()>& answer) {
