@@ -70,6 +70,7 @@ wire::CaptionRequest CaptionLog::take(Instant now, const wire::Captions& caption
     const wire::CaptionLine& line = captions.lines[place.next - captions.first];
     if (!are_posts || !is_overtaken(now, line.id, line.age)) add(now, line);
   }
+  for (const wire::CaptionLine& copy : captions.lines) redate(entries_, now, copy);
   return senders_.emplace_back(place);
 }
 

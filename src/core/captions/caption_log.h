@@ -3,7 +3,7 @@
 #include <deque>
 #include <optional>
 
-#include "core/wire/captions.h"
+#include "core/captions/dated_line.h"
 
 namespace holdfast::inline core {
 
@@ -55,10 +55,7 @@ class CaptionLog {
   [[nodiscard]] std::uint32_t end() const { return begin_ + static_cast<std::uint32_t>(entries_.size()); }
 
  private:
-  struct Entry {
-    wire::CaptionLine line;
-    Instant posted_at;
-  };
+  using Entry = DatedLine;
   // Of a line that came without the one before it.
   struct Gap {
     std::uint64_t missing = 0;

@@ -17,10 +17,13 @@ CaptionReader::Outcome CaptionReader::on_captions(Instant now, const wire::Capti
   for (const wire::CaptionLine& line : log_.take_news(now)) {
     transcript_.add(now, line);
     const bool may_follow_expired = line.age >= kCaptionLife - kLongestCaptionGap;
-    held_.push_back({line, may_follow_expired ? now : now + kLongestCaptionHold});
+    held_.push_back({line, may_follow_expired ? now : now + kLongestCaptionHold, now - line.age});
   }
+  pass_over_late_lines();
   Outcome outcome;
   for (auto next = next_to_show(now); next != held_.end(); next = next_to_show(now)) {
+    if (!shown_.contains(next->line.after) && before(next) == held_.end()) given_up_.insert(next->line.after);
+    newest_shown_ = std::max(newest_shown_, next->posted_at);
     if (shown_.insert(next->line.id).second) outcome.lines.push_back(std::move(next->line));
     held_.erase(next);
   }
@@ -32,6 +35,17 @@ std::vector<wire::CaptionLine> CaptionReader::take_transcript(Instant now) {
   for (; taken_lines_ < transcript_.size(); ++taken_lines_)
     lines.push_back(transcript_.line(now, taken_lines_));
   return lines;
+}
+
+// As when a split heals. They have their place in the transcript.
+void CaptionReader::pass_over_late_lines() {
+  const auto is_late = [this](const Held& held) {
+    return given_up_.contains(held.line.id) || held.posted_at + kLongestCaptionHold < newest_shown_;
+  };
+  for (Place late; (late = std::ranges::find_if(held_, is_late)) != held_.end(); held_.erase(late)) {
+    shown_.insert(late->line.id);
+    given_up_.insert(late->line.after);
+  }
 }
 
 // Lines that were posted at two relays can overtake each other on the way to an encoder.

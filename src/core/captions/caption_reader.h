@@ -11,7 +11,7 @@ namespace holdfast::inline core {
 class CaptionReader {
  public:
   struct Outcome {
-    std::vector<wire::CaptionLine> lines;         // to show, each once and in order
+    std::vector<wire::CaptionLine> lines;         // to show, each at most once and in order
     std::optional<wire::CaptionRequest> request;  // to send back on the same connection
   };
 
@@ -31,15 +31,19 @@ class CaptionReader {
   struct Held {
     wire::CaptionLine line;
     Instant until;  // if the line before it has not come
+    Instant posted_at;
   };
   using Place = std::vector<Held>::iterator;
 
+  void pass_over_late_lines();
   Place next_to_show(Instant now);
   Place before(Place held);
 
   CaptionLog log_{0};
   std::vector<Held> held_;  // in the order in which they came
   std::set<std::uint64_t> shown_{0};
+  std::set<std::uint64_t> given_up_;  // lines that one which was shown follows
+  Instant newest_shown_ = kLongAgo;   // when it was posted
   Instant asked_at_ = kLongAgo;
   Transcript transcript_{0};
   std::uint32_t taken_lines_ = 0;

@@ -8,13 +8,14 @@ constexpr std::size_t kMostSenders = 256;
 }  // namespace
 
 void Transcript::add(Instant now, const wire::CaptionLine& line) {
+  redate(lines_, now, line);
   if (lines_.size() == kMostLines || !ids_.insert(line.id).second) return;
   lines_.push_back({line, now - line.age});
   digest_ += line.id;
 }
 
 wire::CaptionLine Transcript::line(Instant now, std::uint32_t number) const {
-  wire::CaptionLine aged = lines_[number].caption;
+  wire::CaptionLine aged = lines_[number].line;
   aged.age = std::min<Duration>(now - lines_[number].posted_at, Duration{wire::kMaxMicroseconds});
   return aged;
 }

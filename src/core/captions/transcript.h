@@ -3,6 +3,7 @@
 #include <optional>
 #include <unordered_set>
 
+#include "core/captions/dated_line.h"
 #include "core/wire/transcript.h"
 
 namespace holdfast::inline core {
@@ -32,10 +33,6 @@ class Transcript {
   [[nodiscard]] wire::CaptionLine line(Instant now, std::uint32_t number) const;
 
  private:
-  struct Line {
-    wire::CaptionLine caption;
-    Instant posted_at;
-  };
   struct Sender {
     std::uint64_t log = 0;
     std::uint32_t next = 0;  // it has all of the sender's lines before this
@@ -45,7 +42,7 @@ class Transcript {
   [[nodiscard]] std::optional<wire::TranscriptRequest> request_of(const Sender& sender) const;
 
   std::uint64_t id_;
-  std::vector<Line> lines_;
+  std::vector<DatedLine> lines_;
   std::unordered_set<std::uint64_t> ids_;
   std::uint64_t digest_ = 0;
   std::vector<Sender> senders_;  // the last heard comes last

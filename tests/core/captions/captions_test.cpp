@@ -9,7 +9,6 @@
 #include "core/captions/caption_reader.h"
 #include "core/captions/caption_servers.h"
 #include "core/fleet/envelope.h"
-#include "kits/known_kit/known_issue.h"
 
 namespace holdfast {
 namespace {
@@ -423,7 +422,6 @@ TEST(Transcript, TakesNoPageThatWasMeantForAnotherAndNoMoreThanItsLimit) {
 }
 
 TEST(Captions, LinesThatWerePostedToTwoSidesOfASplitKeepTheirOrder) {
-  const KnownIssue issue("captions-across-a-split", "the first line comes last");
   Fleet fleet(1, 0);
   fleet.seat(kViewer, 5);
   fleet.is_cut = crosses_split;
@@ -433,8 +431,25 @@ TEST(Captions, LinesThatWerePostedToTwoSidesOfASplitKeepTheirOrder) {
   fleet.run(10s);
   fleet.heal();
   fleet.run(3s);
-  ASSERT_EQ(fleet.shown(kViewer).size(), 2U);
-  EXPECT_EQ(fleet.shown(kViewer).front(), "one") << "the first line comes last";
+  fleet.post(4, 3, "three", 2);
+  fleet.run(1s);
+  EXPECT_EQ(fleet.shown(kViewer), (Lines{"two", "three"}));
+  EXPECT_EQ(fleet.transcript(kViewer), (std::set<std::string>{"one", "two", "three"}));
+}
+
+TEST(Captions, ALineThatHasWaitedInASocketIsDatedAgainByOneThatHasNot) {
+  const Instant woke(100s);
+  const wire::Captions stale{.end = 1, .lines = {{.id = 1, .epoch = 1, .posted = 10s}}};
+  const wire::Captions fresh{
+      .first = 1, .end = 2, .lines = {{.id = 2, .epoch = 1, .posted = 14s, .age = 1s}}};
+  CaptionLog log(1);
+  Transcript transcript(1);
+  for (const wire::Captions& message : {stale, fresh}) {
+    log.take(woke, message);
+    transcript.add(woke, message.lines.at(0));
+  }
+  EXPECT_EQ(log.read(woke, 0).lines.at(0).age, 5s);
+  EXPECT_EQ(transcript.line(woke, 0).age, 5s);
 }
 
 TEST(Captions, ServersThatHaveRestartedPassOnNoRecordedLine) {
