@@ -1,3 +1,4 @@
+#include <fstream>
 #include <thread>
 
 #include "apps/cli/commands.h"
@@ -5,6 +6,7 @@
 #include "media/replay/export.h"
 #include "media/replay/publish.h"
 #include "media/replay/replay_copy.h"
+#include "service/recording_note/recording_note.h"
 #include "transport/net/clock.h"
 
 namespace holdfast::inline apps {
@@ -12,6 +14,8 @@ namespace {
 
 // Tells a recorder not to try again.
 constexpr int kExitNoPictures = 3;
+// The file is written, and may not be the whole lecture.
+constexpr int kExitPartial = 3;
 constexpr Duration kArchivePoll = 100ms;
 
 struct ReplayFlags {
@@ -57,6 +61,22 @@ std::function<int()> declare_replay(CLI::App& app) {
   };
 }
 
+// What a recorder knows to be missing from that folder, if anything.
+const char* doubt_in_note(const std::filesystem::path& folder) try {
+  std::string text;
+  std::getline(std::ifstream(folder / kNoteFile), text, '\0');
+  const RecordingNote note = read_notes(text).at(0);
+  if (note.lacks_end) return "its recorder was away at the lecture's end, so the export may stop early";
+  std::uint64_t bytes = 0;
+  for (const std::filesystem::directory_entry& each : std::filesystem::directory_iterator(folder)) {
+    if (each.path().extension() == kArchiveExtension) bytes += each.file_size();
+  }
+  return note.is_damaged() || bytes < note.bytes ? "this archive has lost a part, so the export has a hole"
+                                                 : nullptr;
+} catch (const std::logic_error&) {
+  return nullptr;  // it has no note
+}
+
 std::function<int()> declare_export(CLI::App& app) {
   const auto flags = std::make_shared<ReplayFlags>();
   app.add_option("archive", flags->archives, "A lecture's folder on a recorder. Several copies are merged")
@@ -65,9 +85,12 @@ std::function<int()> declare_export(CLI::App& app) {
   app.add_option("-o,--output", flags->output, "The new MP4 file")->required();
   return [flags] {
     av_log_set_level(AV_LOG_ERROR);
-    for (const std::string& doubt : export_mp4(flags->archives, flags->output))
+    std::vector<std::string> doubts = export_mp4(flags->archives, flags->output);
+    if (doubts.empty() && std::ranges::all_of(flags->archives, doubt_in_note))
+      doubts.emplace_back(doubt_in_note(flags->archives[0]));
+    for (const std::string& doubt : doubts)
       std::cerr << "holdfast: " << doubt << "; name the other recorder's folder too, if there is one\n";
-    return 0;
+    return doubts.empty() ? 0 : kExitPartial;
   };
 }
 

@@ -44,6 +44,7 @@ struct RecordingPause {
   std::uint64_t revision = 0;  // of the bulletin that first had it
   sys_seconds from;            // zero if the lecture opened so
   sys_seconds until;           // zero while it is off
+  bool began_earlier = false;  // at some time before `from`, under release 0.6.0
 
   friend bool operator==(const RecordingPause&, const RecordingPause&) = default;
 };

@@ -125,6 +125,7 @@ void fields(auto io, Is<RecordingPause> auto& self) {
   io("revision", self.revision);
   io("from", self.from);
   io("until", self.until);
+  io("began_earlier", self.began_earlier);
 }
 
 void fields(auto io, Is<ListedHost> auto& self) {

@@ -16,6 +16,7 @@ class RecorderBacklog {
   void poll(Instant now, const FrameCache& cache, std::span<const std::unique_ptr<Child>> children);
   [[nodiscard]] bool wants_checkpoint(const FrameCache& cache) const;
   [[nodiscard]] bool has_had_recorder() const { return has_had_recorder_; }
+  [[nodiscard]] bool knows_recorder() const { return has_had_recorder_ || !recorders_.empty(); }
 
  private:
   // While no recorder has all that the relay has had.

@@ -61,6 +61,7 @@ struct StreamStatus {
   std::uint32_t max_kbps = 0;
   Load fleet;
   std::uint32_t recent_audience = 0;  // the most viewers that the fleet has had lately
+  SourceTime live_until{};  // from a relay that feeds recorders: when it last heard that the source is live
 
   static void fields(auto& io, auto& self) {
     Run::fields(io, self.run);
@@ -82,6 +83,7 @@ struct StreamStatus {
     io.number(self.max_kbps);
     load_fields(io, self.fleet);
     io.number(self.recent_audience);
+    io.tagged(55, self.live_until);
   }
 };
 

@@ -66,4 +66,13 @@ bool is_copy_whole(const std::filesystem::path& folder) {
   return checksum && (!(std::ifstream(folder / kChecksumFile) >> sealed) || sealed == checksum);
 }
 
+bool is_copy_outdated(const std::filesystem::path& folder) {
+  if (std::filesystem::exists(folder / kChecksumFile)) return false;
+  std::ifstream lines(folder / kPlaylist);
+  for (std::string line; std::getline(lines, line);) {
+    if (line == "#EXT-X-DISCONTINUITY") return true;
+  }
+  return false;
+}
+
 }  // namespace holdfast::inline service

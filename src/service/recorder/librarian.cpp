@@ -30,8 +30,11 @@ Librarian::Report Librarian::tidy(const RecorderNews& news) {
     });
   }
   for (const auto& times : news.times) {
-    if (const std::shared_ptr<Recording> recording = library_->find(times.first))
-      attempt([&] { recording->learn_pauses(times.second.pauses(), times.second.clock()); });
+    if (const std::shared_ptr<Recording> recording = library_->find(times.first)) {
+      attempt([&] {
+        recording->learn_pauses(times.second.pauses(), times.second.clock(), times.second.bearings());
+      });
+    }
   }
   attempt([&] { library_->grow_older(now - std::exchange(tidied_at_, now)); });
   for (const std::shared_ptr<Recording>& recording : choose_work())
@@ -77,6 +80,7 @@ void Librarian::tend(const std::shared_ptr<Recording>& recording, const Recorder
   cleared_.erase(id);
   kept_.insert(id);
   if (!note.has_ended && !news.tapes(id) && news.has_ended(id)) {
+    recording->set_lacks_end(!note.is_paused() && !news.fed_to_the_end.contains(id));
     note.has_ended = true;
     recording->learn(note);
   }

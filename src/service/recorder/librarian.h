@@ -15,7 +15,8 @@ struct RecorderNews {
   std::function<bool(LectureId)> has_ended = [](LectureId /*lecture*/) { return false; };
   std::vector<ListedRecorder> others;
   std::set<std::uint32_t> retired;
-  std::map<LectureId, Timekeeper> times;  // of those that it takes, and those that have had a pause
+  std::map<LectureId, Timekeeper> times;        // of those that it takes, and those that have had a pause
+  std::map<LectureId, Instant> fed_to_the_end;  // and when that was
 
   [[nodiscard]] bool tapes(LectureId lecture) const {
     return std::ranges::count(taped, lecture, &RecordingNote::lecture) > 0;

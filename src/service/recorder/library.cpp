@@ -136,8 +136,10 @@ void Library::read_folder(const fs::path& folder, const std::optional<Ledger::Ma
   const std::optional<RecordingNote> stored = read_note(folder, id);
   if (!stored && !mark && !has_archive(folder)) return;
   RecordingNote note = stored ? *stored : rebuild_note(folder, id, mark);
-  // Release 0.6.0 kept no ledger, and called a lecture unplayable for one frame of the test picture.
-  if (note.format == 0 && !ledger) mark = Ledger::Mark{};
+  // Release 0.6.0 kept no ledger. But it kept ages, so on a disk with neither, a whole recording is a backup.
+  if (note.format == 0 && !ledger && (!note.has_ended || fs::exists(folder_ / kAgesFile)))
+    mark = Ledger::Mark{};
+  // It called a lecture unplayable for one frame of the test picture.
   if (note.format == 0 && note.copy_state == RecordingNote::Copy::kImpossible) note.copy_state = {};
   if (note.format == 0 && ages[name_in_ages(note)] * 1s < kPausesHeardWithin && has_archive(folder))
     note.upgraded_at = std::chrono::ceil<std::chrono::seconds>(archive_wall_now());

@@ -178,6 +178,12 @@ Timekeeper& RecorderServer::times_of(LectureId lecture) {
   return times_.at(lecture);
 }
 
+void RecorderServer::set_clock(Instant now, LectureId lecture, Timekeeper& times) const {
+  if (tapes_.contains(lecture)) tapes_.at(lecture).tap.inform(now, times);
+  if (const auto campus = control_ ? control_->campus_time(now) : std::nullopt)
+    times.follow_campus(now, *campus);
+}
+
 RecorderServer::Tape& RecorderServer::tape_of(const RecordingNote& note) {
   const auto [place, is_new] = tapes_.try_emplace(note.lecture, note, offer_.id.number, fleet_, *library_);
   if (is_new) log_event(LogLevel::kInfo, "recording opened", {{"lecture", format_lecture_id(note.lecture)}});
@@ -196,13 +202,19 @@ void RecorderServer::follow_bulletin() {
   for (const auto& [id, lecture] : bulletin.lectures) {
     if (std::ranges::count(lecture.recorders, offer_.id.number) > 0) times_of(id);
   }
-  for (auto& [id, times] : times_)
-    times.follow(monotonic_now(), archive_wall_now(), current_at_, bulletin, id);
+  const Instant now = monotonic_now();
+  for (auto& [id, times] : times_) {
+    set_clock(now, id, times);
+    times.follow(now, archive_wall_now(), current_at_, bulletin, id);
+  }
   for (auto& [id, tape] : tapes_) {
-    // Of a lecture that goes on, it keeps nothing more once it has been told not to.
-    tape.closes_at =
-        std::min(tape.closes_at,
-                 monotonic_now() + (bulletin.lectures.contains(id) ? 0s : tape.linger(monotonic_now())));
+    const Timekeeper& times = times_of(id);
+    tape.tap.set_times(times);
+    // Of a lecture that goes on it takes nothing more, but for what it has missed from before a pause.
+    const bool has_missed = (!tape.tap.has_caught_up(now) || tape.tap.is_catching_up(now)) &&
+                            !times.is_on_the_record(times.clock().at(now));
+    tape.closes_at = std::min(tape.closes_at,
+                              now + (bulletin.lectures.contains(id) && !has_missed ? 0s : tape.linger(now)));
   }
   for (const auto& [id, lecture] : bulletin.lectures) {
     if (std::ranges::count(lecture.recorders, offer_.id.number) == 0) continue;
@@ -261,6 +273,8 @@ void RecorderServer::follow_own_fleet(Instant now) {
   const bool is_new = !tapes_.contains(note.lecture);
   if (Tape& tape = tape_of(note); is_new) tape.tap.call_round(now);
   for (auto& [id, tape] : tapes_) {
+    if (next_lecture(id) == plan.id && plan.last_end < UINT32_MAX)
+      tape.note.last_picture = sys_seconds(std::chrono::seconds(plan.last_end));
     tape.tap.set_relays(relays);
     tape.due_at = kLongAgo;
   }
@@ -285,6 +299,7 @@ void RecorderServer::publish_news() {
     news.taped.back().live_until = std::chrono::floor<std::chrono::seconds>(tape.tap.live_until());
   }
   news.times = times_;
+  news.fed_to_the_end = fed_to_the_end_;
   if (control_) {
     news.has_ended = [bulletin = control_->share()](LectureId id) { return bulletin->has_ended(id); };
     for (const auto& [id, host] : control_->bulletin().hosts) {
@@ -318,6 +333,7 @@ void RecorderServer::keep_time(Instant now) {
     Timekeeper& times = times_of(id);
     times.learn(stored);
     times.follow_wall(monotonic_now(), archive_wall_now(), tape.has_entries || stored.bytes > 0);
+    set_clock(monotonic_now(), id, times);
     tape.tap.set_times(times);
   }
 }
@@ -325,7 +341,11 @@ void RecorderServer::keep_time(Instant now) {
 void RecorderServer::keep_house(Instant now) {
   if (keeper_) follow_own_fleet(now);
   revocations_.keep_house(now, !control_ || control_->is_current());
+  std::erase_if(fed_to_the_end_, [now](const auto& each) { return each.second < now - 1h; });
   for (auto& [id, tape] : tapes_) {
+    const bool has_ended =
+        tape.closes_at != kNever && !(control_ && control_->bulletin().lectures.contains(id));
+    if (has_ended && tape.tap.feeders() > 0) fed_to_the_end_[id] = now;
     if (now < tape.closes_at && tape.tap.is_catching_up(now))
       tape.closes_at = std::max(tape.closes_at, now + 1s);
   }
@@ -341,13 +361,17 @@ void RecorderServer::keep_house(Instant now) {
       .certificate_starts = certificate_starts_,
       .certificate_expires = certificate_expires_};
   std::size_t unfed = 0;
+  std::set<LectureId> kept;
   for (auto& [id, tape] : tapes_) {
     if (tape.tap.feeders() > 0) report.carried.push_back(id);
     if (tape.closes_at == kNever) {
       const Instant written_at = tape.spool.frame_written_at();
       if (now >= written_at + kUnwrittenAfter) report.unwritten.push_back(id);
-      if (tape.tap.feeders() == 0 || now - kUnwrittenAfter >= std::max(written_at, tape.tap.live_since()))
+      if (tape.tap.feeders() == 0 || now - kUnwrittenAfter >= std::max(written_at, tape.tap.live_since())) {
         ++unfed;
+      } else {
+        kept.insert(id);
+      }
     }
     std::string fault = tape.spool.fault();
     tape.has_hole = tape.has_hole || tape.dropped > 0;
@@ -358,6 +382,7 @@ void RecorderServer::keep_house(Instant now) {
       tape.tap.mend();
     }
   }
+  kept_.publish(std::move(kept));
   if (std::exchange(fault_, report.fault) != report.fault) {
     log_event(fault_.empty() ? LogLevel::kInfo : LogLevel::kError,
               fault_.empty() ? "recorder well" : "recorder failing", {{"cause", fault_}});
@@ -392,6 +417,10 @@ HttpResponse RecorderServer::answer_student(const HttpRequest& request) const {
 
 HttpResponse RecorderServer::answer_operator(const HttpRequest& request) const {
   if (request.path() == "/healthz") return answer(200, "ok");
+  if (request.path() == "/keeps") {
+    const LectureId lecture{parse_hex_id(request.query("lecture")).value_or(0)};
+    return kept_.get().contains(lecture) ? answer(200, "yes") : answer(503, "no");
+  }
   if (request.path().starts_with("/archives")) {
     if (errands_.use_count() > kMostErrands) return answer(503, "Its disk does not keep up.");
     // The alert about a slow disk must not wait for that disk.

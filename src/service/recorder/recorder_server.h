@@ -30,7 +30,7 @@ class RecorderServer {
   // One lecture on its way to the disk.
   struct Tape {
     Tape(RecordingNote its_note, std::uint32_t recorder, ServerPort& fleet, const Library& library);
-    // For how long it goes on after the lecture's end.
+    // For how long it goes on after the lecture's end, or the beginning of a pause.
     [[nodiscard]] Duration linger(Instant now) const;
 
     RecordingNote note;
@@ -46,6 +46,7 @@ class RecorderServer {
 
   HttpsIdentity serve(const Certificate& certificate);
   Timekeeper& times_of(LectureId lecture);
+  void set_clock(Instant now, LectureId lecture, Timekeeper& times) const;
   Tape& tape_of(const RecordingNote& note);
   void follow_bulletin();
   void skip_taken_ids();
@@ -66,6 +67,7 @@ class RecorderServer {
   RevocationKeeper revocations_{offer_.id, fleet_};
   std::map<LectureId, Tape> tapes_;
   std::map<LectureId, Timekeeper> times_;
+  std::map<LectureId, Instant> fed_to_the_end_;
   std::optional<ControlLink> control_;
   Instant current_at_ = kLongAgo;        // when control last had no newer bulletin
   std::optional<LectureKeeper> keeper_;  // with no campus
@@ -84,6 +86,7 @@ class RecorderServer {
   std::shared_ptr<Snapshot<RecorderNews>> news_ = std::make_shared<Snapshot<RecorderNews>>();
   Snapshot<std::shared_ptr<const Revocations>> revoked_;  // null while it may lack one
   Snapshot<std::vector<Figure>> figures_;
+  Snapshot<std::set<LectureId>> kept_;  // those that it is fed and writes
   Snapshot<std::shared_ptr<const ReplayDesk>> desk_;
   std::shared_ptr<int> errands_ = std::make_shared<int>();  // each request that waits for the disk holds it
   std::optional<HttpServer> students_;

@@ -15,8 +15,7 @@ using std::chrono::seconds;
 using Copy = RecordingNote::Copy;
 
 constexpr Duration kWrittenWithin = 3s;
-// A pause that stands for a deletion has a key above any revision of the bulletin.
-constexpr std::uint64_t kFirstDeletion = std::uint64_t{1} << 52;
+constexpr seconds kClockError{30};
 constexpr Duration kRestAfter = 1min;
 // A fifth of a second of sound or inner frames is not worth coding a lecture again.
 constexpr std::size_t kTrifle = 10;
@@ -150,6 +149,7 @@ void Recording::compare_with_note(const Inventory::Totals& totals) {
 
 void Recording::blank_pauses() {
   const std::optional<ArchiveWallTime> earliest = inventory_->earliest_in(note_.pauses);
+  is_blanking_ = earliest.has_value();
   if (!earliest) return;
   // A copy that follows the archive has yet to reach its last seconds.
   const auto withdraw_if_copied = [&] {
@@ -162,7 +162,12 @@ void Recording::blank_pauses() {
     remove_copies_but({});  // first, since on a full disk the note could not be written
     publish();
   };
-  withdraw_if_copied();  // before a crash can make it forget why
+  try {
+    withdraw_if_copied();  // before a crash can make it forget why
+  } catch (const std::runtime_error&) {
+    inventory_->blank(note_.pauses);  // which needs no free space
+    throw;
+  }
   inventory_->blank(note_.pauses);
   withdraw_if_copied();  // the disk may have been slow, or a copy begun meanwhile
 }
@@ -179,6 +184,7 @@ void Recording::learn(const RecordingNote& other) {
   note_.live_until = std::max(note_.live_until, other.live_until);
   note_.began = std::max(note_.began, other.began);
   note_.counted_since = std::max(note_.counted_since, other.counted_since);
+  note_.last_picture = std::max(note_.last_picture, other.last_picture);
   if (note_.stream.empty()) note_.stream = other.stream;
   if (note_.title.empty() || (!note_.has_ended && !other.title.empty())) note_.title = other.title;
   const Duration age = note().age;
@@ -186,15 +192,20 @@ void Recording::learn(const RecordingNote& other) {
     if (fs::exists(folder_)) inventory();
     note_.has_ended = other.has_ended;
   }
+  // Links are judged by that time, and the clock of any recorder may have been ahead.
+  if (note_.last_picture != std::chrono::sys_seconds{} && note_.live_until > note_.last_picture + kClockError)
+    note_.live_until = note_.last_picture;
   set_age(other.life == note_.life ? std::max(age, other.age) : age);
   publish();
 }
 
-void Recording::learn_pauses(const Pauses& pauses, const RecordingClock& clock) {
+void Recording::learn_pauses(const Pauses& pauses, const RecordingClock& clock,
+                             const ClockBearings& bearings) {
   const std::scoped_lock lock(mutex_);
   clock_ = clock;
-  if (note_.is_deleted || knows_all_of(note_.pauses, pauses)) return;
-  merge_pauses(note_.pauses, pauses);
+  if (!note_.has_ended) note_.bearings = bearings;
+  if (note_.is_deleted || knows_all_of(note_.pauses, without_deletions(pauses))) return;
+  merge_pauses(note_.pauses, without_deletions(pauses));
   inventory();
   publish();
 }
@@ -219,11 +230,11 @@ void Recording::review() {
   const std::scoped_lock lock(mutex_);
   if (const std::uint32_t doubted = doubted_copy_.exchange(0);
       doubted != 0 && doubted == note_.copy && (doubted == last_copy_ || note_.copy_state == Copy::kWhole)) {
-    log_event(LogLevel::kError, "copy damaged",
+    log_event(LogLevel::kError, "copy unfit",
               {{"lecture", format_lecture_id(note_.lecture)}, {"copy", doubted}});
     outdate_copy();
   }
-  if (!note_.has_ended) {
+  if (!note_.has_ended || is_blanking_) {
     inventory();
   } else if (monotonic_now() - used_at_ > kRestAfter) {
     inventory_.reset();
@@ -244,6 +255,12 @@ void Recording::read_again() {
 void Recording::take_as_whole() {
   const std::scoped_lock lock(mutex_);
   note_.sound_digest = note_.sound_bytes = 0;
+  publish();
+}
+
+void Recording::set_lacks_end(bool lacks_end) {
+  const std::scoped_lock lock(mutex_);
+  note_.lacks_end = lacks_end && !note_.is_deleted;
   publish();
 }
 
@@ -270,7 +287,8 @@ void Recording::erase(std::uint64_t life) {
 
 void Recording::erase_so_far() {
   const std::scoped_lock lock(mutex_);
-  note_.pauses[kFirstDeletion + life_after(0)] = {.until = date_now()};
+  note_.life = life_after(note_.life);
+  note_.pauses[kFirstDeletion + note_.life] = {.until = date_now()};
   inventory();
   publish();
 }
@@ -299,6 +317,7 @@ void Recording::bury(std::uint64_t life, bool has_expired) {
            .live_until = note_.live_until,
            .life = life};
   fit_from_ = ++repairs_;
+  is_blanking_ = false;
   show();
   inventory_.reset();
   filler_.reset();
@@ -334,6 +353,7 @@ void Recording::revive(const RecordingNote& other) {
   const std::scoped_lock lock(mutex_);
   if (other.life > note_.life) {
     note_.life = other.life;
+    note_.pauses = without_deletions(note_.pauses);
     set_age(other.age);
   } else if (!note_.has_expired) {
     return;

@@ -11,8 +11,6 @@
 
 namespace holdfast::inline service {
 
-inline constexpr const char* kNoteFile = "recording.json";
-
 // For a deletion or a restore that is made now.
 std::uint64_t life_after(std::uint64_t life);
 
@@ -30,13 +28,13 @@ class Recording {
   [[nodiscard]] bool may_serve(std::uint32_t repairs_at_start) const { return repairs_at_start >= fit_from_; }
   [[nodiscard]] const std::filesystem::path& folder() const { return folder_; }
   [[nodiscard]] std::filesystem::path copy_folder(std::uint32_t number) const;
-  // A file of it cannot be read, so it is made again.
+  // It is damaged or badly made, so it is made again.
   void doubt_copy(std::uint32_t number);
 
   // Takes over who records it, its names, its end and its age.
   void learn(const RecordingNote& other);
   // Both blank what it has from those times. The second takes another recorder's, with that one's summary.
-  void learn_pauses(const Pauses& pauses, const RecordingClock& clock);
+  void learn_pauses(const Pauses& pauses, const RecordingClock& clock, const ClockBearings& bearings = {});
   void learn_pauses(const Pauses& pauses, std::string_view summary);
   // Brings the note up to date with the archive.
   void review();
@@ -44,6 +42,7 @@ class Recording {
   void read_again();
   // It has all that an undamaged twin has, though that is not exactly what it had.
   void take_as_whole();
+  void set_lacks_end(bool lacks_end);
   std::uint32_t number_next_copy();
   void remove_copies_but(const std::set<std::filesystem::path>& used) const;
   void serve_copy(std::uint32_t number, RecordingNote::Copy state, std::uint32_t repairs_at_start);
@@ -95,7 +94,8 @@ class Recording {
   Instant used_at_;
   std::size_t filled_in_ = 0;  // since the last repair
   std::uint32_t last_copy_;
-  bool was_live_;  // when this recorder last stopped
+  bool is_blanking_ = false;  // it may still have something of a pause
+  bool was_live_;             // when this recorder last stopped
 };
 
 }  // namespace holdfast::inline service

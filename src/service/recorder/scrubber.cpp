@@ -54,7 +54,10 @@ void Scrubber::examine(Instant now, Recording& recording) {
   rested_at_ = std::max(rested_at_, now - 1s) + Duration(bytes / kBytesInAMicrosecond);
   if (!fs::exists(recording.folder()) || Inventory(recording.folder()).refresh().digest != note.digest)
     recording.read_again();
-  if (note.copy_state == RecordingNote::Copy::kWhole && !is_copy_whole(recording.copy_folder(note.copy)))
+  const fs::path copy = recording.copy_folder(note.copy);
+  // Of a damaged archive, the copy may be all that is left.
+  const bool is_outdated = !recording.note().is_damaged() && is_copy_outdated(copy);
+  if (note.copy_state == RecordingNote::Copy::kWhole && (is_outdated || !is_copy_whole(copy)))
     recording.doubt_copy(note.copy);
   last = {files, now + (recording.note().is_damaged() ? 1h : kReadingPeriod)};
 }

@@ -73,6 +73,10 @@ void Tap::on_beacon(Instant now, Feed& feed, const wire::Beacon& beacon) {
   if (status.run == run_) feed.heard_since = std::min(feed.heard_since, now);
   if (status.source_now != SourceTime{})
     clocks_[wire::epoch_tag(status.run.epoch)].observe(now, status.source_now);
+  inform(now, times_);
+  // It may have been away when the presenter left.
+  if (status.live_until != SourceTime{})
+    live_until_ = std::max(live_until_, times_.clock().at(now - (status.source_now - status.live_until)));
   if (beacon.place.starved) return;
   const bool is_live = status.source == SourceState::kLive;
   live_since_ = is_live ? std::min(live_since_, now) : kNever;
@@ -101,6 +105,11 @@ void Tap::set_times(const Timekeeper& times) {
   times_ = times;
 }
 
+void Tap::inform(Instant now, Timekeeper& times) const {
+  const std::uint32_t epoch = wire::epoch_tag(epoch_);
+  if (clocks_.contains(epoch)) times.follow_source(now, epoch, clocks_.at(epoch).at(now));
+}
+
 void Tap::give_dated(Instant now) {
   for (Undated& each : std::exchange(undated_, {})) {
     ArchiveEntry& entry = each.entry;
@@ -117,7 +126,7 @@ void Tap::give_dated(Instant now) {
     if (captured_at < now - kOld) old_entry_at_ = now;
     entry.received = times_.clock().at(captured_at);
     if (!each.frame) {
-      if (!is_off_the_record(times_.pauses(), entry.received)) sink_(std::move(entry));
+      if (times_.is_on_the_record(entry.received)) sink_(std::move(entry));
     } else if (const FrameHeader& header = each.frame->header(); admits(header, entry.received)) {
       lines_[header.epoch].add(now, *each.frame);
       sink_(std::move(entry));
@@ -129,7 +138,7 @@ void Tap::give_dated(Instant now) {
 
 // A frame that is coded as a change of a picture from a pause would give that picture away.
 bool Tap::admits(const FrameHeader& header, ArchiveWallTime date) {
-  if (is_off_the_record(times_.pauses(), date)) return false;
+  if (!times_.is_on_the_record(date)) return false;
   ArchiveWallTime resumed;
   for (const auto& [revision, pause] : times_.pauses()) {
     if (pause.until <= date) resumed = std::max(resumed, pause.until);
@@ -168,7 +177,7 @@ void Tap::give_captions(Instant now) {
     // A line that has waited in a socket is older than it says.
     const Duration age = std::max(line.age, line.epoch == epoch ? source_now - line.posted : 0us);
     const ArchiveWallTime date = times_.clock().at(now - age);
-    if (is_off_the_record(times_.pauses(), date)) continue;
+    if (!times_.is_on_the_record(date)) continue;
     sink_({.kind = EntryKind::kCaption,
            .epoch = epoch,
            .captured = line.epoch == epoch ? line.posted : std::max(source_now - age, 0us),

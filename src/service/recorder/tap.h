@@ -25,6 +25,8 @@ class Tap {
   void set_relays(std::vector<Address> relays) { relays_ = std::move(relays); }
   // It dates each entry by its capture on that clock, and gives none that is from a pause.
   void set_times(const Timekeeper& times);
+  // Tells it what the source's clock says, if that is known.
+  void inform(Instant now, Timekeeper& times) const;
   void on_message(Instant now, const Address& from, ByteView datagram);
   // Returns when to call it again if no message comes first.
   Instant poll(Instant now);

@@ -1,31 +1,69 @@
 #include "service/recorder/timekeeper.h"
 
+#include <utility>
+
 namespace holdfast::inline service {
 namespace {
 
 // An encoder dates what it gets, which may have been on its way for as long as the longest latency of SRT.
 constexpr Duration kLongestInputDelay = 2s;
+// The note is written again for each change of its bearings.
+constexpr Duration kLeadError = 100ms;
+constexpr Duration kEpochError = 500ms;
+constexpr Duration kSleep = 2s;
 
 }  // namespace
 
 Timekeeper::Timekeeper(Instant now, ArchiveWallTime wall, const RecordingNote& stored)
     : clock_(now, std::max<ArchiveWallTime>(wall, stored.until)),
       pauses_(stored.pauses),
+      bearings_(stored.bearings),
       first_entry_(stored.bytes > 0 ? ArchiveWallTime(stored.from) : ArchiveWallTime::max()) {}
 
 void Timekeeper::follow_wall(Instant now, ArchiveWallTime wall, bool has_entries) {
   if (has_entries) first_entry_ = std::min(first_entry_, clock_.at(now));
-  if (pauses_.empty() && (!has_entries || wall > clock_.at(now))) clock_ = {now, wall};
+  if (has_entries || !pauses_.empty()) return;
+  clock_ = {now, wall};
+  bearings_ = {};
+}
+
+void Timekeeper::follow_source(Instant now, std::uint32_t epoch, SourceTime source_now) {
+  if (!std::exchange(is_set_, true)) {
+    if (epoch == bearings_.epoch) {
+      clock_ = {now, bearings_.epoch_began + source_now};
+    } else {
+      bearings_.lead.reset();
+    }
+  }
+  const ArchiveWallTime began = clock_.at(now) - source_now;
+  if (std::exchange(bearings_.epoch, epoch) != epoch || abs(began - bearings_.epoch_began) > kEpochError)
+    bearings_.epoch_began = began;
+}
+
+void Timekeeper::follow_campus(Instant now, ArchiveWallTime campus) {
+  const bool was_set = std::exchange(is_set_, true);
+  if (bearings_.lead) {
+    // A machine that is suspended counts no time.
+    const bool has_slept = campus + *bearings_.lead > clock_.at(now) + kSleep;
+    if (has_slept) woke_at_ = now;
+    if (!was_set || has_slept) clock_ = {now, campus + *bearings_.lead};
+  }
+  const Duration lead = clock_.at(now) - campus;
+  if (!bearings_.lead || abs(lead - *bearings_.lead) > kLeadError) bearings_.lead = lead;
 }
 
 void Timekeeper::follow(Instant now, ArchiveWallTime wall, Instant current_at, const Bulletin& bulletin,
                         LectureId lecture) {
+  if (bearings_.lead) wall = clock_.at(now) - *bearings_.lead;
+  if (woke_at_ > current_at) current_at = kLongAgo;
   const auto date = [&](sys_seconds stamp) {
     return clock_.at(std::clamp<Instant>(now - (wall - stamp), std::min(current_at, now), now));
   };
   Pauses listed;
+  std::optional<std::uint64_t> first_listed;
   if (const auto found = bulletin.pauses.find(lecture); found != bulletin.pauses.end()) {
     for (const RecordingPause& pause : found->second) {
+      if (pause.began_earlier) first_listed = pause.revision;
       Pause& own = listed[pause.revision];
       if (pause.until != sys_seconds{}) own.until = date(pause.until) + kLongestInputDelay;
       if (pause.from != sys_seconds{}) {
@@ -36,6 +74,7 @@ void Timekeeper::follow(Instant now, ArchiveWallTime wall, Instant current_at, c
     }
   }
   merge_pauses(pauses_, listed);
+  if (first_listed) known_from_ = pauses_.at(*first_listed).from;
   // A control service that was restored may have forgotten a pause, which would then never end.
   const auto open = bulletin.lectures.find(lecture);
   if (open == bulletin.lectures.end() || !open->second.booking.record) return;

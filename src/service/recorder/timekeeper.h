@@ -13,10 +13,13 @@ class Timekeeper {
   // It goes on from `stored`, which is empty if nothing has been recorded.
   Timekeeper(Instant now, ArchiveWallTime wall, const RecordingNote& stored);
 
-  // Takes the machine's time as far as that does no harm.
+  // Takes the machine's time until something has been dated.
   void follow_wall(Instant now, ArchiveWallTime wall, bool has_entries);
+  // After a restart, the first of these two to be called sets the clock as it ran before.
+  void follow_source(Instant now, std::uint32_t epoch, SourceTime source_now);
+  void follow_campus(Instant now, ArchiveWallTime campus);
   // What is new in `bulletin` has happened since `current_at`, when control last had nothing newer. That
-  // bounds what a wrong clock can do, here or there.
+  // bounds what a wrong clock can do. `wall` stands in for the campus's time if it has never been told that.
   void follow(Instant now, ArchiveWallTime wall, Instant current_at, const Bulletin& bulletin,
               LectureId lecture);
   // The note may have pauses from another recorder.
@@ -24,10 +27,19 @@ class Timekeeper {
 
   [[nodiscard]] const RecordingClock& clock() const { return clock_; }
   [[nodiscard]] const Pauses& pauses() const { return pauses_; }
+  // Whether an entry of that date may be taken from a relay.
+  [[nodiscard]] bool is_on_the_record(ArchiveWallTime date) const {
+    return date >= known_from_ && !is_off_the_record(pauses_, date);
+  }
+  [[nodiscard]] const ClockBearings& bearings() const { return bearings_; }
 
  private:
   RecordingClock clock_;
   Pauses pauses_;
+  ClockBearings bearings_;
+  bool is_set_ = false;
+  Instant woke_at_ = kLongAgo;
+  ArchiveWallTime known_from_;  // before then, control did not list the pauses
   ArchiveWallTime first_entry_ = ArchiveWallTime::max();
 };
 

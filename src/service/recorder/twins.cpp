@@ -147,11 +147,12 @@ void Twins::compare(Twin& twin, RecordingNote theirs, bool is_taped) {
     return;
   const std::shared_ptr<Recording> recording = library_->open(theirs);
   recording->revive(theirs);
+  if (theirs.life < own.life) theirs.pauses = without_deletions(theirs.pauses);
   const bool is_final = std::exchange(theirs.has_ended, false);
   recording->learn(theirs);
   const auto digests = [&] { return std::pair(theirs.digest, recording->note().digest); };
   const auto exhausted = twin.exhausted.find(theirs.lecture);
-  if (!knows_all_of(own.pauses, theirs.pauses) ||
+  if (!knows_all_of(recording->note().pauses, theirs.pauses) ||
       (digests().first != digests().second &&
        (exhausted == twin.exhausted.end() || exhausted->second != digests()))) {
     if (fetch_entries(twin, theirs, *recording)) return;
@@ -160,6 +161,7 @@ void Twins::compare(Twin& twin, RecordingNote theirs, bool is_taped) {
   if (!is_final && digests().first == digests().second) twin.holdings.spanned.insert(theirs.lecture);
   // Recorders may differ by a moment on where a pause lies.
   if (is_final && own.is_damaged() && !theirs.is_damaged() && !own.pauses.empty()) recording->take_as_whole();
+  if (is_final && !is_taped && own.lacks_end && !theirs.lacks_end) recording->set_lacks_end(false);
   theirs.has_ended = is_final && !is_taped;
   if (theirs.has_ended && !own.has_ended) recording->learn(theirs);
 }

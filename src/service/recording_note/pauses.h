@@ -22,6 +22,14 @@ struct Pause {
 // By the revision of the bulletin that began each.
 using Pauses = std::map<std::uint64_t, Pause>;
 
+// A pause that stands for a deletion has a key above any revision of the bulletin.
+inline constexpr std::uint64_t kFirstDeletion = std::uint64_t{1} << 52;
+
+// A deletion holds only in the life that it began.
+inline Pauses without_deletions(const Pauses& pauses) {
+  return {pauses.begin(), pauses.lower_bound(kFirstDeletion)};
+}
+
 // The one rule for pictures, sound and captions, wherever they come from.
 inline bool is_off_the_record(const Pauses& pauses, Pause::Time from, Pause::Time until) {
   return std::ranges::any_of(

@@ -9,10 +9,25 @@ namespace {
 
 using nlohmann::json;
 
+constexpr std::int64_t kLatest = std::int64_t{1} << 60;  // so that sums do not overflow
+
+ClockBearings read_bearings(const json& note) {
+  const auto span = [&](const char* name) {
+    if (!note[name].is_number_integer()) throw std::invalid_argument("a time is not a whole number");
+    return Duration(std::clamp(note[name].get<std::int64_t>(), -kLatest, kLatest));
+  };
+  ClockBearings bearings;
+  if (note.contains("clock_lead")) bearings.lead = span("clock_lead");
+  if (note.contains("epoch_began")) {
+    bearings.epoch = static_cast<std::uint32_t>(note.at("epoch").get_ref<const std::uint64_t&>());
+    if (bearings.epoch != 0) bearings.epoch_began = Pause::Time(span("epoch_began"));
+  }
+  return bearings;
+}
+
 Pauses read_pauses(const json& list) {
   const auto time = [](const json& number) {
-    constexpr std::uint64_t kLatest = std::uint64_t{1} << 60;  // so that sums do not overflow
-    return Pause::Time(Duration(std::min(number.get_ref<const std::uint64_t&>(), kLatest)));
+    return Pause::Time(Duration(std::min<std::uint64_t>(number.get_ref<const std::uint64_t&>(), kLatest)));
   };
   Pauses pauses;
   for (const json& each : list) {
@@ -47,6 +62,14 @@ std::string write_notes(const std::vector<RecordingNote>& notes) {
                     {"counted_since", note.counted_since.time_since_epoch().count()},
                     {"life", note.life},
                     {"format", note.format}});
+    if (note.last_picture != std::chrono::sys_seconds{})
+      list.back()["last_picture"] = note.last_picture.time_since_epoch().count();
+    if (note.lacks_end) list.back()["lacks_end"] = true;
+    if (note.bearings.lead) list.back()["clock_lead"] = note.bearings.lead->count();
+    if (note.bearings.epoch != 0) {
+      list.back()["epoch"] = note.bearings.epoch;
+      list.back()["epoch_began"] = note.bearings.epoch_began.time_since_epoch().count();
+    }
     if (note.sound_digest != 0) list.back()["sound_digest"] = note.sound_digest;
     if (note.sound_bytes != 0) list.back()["sound_bytes"] = note.sound_bytes;
     if (note.upgraded_at != std::chrono::sys_seconds{})
@@ -87,8 +110,11 @@ std::vector<RecordingNote> read_notes(std::string_view text) try {
                        .live_until = time("live_until"),
                        .began = time("began"),
                        .counted_since = time("counted_since"),
+                       .last_picture = time("last_picture"),
                        .life = number("life"),
                        .pauses = read_pauses(each.value("pauses", json::array())),
+                       .bearings = read_bearings(each),
+                       .lacks_end = each.value("lacks_end", false),
                        .sound_digest = number("sound_digest"),
                        .sound_bytes = number("sound_bytes"),
                        .upgraded_at = time("upgraded_at"),

@@ -2,6 +2,7 @@
 
 #include <chrono>
 #include <functional>
+#include <optional>
 #include <set>
 #include <string>
 #include <vector>
@@ -11,6 +12,17 @@
 #include "service/recording_note/pauses.h"
 
 namespace holdfast::inline service {
+
+inline constexpr const char* kNoteFile = "recording.json";
+
+// By these a recorder finds a recording's clock again after a restart, whatever its machine's says then.
+struct ClockBearings {
+  std::optional<Duration> lead;  // over the campus's time
+  std::uint32_t epoch = 0;
+  Pause::Time epoch_began;
+
+  friend bool operator==(const ClockBearings&, const ClockBearings&) = default;
+};
 
 // What a recorder knows of one recording. It keeps that beside the archive, and tells it to the other
 // recorders and the operator.
@@ -41,9 +53,13 @@ struct RecordingNote {
   // In a hall, as its plan had them:
   std::chrono::sys_seconds began;
   std::chrono::sys_seconds counted_since;
+  std::chrono::sys_seconds last_picture;  // at the latest, by the next lecture's plan
   // Each deletion and each restore raises it, so that the later of them holds at every recorder.
   std::uint64_t life = 0;
   Pauses pauses;
+  ClockBearings bearings;
+  bool lacks_end =
+      false;  // no relay fed it up to the lecture's end, and no other recorder has made up for that
   // What the archive had, for as long as it lacks some of that.
   std::uint64_t sound_digest = 0;
   std::uint64_t sound_bytes = 0;

@@ -35,11 +35,12 @@ TEST(RecordingPauses, NeverReachBackOverWhatAnEarlierReleaseMayHaveRecorded) {
   const Bulletin old{.revision = 4, .lectures = {{LectureId{5}, {}}}};
   Bulletin next = old;
   note_pauses(kNoon, old, next);
-  EXPECT_EQ(next.pauses[LectureId{5}], (std::vector<RecordingPause>{{5, kNoon}}));
+  EXPECT_EQ(next.pauses[LectureId{5}], (std::vector<RecordingPause>{{5, kNoon, {}, /*began_earlier=*/true}}));
   next = old;
   next.lectures.begin()->second.booking.record = true;
   note_pauses(kNoon, old, next);
-  EXPECT_TRUE(next.pauses.empty());
+  EXPECT_EQ(next.pauses[LectureId{5}],
+            (std::vector<RecordingPause>{{5, kNoon, kNoon + 1s, /*began_earlier=*/true}}));
 }
 
 }  // namespace

@@ -61,6 +61,13 @@ TEST_F(OffTheRecord, PausesOutliveARestart) {
   EXPECT_EQ(note().pauses, pauses);
 }
 
+TEST_F(OffTheRecord, LeavesADiskThatTakesNoNote) {
+  const auto recording = record();
+  std::filesystem::create_directory(folder / "recording.json.new");
+  EXPECT_THROW(recording->learn_pauses({{7, {date(2s)}}}, RecordingClock()), std::runtime_error);
+  EXPECT_THAT(bytes_on_disk(), AllOf(HasSubstr("<picture 1>"), Not(HasSubstr("<picture 3>"))));
+}
+
 constexpr LectureId kLecture{5};
 constexpr Instant kStart{100h};
 constexpr sys_seconds kNoon{1'800'000'000s};
@@ -96,6 +103,54 @@ TEST(Timekeeper, NeverRunsBackWithinARecording) {
   times.follow_wall(kStart + 1s, kNoon - 2min, /*has_entries=*/true);
   EXPECT_EQ(times.clock().at(kStart + 1s), kNoon + 1s);
   EXPECT_GE(Timekeeper(kStart, kNoon - 2min, {.until = kNoon}).clock().at(kStart), kNoon);
+}
+
+// The pause is from 10 s until 41 s after noon by the campus, and the recorder hears of it at 60 s.
+void expect_the_pause_in_its_place(Timekeeper& times, Duration first_error) {
+  times.follow_campus(kStart + 60s, kNoon + 60s);
+  times.follow(kStart + 60s, kNoon, kLongAgo, {.pauses = {{kLecture, {{7, kNoon + 10s, kNoon + 41s}}}}},
+               kLecture);
+  EXPECT_EQ(times.pauses(), (Pauses{{7, {kNoon + first_error + 10s, kNoon + first_error + 43s}}}));
+  EXPECT_EQ(times.clock().at(kStart + 60s), kNoon + first_error + 60s);
+}
+
+TEST(Timekeeper, PlacesAPauseThatItHasMissedThoughItsClockIsWrongOrLeaps) {
+  for (const Duration error : {-2min, 2min}) {
+    Timekeeper times(kStart, kNoon + error, {});
+    times.follow_wall(kStart + 20s, kNoon + 1h, /*has_entries=*/true);
+    expect_the_pause_in_its_place(times, error);
+  }
+}
+
+TEST(Timekeeper, FindsItsClockAgainAfterARestartByControlOrByTheSource) {
+  Timekeeper first(kStart, kNoon + 25s, {});
+  first.follow_campus(kStart, kNoon);
+  first.follow_source(kStart, 1, 5s);
+  const RecordingNote note = read_notes(write_notes({{.bearings = first.bearings()}})).at(0);
+  for (const Duration error : {-2min, 0min, 2min}) {
+    Timekeeper told(kStart + 20s, kNoon + 20s + error, note);
+    Timekeeper cut_off = told;
+    cut_off.follow_source(kStart + 20s, 1, 25s);
+    EXPECT_EQ(cut_off.clock().at(kStart + 20s), kNoon + 45s);
+    for (Timekeeper* times : {&told, &cut_off}) expect_the_pause_in_its_place(*times, 25s);
+  }
+}
+
+TEST(Timekeeper, PlacesAPauseThatBeganWhileItsMachineWasSuspended) {
+  Timekeeper times(kStart, kNoon, {});
+  times.follow_campus(kStart, kNoon);
+  times.follow_campus(kStart + 1s, kNoon + 60s);
+  times.follow(kStart + 1s, kNoon + 60s, kStart, {.pauses = {{kLecture, {{7, kNoon + 10s}}}}}, kLecture);
+  EXPECT_EQ(times.pauses(), (Pauses{{7, {kNoon + 10s}}}));
+}
+
+TEST(Timekeeper, TakesNothingFromBeforeAPauseThatRelease060Began) {
+  Timekeeper times(kStart, kNoon + 60s, {});
+  times.follow(kStart, kNoon + 60s, kLongAgo,
+               {.pauses = {{kLecture, {{7, kNoon + 10s, kNoon + 41s, /*began_earlier=*/true}}}}}, kLecture);
+  EXPECT_FALSE(times.is_on_the_record(kNoon));
+  EXPECT_FALSE(is_off_the_record(times.pauses(), kNoon)) << "what it has from then stays";
+  EXPECT_TRUE(times.is_on_the_record(kNoon + 50s));
 }
 
 }  // namespace

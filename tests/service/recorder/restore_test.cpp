@@ -82,5 +82,17 @@ TEST_F(Restore, IsNotWhatAWriterAddsAfterADeletion) {
   EXPECT_EQ(bytes_on_disk(), "");
 }
 
+TEST_F(Restore, OfAFolderOfRelease060IsToldFromAnUpgradeByThatReleasesAges) {
+  RecordingNote old = record()->note();
+  old.format = 0;
+  for (const bool is_upgrade : {false, true}) {
+    std::ofstream(folder / kNoteFile) << write_notes({old});
+    std::filesystem::remove(library->folder() / "ledger");
+    if (is_upgrade) std::ofstream(library->folder() / "ages") << '\n';
+    restart();
+    EXPECT_EQ(note().life == 0, is_upgrade);
+  }
+}
+
 }  // namespace
 }  // namespace holdfast

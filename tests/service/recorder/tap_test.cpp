@@ -190,6 +190,20 @@ TEST_P(Tapped, GetsTheLastPicturesOfALeaderThatReachedOnlyAnotherRelay) {
   EXPECT_THAT(missed_since(kLongAgo), IsEmpty());
 }
 
+TEST_P(Tapped, LearnsWhenThePresenterLeftInItsAbsence) {
+  start();
+  run(5s);
+  tap.reset();
+  run(10s);
+  const Instant left = fleet.now();
+  for (const std::size_t encoder : {0, 1}) fleet.end_source(encoder);
+  run(10s);
+  start();
+  tap->set_times(Timekeeper(left, ArchiveWallTime(1000h), {}));
+  run(1s);
+  EXPECT_LT(abs(tap->live_until() - ArchiveWallTime(1000h)), 2s);
+}
+
 // The cuts end on each place in a spine step.
 class TappedAtATakeover : public Tapped {
  protected:

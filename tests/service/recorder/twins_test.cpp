@@ -88,5 +88,37 @@ TEST_F(TwoRecorders, ARetiredOneHasHandedOverOnlyWhenTheOtherHasItsPartOfALiveLe
   EXPECT_TRUE(visit().handed_over_with.empty());
 }
 
+TEST_F(TwoRecorders, OneWithAnEmptyDiskKeepsTheOthersDeletion) {
+  record(twin, {frame_at(1)})->erase(life_after(0));
+  visit();
+  EXPECT_TRUE(note().is_deleted);
+}
+
+TEST_F(TwoRecorders, ADeletionInAPauseGivesWayToALaterRestore) {
+  record_live(*library, 1);
+  record_live(twin, 1);
+  const auto deleted = twin.find(id);
+  deleted->learn_pauses({{7, {date(5s)}}}, RecordingClock(monotonic_now(), date(9s)));
+  deleted->erase_so_far();
+  ASSERT_GT(deleted->note().life, 0U) << "by that, its ledger tells a backup";
+  library->find(id)->revive({.life = life_after(deleted->note().life)});
+  visit();
+  EXPECT_THAT(bytes_on_disk(), HasSubstr("<picture 1>"));
+  const Pauses remembered = deleted->note().pauses;
+  deleted->revive(note());
+  deleted->learn_pauses(remembered, RecordingClock());
+  EXPECT_EQ(fetch(*deleted, *library->find(id)), 1U);
+}
+
+TEST_F(TwoRecorders, OneThatWasAwayAtTheEndKnowsThatUntilTheOtherHasFilledItsArchive) {
+  record_live(*library, 1);
+  record(twin, {frame_at(1), frame_at(2)});
+  Librarian(library, "/bin/false", 0).tidy({.has_ended = [](LectureId /*lecture*/) { return true; }});
+  EXPECT_TRUE(note().lacks_end);
+  visit();
+  visit();
+  EXPECT_FALSE(note().lacks_end);
+}
+
 }  // namespace
 }  // namespace holdfast

@@ -168,5 +168,27 @@ TEST_F(LiveCopy, IsNoFaultOnceAMakerHasKeptUpForAWhile) {
   EXPECT_FALSE(maker.keeps_failing(now + 10s));
 }
 
+TEST_F(Upkeep, ACopyOfRelease060WhosePictureChangesItsSizeIsMadeAgain) {
+  record();
+  serve_whole_copy();
+  std::ofstream(folder / "copy-1/index.m3u8")
+      << "#EXT-X-DISCONTINUITY\n#EXTINF:3.000,\n0.m4s\n#EXT-X-ENDLIST\n";
+  seal_copy(folder / "copy-1");
+  for (const Copy state : {Copy::kWhole, Copy::kUnfinished}) {
+    Scrubber(library, {}).step(monotonic_now());
+    tidy();
+    EXPECT_EQ(note().copy_state, state);
+    EXPECT_EQ(note().copy, 1U);
+    fs::remove(folder / "copy-1/checksum");
+  }
+}
+
+TEST_F(Upkeep, AClockThatIsAheadPutsNoPictureAfterTheLecturesEnd) {
+  const sys_seconds end = std::chrono::floor<std::chrono::seconds>(date(3s));
+  record()->learn({.last_picture = end});
+  library->find(id)->learn({.live_until = end + 1h});
+  EXPECT_EQ(note().live_until, end);
+}
+
 }  // namespace
 }  // namespace holdfast

@@ -36,19 +36,25 @@ bool TreeNode::on_message(Instant now, const Address& from, ByteView message) {
   return true;
 }
 
+wire::StreamStatus TreeNode::status_for_children(Instant now) const {
+  wire::StreamStatus status = stream_.stream_status;
+  status.source_now = stream_.clock.at(now);
+  status.live_until =
+      backlog_.knows_recorder() && last_live_.first == status.run.epoch ? last_live_.second : SourceTime{};
+  return status;
+}
+
 std::uint64_t TreeNode::serve_children(Instant now) {
-  wire::StreamStatus stream_status = stream_.stream_status;
-  stream_status.source_now = stream_.clock.at(now);
+  if (const wire::StreamStatus& heard = stream_.stream_status; heard.source == SourceState::kLive)
+    last_live_ = {heard.run.epoch, heard.beat};
   backlog_.poll(now, stream_.cache, children_.list());
-  children_.poll(now, stream_status, uplink_.place(now));
+  children_.poll(now, status_for_children(now), uplink_.place(now));
   return children_.take_sent_bytes();
 }
 
 std::unique_ptr<LastFrames> TreeNode::last_frames(Instant now) const {
   if (!backlog_.has_had_recorder() || stream_.cache.spine().empty()) return nullptr;
-  auto last = std::make_unique<LastFrames>(LastFrames{stream_.cache, backlog_, stream_.stream_status});
-  last->status.source_now = stream_.clock.at(now);
-  return last;
+  return std::make_unique<LastFrames>(LastFrames{stream_.cache, backlog_, status_for_children(now)});
 }
 
 void TreeNode::request(Instant now, const wire::Requests& own) {

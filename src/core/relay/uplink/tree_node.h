@@ -47,6 +47,7 @@ class TreeNode final : private Uplink::Listener {
   [[nodiscard]] const Children& children() const { return children_; }
 
  private:
+  [[nodiscard]] wire::StreamStatus status_for_children(Instant now) const;
   void on_attached(Instant now) override { listener_.on_attached(now); }
   void on_moved(Instant now) override;
   void on_detached(Instant now) override;
@@ -66,6 +67,7 @@ class TreeNode final : private Uplink::Listener {
   Upward upward_;
   Children children_;
   RecorderBacklog backlog_;
+  std::pair<Epoch, SourceTime> last_live_{};
   Uplink uplink_;
   Voter voter_;
 };
