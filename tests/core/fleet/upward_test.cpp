@@ -4,6 +4,7 @@
 
 #include "core/base/random.h"
 #include "core/fleet/timing.h"
+#include "kits/known_kit/known_issue.h"
 
 namespace holdfast {
 namespace {
@@ -27,6 +28,7 @@ class TheWayUp : public testing::TestWithParam<std::uint16_t>, private ServerPor
   Instant now{10s};
   NullRecorder recorder;
   Upward upward{*this, recorder};
+  Upward restarted{*this, recorder};
   std::map<Address, std::vector<Instant>> sent;
   std::vector<Instant> all;
 };
@@ -48,6 +50,16 @@ TEST_P(TheWayUp, KeepsThePromiseAndEveryReportWhateverElseIsSent) {
   for (const auto& [to, times] : sent) EXPECT_LE(most_in_a_second(times), 60U);
   EXPECT_LE(most_in_a_second(all), 130U);
   EXPECT_GE(most_in_a_second(all), GetParam() == 1 ? 58U : 128U);
+}
+
+TEST_P(TheWayUp, KeepsThePromiseInTheSecondThatSpansARestart) {
+  const Address parent{.port = 0};
+  for (Upward* process : {&upward, &restarted}) {
+    for (const Instant end = now + 400ms; now < end; now += 1ms) process->send_written(now, parent, {}, {});
+  }
+  EXPECT_LE(most_in_a_second(all), 130U);
+  const KnownIssue issue("messages-across-a-restart", "most_in_a_second");
+  EXPECT_LE(most_in_a_second(sent[parent]), 60U);
 }
 
 INSTANTIATE_TEST_SUITE_P(Servers, TheWayUp, testing::Values(1, 4));

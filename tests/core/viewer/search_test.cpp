@@ -130,8 +130,10 @@ TEST_F(OneRelayOfTen, IsAwaitedWithNoDials) {
 }
 
 TEST_F(OneRelayOfSixteen, IsFoundInTheTimeOfCheck6) {
-  const KnownIssue issue("slow-search", "longest_search");
-  EXPECT_LE(longest_search(), 4100ms);
+  const Duration longest = longest_search();
+  EXPECT_LT(longest, 10s) << "the viewer is stuck";
+  const KnownIssue issue("slow-search", "longest");
+  EXPECT_LE(longest, 4100ms);
 }
 
 TEST_F(Searches, FindRelaysThatRestartHoweverLongTheEncoderWasDown) {

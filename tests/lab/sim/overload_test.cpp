@@ -21,6 +21,15 @@ TEST(Overload, ViewersWhoseOwnLinkIsLateTryAboutOneOtherSeat) {
   EXPECT_LE(count(run, EventKind::kAdmitted, 20s, 32s), 150);
 }
 
+TEST(Overload, TheKeysOfAHallThatLostItsRelayYieldToItsPictures) {
+  const SimulatedRun run(load_case("hall-loses-its-relay"));
+  EXPECT_LE(run.report.violations(Check::kRecovery), 120);
+  EXPECT_LT(*run.report.all.net_gap_ms.max, 1100);
+  const KnownIssue issue("crowded-building", R"(recovery\.gap|all\.freezes)");
+  run.expect_all_checks();
+  EXPECT_EQ(run.report.all.freezes, 0U);
+}
+
 TEST(Overload, TwoSlowRelaysOfTwentyFreezeNobody) {
   const SimulatedRun run(load_case("slow-relays"));
   run.expect_all_checks();

@@ -6,14 +6,6 @@
 namespace holdfast {
 namespace {
 
-// A browser that has long dialed in vain puts each socket off for up to 5 s, so a return may be a little
-// late.
-void expect_all_back(const SimulatedRun& run) {
-  std::istringstream lines(run.failures());
-  for (std::string line; std::getline(lines, line);)
-    EXPECT_THAT(line, testing::ContainsRegex(R"(return\.late \([12]\))"));
-}
-
 // Forty relays, any one of which could seat the class. Both encoders are down from 14 s to 34 s.
 SimulatedRun power_cut(std::string_view relay_events, std::uint64_t seed) {
   return SimulatedRun(small_scenario(fmt::format(R"({{"duration_s": 56, "encoders": 2,
@@ -38,7 +30,7 @@ TEST(APowerCut, LeavesNobodyStuckIfOnlyThreeRelaysComeBack) {
       {{"at_s": 14, "kind": "kill", "who": {{"relay_ids": [{}]}}, "for_s": null}})",
                   lost),
       1);
-  expect_all_back(run);
+  run.expect_all_checks();
 }
 
 TEST(APowerCut, LeavesNobodyStuckIfTheRelaysBootOverAMinute) {
@@ -46,7 +38,7 @@ TEST(APowerCut, LeavesNobodyStuckIfTheRelaysBootOverAMinute) {
       power_cut(R"({"at_s": 14, "kind": "kill", "who": {"site": "near"}, "for_s": [20, 80]},
       {"at_s": 14, "kind": "kill", "who": {"site": "away"}, "for_s": [20, 80]})",
                 1);
-  expect_all_back(run);
+  run.expect_all_checks();
 }
 
 // Twelve far watchers with no UDP, and twelve near students who come later and ask often.
