@@ -45,7 +45,9 @@ struct CurrentLecture {
   std::chrono::sys_seconds last_end = std::chrono::sys_seconds::max();
   std::chrono::sys_seconds began;  // zero if it is not known, and the greatest time if it surely has not
   std::chrono::sys_seconds counted_since;  // as in LecturePlan
-  bool is_live = false;
+  // When a newcomer counts as having come, unless the last picture may have passed. That is compared with the
+  // end by an encoder's clock, so a relay's own will not do.
+  std::optional<std::chrono::sys_seconds> arrival;
 
   // Whoever came after the last lecture was on has been waiting for this one, whatever id it was told.
   [[nodiscard]] bool is_awaited_by(LectureId told, std::chrono::sys_seconds came_at) const;

@@ -9,16 +9,10 @@
 
 #include "control/bulletin/bulletin.h"
 #include "service/access/secrets.h"
+#include "transport/net/clock.h"
 
 namespace holdfast::inline service {
 namespace {
-
-// It will be compared with the lecture's end by an encoder's clock. So this relay's own is used only if the
-// last picture may have passed.
-sys_seconds arrival_at(const CurrentLecture& lecture, sys_seconds now) {
-  if (lecture.is_live) return {};
-  return lecture.began == sys_seconds::max() ? lecture.last_end + 1s : now;
-}
 
 // Nothing if the ticket will do as it is.
 std::optional<std::string> pass_for(const VerifiedTicket& verified, const CurrentLecture& lecture,
@@ -39,7 +33,7 @@ std::optional<std::string> pass_for(const VerifiedTicket& verified, const Curren
   pass.is_pass = true;
   pass.starts = {};
   // A link for one lecture must not gain the next by way of its pass.
-  if (pass.lecture == LectureId{}) pass.given_at = arrival_at(lecture, second);
+  if (pass.lecture == LectureId{}) pass.given_at = lecture.arrival.value_or(second);
   pass.lecture = lecture.id;
   return sign_ticket(pass, verified.pass_key);
 }
@@ -71,6 +65,11 @@ struct TicketVerifier::Common {
     return verified;
   }
 
+  [[nodiscard]] WallTime time_at(WallTime own) const {
+    const WallTime origin = campus_origin;
+    return origin == WallTime{} ? own : origin + monotonic_now().time_since_epoch();
+  }
+
   TicketFault refuse(TicketFault fault) {
     ++refusals.at(static_cast<std::size_t>(fault));
     return fault;
@@ -78,6 +77,7 @@ struct TicketVerifier::Common {
 
   std::array<std::atomic<std::uint64_t>, kTicketFaultCount> refusals{};
   std::atomic<std::shared_ptr<const Revocations>> revocations{std::make_shared<Revocations>()};
+  std::atomic<WallTime> campus_origin;
   std::mutex mutex;
   std::shared_ptr<const Keyring> keys;
 };
@@ -177,17 +177,22 @@ void TicketVerifier::refuse(std::shared_ptr<const Revocations> revocations) {
   common_->revocations = std::move(revocations);
 }
 
+void TicketVerifier::go_by_campus_time(WallTime origin) {
+  common_->campus_origin = origin;
+}
+
 JoinDecision TicketVerifier::join(WallTime now, CurrentLecture lecture, std::string_view ticket,
                                   TabKey tab) const {
-  return state_->join(now, lecture, ticket, tab);
+  return state_->join(common_->time_at(now), lecture, ticket, tab);
 }
 
 ConnectDecision TicketVerifier::connect(WallTime now, CurrentLecture lecture, std::string_view ticket,
                                         TabKey tab) {
-  return state_->connect(now, lecture, ticket, tab);
+  return state_->connect(common_->time_at(now), lecture, ticket, tab);
 }
 
 EarlyDecision TicketVerifier::come_early(WallTime now, std::string_view ticket, LectureId last) const {
+  now = common_->time_at(now);
   const std::string stream = claimed_stream(ticket).value_or("");
   const auto keys = common_->current_keys();
   auto verified = common_->verify(*keys, ticket, stream, {}, now);

@@ -59,6 +59,9 @@ class TicketVerifier {
   void reload(const Keyring& keys);
   // Its siblings refuse them too.
   void refuse(std::shared_ptr<const Revocations> revocations);
+  // It and its siblings then take that in place of `now`. `origin` is that time at the monotonic clock's
+  // zero.
+  void go_by_campus_time(WallTime origin);
 
   // For GET /join.
   [[nodiscard]] JoinDecision join(WallTime now, CurrentLecture lecture, std::string_view ticket,

@@ -2,6 +2,7 @@
 
 #include <boost/asio/post.hpp>
 #include <boost/asio/thread_pool.hpp>
+#include <deque>
 #include <nlohmann/json.hpp>
 #include <random>
 
@@ -23,6 +24,7 @@ namespace {
 constexpr std::size_t kMostLaunchesWaiting = 4096;
 // A relay gives a control host 3 s.
 constexpr Duration kLongestWaitForKeys = 2500ms;
+constexpr Duration kRepeatedWithin = 10s;
 // Time enough for a recording, or for a lecture that is made longer.
 constexpr std::chrono::hours kShortestTicket{4};
 constexpr std::size_t kLecturesOffered = 2;
@@ -84,6 +86,12 @@ class SignInDesk {
     std::promise<HttpResponse> answer;
   };
 
+  struct Recent {
+    Instant at;
+    std::string use;
+    std::shared_future<HttpResponse> answer;
+  };
+
   HttpResponse launch(const PassedCall& call, Instant came_at) {
     const PlatformKeys::Fetched fetched = platform_keys_.newest();
     auto verified = tool_.launch(board_.view().now, call, fetched.keys);
@@ -106,10 +114,17 @@ class SignInDesk {
 
   HttpResponse enqueue(LtiLaunch launch, const std::string& errand) {
     const std::scoped_lock lock(mutex_);
+    const Instant now = monotonic_now();
+    while (!recent_.empty() && recent_.front().at < now - kRepeatedWithin) recent_.pop_front();
+    // To write it again would take as long again.
+    const std::string use = launch.nonce + errand;
+    const auto first = std::ranges::find(recent_, use, &Recent::use);
+    if (!errand.empty() && first != recent_.end()) return once_ready(first->answer);
     if (waiting_.size() >= kMostLaunchesWaiting) return refuse(503, "Too many are signing in at once.");
     waiting_.push_back({std::move(launch), errand});
     boost::asio::post(thread_, [this] { admit_all(); });
-    return once_ready(waiting_.back().answer.get_future());
+    recent_.push_back({now, use, waiting_.back().answer.get_future()});
+    return once_ready(recent_.back().answer);
   }
 
   void admit_all() {
@@ -186,6 +201,7 @@ class SignInDesk {
   PlatformKeys platform_keys_;
   const Board& board_;
   Catalogue catalogue_;
+  std::deque<Recent> recent_;
   std::mutex mutex_;
   std::vector<Waiting> waiting_;
   boost::asio::thread_pool thread_{1};

@@ -26,6 +26,7 @@ class StayKeeper {
 
   void serve(AttendanceBook& book) try {
     if (file_.empty()) return;
+    const std::scoped_lock lock(mutex_);
     if (!is_loaded_) load(book);
     std::string text = write_stays(book.untold());
     if (text.empty()) {
@@ -80,6 +81,7 @@ class StayKeeper {
     is_loaded_ = true;
   }
 
+  std::mutex mutex_;
   fs::path file_;
   bool is_loaded_ = false;
   std::string stored_;
@@ -123,8 +125,13 @@ SideThread::Job job_of(const auto& worker, const std::shared_ptr<AttendanceBook>
 
 AttendanceTaker::AttendanceTaker(EventLoop& loop, const ServerSettings& settings, RelayId id)
     : book_(std::make_shared<AttendanceBook>()),
-      keeper_(loop, kTellPeriod, job_of(std::make_shared<StayKeeper>(settings, id), book_)),
+      keep_(job_of(std::make_shared<StayKeeper>(settings, id), book_)),
+      keeper_(loop, kTellPeriod, keep_),
       sender_(loop, kTellPeriod, job_of(std::make_shared<StaySender>(settings), book_)) {}
+
+AttendanceTaker::~AttendanceTaker() {
+  keep_(true);
+}
 
 void AttendanceTaker::add(std::vector<Stay> seen) {
   book_->add_seen(std::move(seen));

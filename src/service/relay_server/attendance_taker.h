@@ -13,12 +13,17 @@ inline constexpr Duration kRollCallPeriod = 1s;
 class AttendanceTaker {
  public:
   AttendanceTaker(EventLoop& loop, const ServerSettings& settings, RelayId id);
+  // Waits for the disk.
+  ~AttendanceTaker();
+  AttendanceTaker(const AttendanceTaker&) = delete;
+  AttendanceTaker& operator=(const AttendanceTaker&) = delete;
 
   // Those who have a seat just now.
   void add(std::vector<Stay> seen);
 
  private:
   std::shared_ptr<AttendanceBook> book_;
+  SideThread::Job keep_;
   SideThread keeper_;
   SideThread sender_;
 };

@@ -14,7 +14,8 @@ namespace {
 
 constexpr std::size_t kCallsAtOnce = 8;
 constexpr int kMostSignInsWaiting = 1024;
-constexpr Duration kLongestWaitForATurn = 10s;
+constexpr Duration kLongestWait = 10s;
+constexpr Duration kSlowAnswer = 2s;
 
 HttpResponse unavailable() {
   return {.status = 503,
@@ -37,7 +38,7 @@ class LaunchDoor {
     std::packaged_task<HttpResponse()> task(
         [this, step, call = std::string(request.header("cookie")) + '\n' + form, came_at = monotonic_now()] {
           --waiting_;
-          return monotonic_now() > came_at + kLongestWaitForATurn ? unavailable() : pass_on(step, call);
+          return pass_on(step, call, came_at + kLongestWait);
         });
     HttpResponse response = once_ready(task.get_future());
     ++waiting_;
@@ -47,13 +48,20 @@ class LaunchDoor {
   }
 
  private:
-  [[nodiscard]] HttpResponse pass_on(const std::string& step, const std::string& call) const try {
+  [[nodiscard]] HttpResponse pass_on(const std::string& step, const std::string& call, Instant deadline) const
+      try {
     thread_local AnyControl control(settings_);
     // By this, control tells a repeat of ours from one of the browser's.
     const std::string path = "/launches?step=" + step + "&errand=" + std::to_string(draw_seed());
-    const std::optional<std::string> body = control.post(path, call);
-    const auto answer = nlohmann::json::parse(body.value_or(control.refusal()));
-    return {answer.at("status"), answer.at("type"), answer.at("body"), answer.at("headers")};
+    for (Instant asked_at = monotonic_now(); asked_at <= deadline; asked_at = monotonic_now()) {
+      const std::optional<std::string> body = control.post(path, call);
+      const bool is_only_slow =
+          !body && control.refusal().empty() && monotonic_now() > asked_at + kSlowAnswer;
+      if (is_only_slow) continue;
+      const auto answer = nlohmann::json::parse(body.value_or(control.refusal()));
+      return {answer.at("status"), answer.at("type"), answer.at("body"), answer.at("headers")};
+    }
+    return unavailable();
   } catch (const std::exception&) {
     return unavailable();
   }

@@ -123,6 +123,7 @@ RequestRouter::RequestRouter(const RelaySettings& settings, const ServerClock& c
       stream_(settings.server.stream),
       advertised_host_(host_of(settings.advertise)),
       asks_for_tickets_(settings.access.asks_for_tickets()),
+      is_of_campus_(settings.server.is_of_campus()),
       is_in_the_clear_(settings.certificate.empty() &&
                        !is_loopback(parse_host_port(settings.listen).value())),
       clock_(clock),
@@ -132,12 +133,15 @@ RequestRouter::RequestRouter(const RelaySettings& settings, const ServerClock& c
 }
 
 void RequestRouter::set_lecture(const LecturePlan& plan, std::optional<SourceState> heard) {
-  const bool is_live = heard == SourceState::kLive;
-  const bool has_surely_not_begun = heard && !is_live && plan.phase == LecturePhase::kAwaited;
   const auto time = [](std::uint64_t seconds) { return sys_seconds(std::chrono::seconds(seconds)); };
-  lecture_.publish({plan.id, time(plan.last_end),
-                    has_surely_not_begun ? sys_seconds::max() : time(plan.began), time(plan.counted_since),
-                    is_live});
+  CurrentLecture lecture{plan.id, time(plan.last_end), time(plan.began), time(plan.counted_since)};
+  if (heard == SourceState::kLive) {
+    lecture.arrival.emplace();
+  } else if (plan.phase == LecturePhase::kAwaited && !is_of_campus_) {
+    lecture.arrival = lecture.last_end + 1s;
+    if (heard) lecture.began = sys_seconds::max();
+  }
+  lecture_.publish(lecture);
 }
 
 HttpResponse RequestRouter::answer(const HttpRequest& request) {

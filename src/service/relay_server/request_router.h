@@ -66,6 +66,7 @@ class RequestRouter {
   std::string stream_;
   std::string advertised_host_;
   bool asks_for_tickets_;
+  bool is_of_campus_;
   bool is_in_the_clear_;  // other hosts reach it over plain HTTP
   const ServerClock& clock_;
   TicketVerifier verifier_;

@@ -203,7 +203,7 @@ RelayStatus ServedStream::status(Instant now) const {
 }
 
 void ServedStream::keep_house(Instant now, const std::string& contact, bool has_lapsed_certificate,
-                              Duration control_silence) {
+                              Duration control_silence, sys_seconds campus_time) {
   follow_plan();
   if (!carriage_) {
     std::vector<Address> servers = encoders();
@@ -221,8 +221,8 @@ void ServedStream::keep_house(Instant now, const std::string& contact, bool has_
   due_at_ = kLongAgo;
   if (carriage_) {
     carriage_->keep_house(now, own, keeper_);
-    const auto wall = std::chrono::floor<std::chrono::seconds>(server_.basics.clock().wall());
-    if (carriage_->has_run_out(wall, own.source, control_silence)) server_.host->end(now, keeper_.plan().id);
+    if (carriage_->has_run_out(campus_time, own.source, control_silence))
+      server_.host->end(now, keeper_.plan().id);
   }
   tell_of_holders(now);
   heartbeats_->set_certificate_lapsed(has_lapsed_certificate);
@@ -247,7 +247,11 @@ void ServedStream::follow_source(const RelayStatus& status) {
   const bool hears_leader = status.attached && !status.starved;
   const bool is_live = hears_leader && status.source == SourceState::kLive;
   if (is_live) live_at_ = monotonic_now();
-  router_->set_lecture(keeper_.plan(), hears_leader ? std::optional(status.source) : std::nullopt);
+  std::optional<SourceState> source = hears_leader ? std::optional(status.source) : std::nullopt;
+  // The plan may tell of the start before the stream does.
+  if (keeper_.plan().revision == 1 && monotonic_now() < keeper_.plans().revised_at() + 2s)
+    source = SourceState::kLive;
+  router_->set_lecture(keeper_.plan(), source);
   const auto second = std::chrono::floor<std::chrono::seconds>(server_.basics.clock().wall());
   server_.ports->expel_for_start_after(std::min(router_->began(), second));
   last_picture_.reset();

@@ -48,7 +48,7 @@ class ServedStream {
   // Returns when to call it again, on the machine's clock.
   Instant poll(Instant machine_now);
   void keep_house(Instant now, const std::string& contact, bool has_lapsed_certificate,
-                  Duration control_silence);
+                  Duration control_silence, sys_seconds campus_time);
 
   [[nodiscard]] const std::string& name() const { return settings_.server.stream; }
   [[nodiscard]] std::shared_ptr<RequestRouter> router() const { return router_; }

@@ -125,7 +125,7 @@ void ServedStreams::take_attendance(Instant now) {
   if (!control_->bulletin().takes_attendance || now < roll_call_at_) return;
   roll_call_at_ = now + kRollCallPeriod;
   if (!attendance_) attendance_.emplace(server_.basics.loop(), settings_.server, server_.id);
-  const auto second = std::chrono::floor<std::chrono::seconds>(server_.basics.clock().wall());
+  const sys_seconds second = control_->best_time(monotonic_now());
   std::vector<Stay> seen;
   for (const LectureId lecture : server_.host->carried()) {
     for (const ConnectionId seat : server_.host->relay(lecture)->seats()) {
@@ -183,6 +183,7 @@ void ServedStreams::keep_house(Instant now, HostReport report, bool has_lapsed_c
   contact_ = report.offer.contact;
   keep_epilogues(now);
   const Duration control_silence = control_ ? control_->silence() : Duration{};
+  const sys_seconds campus_time = control_ ? control_->best_time(monotonic_now()) : sys_seconds{};
   for (auto each = streams_.begin(); each != streams_.end();) {
     auto& [id, stream] = *each;
     if (control_ && !control_->bulletin().lectures.contains(id) && server_.host->relay(id) == nullptr) {
@@ -190,7 +191,7 @@ void ServedStreams::keep_house(Instant now, HostReport report, bool has_lapsed_c
       ended_caption_refusals_ += stream.router()->desk().refusals();
       each = streams_.erase(each);
     } else {
-      stream.keep_house(now, contact_, has_lapsed_certificate, control_silence);
+      stream.keep_house(now, contact_, has_lapsed_certificate, control_silence, campus_time);
       ++each;
     }
   }
@@ -199,6 +200,7 @@ void ServedStreams::keep_house(Instant now, HostReport report, bool has_lapsed_c
   if (courier_) courier_->keep_house(now);
   shut_out_revoked();
   if (!control_) return;
+  if (const auto origin = control_->campus_time({})) front_->verifier().go_by_campus_time(*origin);
   take_attendance(now);
   keep_seats_for_later(report.offer);
   front_->set_contacts({contact_});

@@ -1,0 +1,62 @@
+"""Sign-ins and attendance beside a wrong clock, a slow database and a relay that is stopped."""
+
+import contextlib
+import sqlite3
+import threading
+import unittest
+
+from control_rig import in_seconds
+from course_rig import CourseTest
+from other_machines_test import WithMachines
+from person import watching
+from rig import until
+
+
+class CountedStudentsTest(WithMachines, CourseTest):
+    def setUp(self):
+        super().setUp()
+        self.add_platform("attendance_days = 30")
+
+    def until_hosts(self, count, index=0):
+        others = (1, 2) if self.ahead_s else ()
+        for number in others:
+            self.add_machine(number)
+        super().until_hosts(count + len(others), index)
+
+    def book(self, stream, start=0, end=3600, *more):
+        return super().book(stream, start + self.ahead_s, end + self.ahead_s, *more)
+
+    def test_a_relay_whose_clock_is_two_hours_ahead_admits_and_counts_by_the_campuss_time(self):
+        self.ahead_s = -7200
+        self.serve_course(with_picture=True)
+        ticket = self.api("/tickets", {"stream": "algebra", "for": "ada", "until": in_seconds(-3600)})["ticket"]
+        self.until_door(ticket, "open")
+        self.person(1, ticket, 1)
+        until("her stay", lambda: "ada" in self.holdfast("attendance", "--lecture", self.lecture))
+
+    def test_a_relay_that_is_stopped_stores_its_last_seconds(self):
+        self.serve_course(with_picture=True)
+        [ada] = self.tickets("ada")
+        self.assertTrue(all(watching([self.person(1, self.link, 1)], 1)))
+        self.kill(self.controls[0])
+        self.assertTrue(all(watching([self.person(1, ada, 2)], 75)))
+        self.relays[1].terminate()
+        self.relays[1].wait()
+        self.assertIn(" ada\n", self.disk(1).with_suffix(".attendance").read_text())
+
+    def test_a_sign_in_waits_for_a_slow_database(self):
+        self.serve_course()
+        self.holdfast("course", "link", "7", "--stream", "algebra")
+        with contextlib.closing(sqlite3.connect(self.database(), timeout=60, check_same_thread=False)) as database:
+            def launch():
+                """A busy machine may use up even the longer wait."""
+                database.execute("BEGIN IMMEDIATE")
+                (release := threading.Timer(4, database.rollback)).start()
+                launched = self.launch()
+                release.join()
+                return launched.status != 503 and launched
+            self.assertEqual(self.door(self.ticket_of(until("a sign-in", launch))), "open")
+
+
+if __name__ == "__main__":
+    unittest.main()
