@@ -15,6 +15,6 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
     if (session.target()) session.accept();
   }
   return 0;
-} catch (const holdfast::RtmpError&) {
+} catch (const holdfast::CallError&) {
   return 0;
 }

@@ -7,7 +7,8 @@ from rig import free_port
 
 WHIP_PAGE = """<canvas width=320 height=180></canvas><script type=module>
 const canvas = document.querySelector("canvas"), pen = canvas.getContext("2d");
-setInterval(() => { pen.fillStyle = Date.now() & 2048 ? "#101010" : "#202020"; pen.fillRect(0, 0, 320, 180); }, 33);
+let sent = 0;
+setInterval(() => { pen.fillStyle = sent < 40 ? "#101010" : "#202020"; pen.fillRect(0, 0, 320, 180); }, 33);
 const mixer = new AudioContext(), tone = new OscillatorNode(mixer, {frequency: 400});
 const sound = tone.connect(new GainNode(mixer, {gain: 0.125})).connect(mixer.createMediaStreamDestination());
 tone.start();
@@ -21,9 +22,11 @@ await peer.setLocalDescription();
 const answer = await fetch("%s", {method: "POST", body: peer.localDescription.sdp,
   headers: {"Content-Type": "application/sdp", Authorization: "Bearer %s"}});
 await peer.setRemoteDescription({type: "answer", sdp: await answer.text()});
-setInterval(async () => (await peer.getStats()).forEach(({type, kind, pliCount}) => {
-  if (type === "outbound-rtp" && kind === "video") console.log(`keys asked: ${pliCount} at ${Date.now()}`);
-}), 500);
+setInterval(async () => (await peer.getStats()).forEach(({type, kind, pliCount, framesSent}) => {
+  if (type !== "outbound-rtp" || kind !== "video") return;
+  sent = framesSent;
+  console.log(`keys asked: ${pliCount} at ${Date.now()}`);
+}), 200);
 </script>"""
 
 

@@ -1,30 +1,20 @@
 """Halls that present by RTMP, RTMPS and WHIP."""
 
-import os
 import re
-import signal
 import socket
 import ssl
 import time
 import unittest
 import urllib.error
 import urllib.request
-from pathlib import Path
 
 from hall_rig import HallRig
-from known_issue import known_issue
-from pool_rig import runs
 from rig import free_port, until
 
 
 class HallsTest(HallRig):
-    def gateways(self):
-        return [int(pid) for task in Path(f"/proc/{self.ingest.pid}/task").glob("*/children")
-                for pid in task.read_text().split()]
-
     def test_rtmp_and_rtmps_take_only_the_lectures_key_and_show_nobody_the_source(self):
         self.open_doors("rtmp", "rtmps")
-        self.assertEqual(self.gateways(), [])
         physics, maths = self.book("hall-a", 0, 600)[0], self.book("hall-a", 610, 4000)[0]
         keys = {lecture: self.key(lecture) for lecture in (physics, maths)}
         ways = [self.rtmp(name, keys[maths], scheme) for name in (maths, f"{maths}-backup") for scheme in self.ports]
@@ -68,13 +58,6 @@ class HallsTest(HallRig):
             urllib.request.urlopen(urllib.request.Request(
                 url, b"v=0", {"Content-Type": "application/sdp", "Authorization": "Bearer wrong"}))
 
-        [gateway] = self.gateways()
-        os.kill(gateway, signal.SIGKILL)
-
-        def is_back():
-            with socket.socket() as call:
-                return self.gateways() not in ([], [gateway]) and not call.connect_ex(("127.0.0.1", self.ports["whip"]))
-        until("the next MediaMTX", is_back)
         self.present_by_whip(lecture, picture="VP9")
         until("a refusal", lambda: "must be H.264" in self.ingest.log.read_text())
         self.present_by_whip(self.book("hall-b", 3600, 7200)[0], sound="PCMU")
@@ -84,11 +67,14 @@ class HallsTest(HallRig):
         self.kill_host(crashed)
         crashed_at = time.monotonic()
         until("its end", lambda: "has dropped" in self.ingest.log.read_text())
-        self.assertLess(time.monotonic() - crashed_at, 20)  # by itself MediaMTX takes 30 s
+        self.assertLess(time.monotonic() - crashed_at, 20)  # its session lasts 30 s
         self.present_by_whip(lecture)
         until("the next call", lambda: self.ingest.log.read_text().count("is copied to") >= 4)
-        self.until_pair(lecture)
+        _, standby = self.until_pair(lecture)
+        self.kill_encoder(lecture, standby)
+        until("the next copy", lambda: self.agents[standby].log.read_text().count("is connected") >= 3)
         self.watch(lecture, ticket)
+        self.until_pair(lecture)  # for which the browser must be asked for a key
         key = self.key(lecture)
         for credential in ({}, {"Authorization": f"Bearer {key}"}):
             with self.assertRaisesRegex(urllib.error.HTTPError, "401"):
@@ -96,7 +82,6 @@ class HallsTest(HallRig):
                     url.replace("/whip", "/whep"), b"v=0", {"Content-Type": "application/sdp"} | credential))
         self.assertNotIn(key, self.ingest.log.read_text())
 
-    @known_issue("whip-asks-for-keys", "needless keys")
     def test_a_browser_that_loses_nothing_is_asked_for_no_keys(self):
         self.open_doors("whip")
         browser = self.present_by_whip(self.book("hall-a", 3600, 7200)[0])
@@ -109,17 +94,15 @@ class HallsTest(HallRig):
         self.assertLess(last - first, (ended_ms - began_ms) / 1000)
         self.assertEqual(last - first, 0, "needless keys")
 
-    def test_mediamtx_ends_with_its_ingest_and_a_port_that_is_taken_is_named(self):
+    def test_a_port_that_is_taken_is_named(self):
         self.open_doors("rtmps", "whip")
-        [gateway] = self.gateways()
         self.kill(self.ingest)
-        until("its end", lambda: not runs(gateway))
         config = self.hosts_config.read_text()
         with socket.create_server(("127.0.0.1", free_port())) as taken:
             port = str(taken.getsockname()[1])
-            for way, cause in (("whip", ".*did not start"), ("rtmps", "")):
+            for way in self.ports:
                 self.hosts_config.write_text(config.replace(f":{self.ports[way]}", f":{port}"))
-                self.assertRegex(self.run_to_end(*self.ingest.args[3:], code=2), f"(?s){port}.* in use{cause}")
+                self.assertRegex(self.run_to_end(*self.ingest.args[3:], code=2), f"(?s){port}.* in use")
 
 
 if __name__ == "__main__":

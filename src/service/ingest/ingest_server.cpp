@@ -78,7 +78,10 @@ IngestServer::IngestServer(const IngestSettings& settings, ServerClock& clock)
     rtmps_.emplace(resolve("rtmps_listen", parse_host_port(settings.rtmps_listen).value()), identity,
                    reception_);
   }
-  if (!settings.whip_listen.empty()) gateway_.emplace(settings, reception_);
+  if (!settings.whip_listen.empty()) {
+    whip_.emplace(resolve("whip_listen", parse_host_port(settings.whip_listen).value()),
+                  advertised_place(settings).host, identity, reception_);
+  }
   if (takes_pages(settings)) {
     page_.emplace(resolve("page_listen", page_listen(settings)), identity, settings.server, reception_);
   } else {
@@ -97,6 +100,7 @@ HttpsIdentity IngestServer::watch_certificate(const IngestSettings& settings) {
                                    return [this, next = own.current()] {
                                      page_->set_identity(next.https);
                                      if (rtmps_) rtmps_->set_identity(next.https);
+                                     if (whip_) whip_->set_identity(next.https);
                                      certificate_ = next.certificate;
                                    };
                                  }

@@ -2,10 +2,10 @@
 
 #include "service/control_link/control_link.h"
 #include "service/control_link/revocation_keeper.h"
-#include "service/ingest/gateway_entrance.h"
 #include "service/ingest/page_entrance.h"
 #include "service/ingest/rtmp_entrance.h"
 #include "service/ingest/srt_entrance.h"
+#include "service/ingest/whip_entrance.h"
 #include "service/server/call_file.h"
 #include "service/server/fleet_socket.h"
 #include "service/server/server_basics.h"
@@ -41,7 +41,7 @@ class IngestServer {
   SrtEntrance srt_;
   std::optional<RtmpEntrance> rtmp_;
   std::optional<RtmpEntrance> rtmps_;
-  std::optional<GatewayEntrance> gateway_;
+  std::optional<WhipEntrance> whip_;
   std::optional<PageEntrance> page_;
   std::optional<SideThread> certificate_watch_;
 };

@@ -122,6 +122,13 @@ std::optional<Reception::Refusal> LectureFeed::pass_on(ByteView bytes) {
   return refusal_;
 }
 
+std::optional<Reception::Refusal> LectureFeed::pass_on_packets(ByteView packets) {
+  constexpr std::size_t kSevenPackets = 1316;
+  for (; packets.size() > kSevenPackets; packets = packets.subspan(kSevenPackets))
+    pass_on(packets.first(kSevenPackets));
+  return pass_on(packets);
+}
+
 bool LectureFeed::pass_on_all(const std::stop_token& stop, SrtCall& call,
                               const std::function<void(ByteView)>& watch) {
   std::array<std::uint8_t, kLargestSrtMessage> message{};
@@ -143,6 +150,12 @@ void LectureFeed::aim(const Bulletin& bulletin) {
     inlets.push_back({inlet, key_, std::string(kSrtScheme) + format_address(inlet)});
   }
   copies_.aim_at(inlets);
+}
+
+void FeedEndings::add(std::unique_ptr<LectureFeed> feed) {
+  if (!feed) return;
+  endings_.remove_if([](const auto& ending) { return ending.wait_for(0s) == std::future_status::ready; });
+  endings_.push_back(std::async(std::launch::async, [feed = std::move(feed)]() mutable { feed.reset(); }));
 }
 
 }  // namespace holdfast::inline service

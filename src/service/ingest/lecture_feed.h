@@ -1,5 +1,6 @@
 #pragma once
 
+#include <future>
 #include <set>
 
 #include "control/bulletin/bulletin.h"
@@ -63,6 +64,9 @@ class LectureFeed {
 
   // Takes at most 1,456 bytes. Call it with none while the caller is silent. Gives why the call must end.
   std::optional<Reception::Refusal> pass_on(ByteView bytes);
+  // The same, for any number of packets of MPEG-TS.
+  std::optional<Reception::Refusal> pass_on_packets(ByteView packets);
+  bool take_need_of_key() { return copies_.take_need_of_key(); }
   std::vector<Bytes> take_replies() { return copies_.take_replies(); }
   // Until the call ends, or must. False if it must. `watch` sees what is passed on, and may end it.
   bool pass_on_all(const std::stop_token& stop, SrtCall& call,
@@ -80,6 +84,15 @@ class LectureFeed {
   std::optional<Reception::Refusal> refusal_;
   std::string cause_;
   Instant next_look_at_ = kLongAgo;
+};
+
+// Ends feeds on other threads, since each waits for those of its copies.
+class FeedEndings {
+ public:
+  void add(std::unique_ptr<LectureFeed> feed);
+
+ private:
+  std::list<std::future<void>> endings_;
 };
 
 void log_call(LectureId lecture, const std::string& notice);

@@ -1,7 +1,5 @@
 #include "service/ingest/page_entrance.h"
 
-#include <future>
-
 #include "core/wire/lecture_id.h"
 #include "service/access/secrets.h"
 #include "transport/net/clock.h"
@@ -142,15 +140,12 @@ void PageEntrance::tend(PageCall& call) {
 }
 
 void PageEntrance::run(const std::stop_token& stop) {
-  std::list<std::future<void>> endings;  // each waits for the threads of its copies
+  FeedEndings endings;
   while (sleep_until(stop, monotonic_now() + kRound)) {
-    endings.remove_if([](const auto& ending) { return ending.wait_for(0s) == std::future_status::ready; });
     const std::scoped_lock lock(mutex_);
     for (PageCall& call : calls_) {
       tend(call);
-      if (!call.links.empty()) continue;
-      endings.push_back(
-          std::async(std::launch::async, [feed = std::move(call.feed)]() mutable { feed.reset(); }));
+      if (call.links.empty()) endings.add(std::move(call.feed));
     }
     calls_.remove_if([](const PageCall& call) { return call.links.empty(); });
     server_.flush();

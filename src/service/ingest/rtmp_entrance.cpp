@@ -13,8 +13,6 @@ namespace {
 
 constexpr Duration kTimeToShowAKey = 10s;
 constexpr std::size_t kReadBytes = 16 << 10;
-// Seven packets of MPEG-TS.
-constexpr std::size_t kMessageBytes = 1316;
 
 class RtmpCall {
  public:
@@ -32,20 +30,11 @@ class RtmpCall {
   void admit(const RtmpSession::Target& target) {
     const HttpRequest url{.target = "/?" + target.query};
     const auto called = reception_.admit(target.path, url.query(url.query("key").empty() ? "pass" : "key"));
-    if (!called) throw RtmpError(called.error());
+    if (!called) throw CallError(called.error());
     is_stranger_ = false;
     log_call(called->lecture, "comes from " + format_ip(host()) + ", by RTMP");
     feed_.emplace(reception_, called->lecture, connection_.peer(), called->kind);
     session_.accept();
-  }
-
-  void pass_on(ByteView packets) {
-    do {
-      const ByteView message = packets.first(std::min(packets.size(), kMessageBytes));
-      if (const auto refusal = feed_->pass_on(message))
-        throw RtmpError(std::string(Reception::explain(*refusal)));
-      packets = packets.subspan(message.size());
-    } while (!packets.empty());
   }
 
   void converse(const std::stop_token& stop) {
@@ -58,7 +47,8 @@ class RtmpCall {
       session_.put(ByteView(buffer).first(*bytes));
       while (const std::optional<RtmpMessage> message = session_.take()) remuxer_.put(now, *message);
       if (feed_) {
-        pass_on(remuxer_.take(now));
+        if (const auto refusal = feed_->pass_on_packets(remuxer_.take(now)))
+          throw CallError(std::string(Reception::explain(*refusal)));
       } else if (session_.target()) {
         admit(*session_.target());
       } else if (now > deadline) {
@@ -70,7 +60,7 @@ class RtmpCall {
   void run(const std::stop_token& stop) {
     try {
       converse(stop);
-    } catch (const RtmpError& error) {
+    } catch (const CallError& error) {
       session_.refuse(error.what());
       connection_.write(session_.take_replies());
       feed_ ? feed_->end_for(error.what()) : log_refused_call(host(), "RTMP", error.what());

@@ -33,7 +33,7 @@ AmfObject read_object(BigEndianReader& in, int depth) {
 }
 
 AmfValue read_value(BigEndianReader& in, int depth) {
-  if (depth > kDeepest) throw RtmpError("one of its commands is nested too deeply");
+  if (depth > kDeepest) throw CallError("one of its commands is nested too deeply");
   switch (in.number(1)) {
     case kNumber: {
       const std::uint64_t high = in.number(4);
@@ -56,7 +56,7 @@ AmfValue read_value(BigEndianReader& in, int depth) {
     case kUndefined:
       return {};
     default:
-      throw RtmpError("one of its commands has a value of an unknown type");
+      throw CallError("one of its commands has a value of an unknown type");
   }
 }
 

@@ -15,7 +15,7 @@ using AmfObject = std::map<std::string, std::string>;
 // A value of any other type is read as null.
 using AmfValue = std::variant<std::monostate, double, std::string, AmfObject>;
 
-// Throws RtmpError.
+// Throws CallError.
 std::vector<AmfValue> read_amf(ByteView bytes);
 Bytes write_amf(const std::vector<AmfValue>& values);
 

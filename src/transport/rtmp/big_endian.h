@@ -8,18 +8,18 @@
 
 namespace holdfast::inline transport {
 
-// Why an RTMP call cannot go on. It quotes nothing that the caller sent.
-struct RtmpError : std::runtime_error {
+// Why a call cannot go on. It quotes nothing that the caller sent.
+struct CallError : std::runtime_error {
   using runtime_error::runtime_error;
 };
 
-// Throws RtmpError at a read past its end.
+// Throws CallError at a read past its end.
 class BigEndianReader {
  public:
   explicit BigEndianReader(ByteView bytes) : rest_(bytes) {}
 
   ByteView bytes(std::size_t count) {
-    if (count > rest_.size()) throw RtmpError("one of its messages is cut short");
+    if (count > rest_.size()) throw CallError("one of its messages is cut short");
     return std::exchange(rest_, rest_.subspan(count)).first(count);
   }
   std::string text(std::size_t count) {

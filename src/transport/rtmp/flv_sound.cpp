@@ -76,7 +76,7 @@ std::optional<TsFrame> FlvSound::unpack(ByteView tag) {
   }
   const std::uint32_t format = flags >> 4;
   if (format == kMp3 || format == kMp3At8Khz) return frame_of(".mp3", in.rest());
-  if (format != kAac && format != kEnhanced) throw RtmpError(kOtherSound);
+  if (format != kAac && format != kEnhanced) throw CallError(kOtherSound);
   const std::uint32_t packet = format == kAac ? in.number(1) : flags & 0xf;
   if (packet > kCodedSound) return std::nullopt;  // further tracks are among those
   const std::string codec = format == kAac ? "mp4a" : in.text(4);
@@ -96,9 +96,9 @@ void FlvSound::configure_aac(ByteView configuration) {
   const std::uint64_t object = stated == 5 || stated == 29 ? kLowComplexity : stated;
   const std::uint64_t rate = (bits >> 7) & 0xf;
   const std::uint64_t channels = (bits >> 3) & 0xf;
-  if (object < 1 || object > 4) throw RtmpError(kOtherSound);
+  if (object < 1 || object > 4) throw CallError(kOtherSound);
   if (rate > 12 || channels > 7 || (channels == 0 && object != stated))
-    throw RtmpError("its AAC must have a standard rate and a standard set of channels");
+    throw CallError("its AAC must have a standard rate and a standard set of channels");
   channel_layout_ = channels == 0 ? as_element_of_a_frame(configuration.subspan(2)) : Bytes();
   adts_header_ = 0xff'f100'0000'1ffc | ((object - 1) << 38) | (rate << 34) | (channels << 30);
 }
@@ -107,16 +107,11 @@ std::optional<TsFrame> FlvSound::frame_of(const std::string& codec, ByteView cod
   if (codec == ".mp3") return sound_frame({0x03}, coded);
   if (codec == "ac-3") return sound_frame({0x81}, coded);
   Bytes header;
-  if (codec == "Opus") {
-    header = {0x7f, 0xe0};
-    header.resize(2 + (coded.size() / 255), 255);
-    header.push_back(coded.size() % 255);
-    return sound_frame({0x06, {5, 4, 'O', 'p', 'u', 's', 0x7f, 2, 0x80, opus_channels_}}, coded, header);
-  }
-  if (codec != "mp4a") throw RtmpError(kOtherSound);
+  if (codec == "Opus") return opus_frame(coded, opus_channels_);
+  if (codec != "mp4a") throw CallError(kOtherSound);
   if (!adts_header_) {
     if (++unconfigured_frames_ > kMostUnconfiguredFrames)
-      throw RtmpError("its AAC comes with no configuration");
+      throw CallError("its AAC comes with no configuration");
     return std::nullopt;
   }
   constexpr std::size_t kAdtsBytes = 7;

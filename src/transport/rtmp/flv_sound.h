@@ -8,7 +8,7 @@ namespace holdfast::inline transport {
 // Unpacks the audio tags of FLV and of Enhanced RTMP.
 class FlvSound {
  public:
-  // Nothing if the tag has no sound. Throws RtmpError.
+  // Nothing if the tag has no sound. Throws CallError.
   std::optional<TsFrame> unpack(ByteView tag);
 
  private:

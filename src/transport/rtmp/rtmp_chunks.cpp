@@ -29,10 +29,10 @@ bool RtmpChunkReader::read_header() {
   if (id_bytes > 0) id = kShortLaneIds + in.number(1);
   if (id_bytes > 1) id += in.number(1) << 8;
   Lane& lane = lanes_[id];
-  if (lanes_.size() > kMostLanes) throw RtmpError("it has too many chunk streams");
+  if (lanes_.size() > kMostLanes) throw CallError("it has too many chunk streams");
   const bool begins = lane.message.body.empty();
   if (format < 3) {
-    if (format < 2 && !begins) throw RtmpError("one of its messages begins inside another");
+    if (format < 2 && !begins) throw CallError("one of its messages begins inside another");
     lane.step_ms = in.number(3);
     lane.has_long_stamp = lane.step_ms == kLongStampMark;
   }
@@ -57,7 +57,7 @@ bool RtmpChunkReader::obey(const RtmpMessage& message) {
   BigEndianReader in(message.body);
   if (message.type == RtmpMessage::Type::kChunkSize) {
     chunk_bytes_ = in.number(4);
-    if (chunk_bytes_ == 0) throw RtmpError("its chunks have no size");
+    if (chunk_bytes_ == 0) throw CallError("its chunks have no size");
     return true;
   }
   if (message.type != RtmpMessage::Type::kAbort) return false;
@@ -73,7 +73,7 @@ std::optional<RtmpMessage> RtmpChunkReader::take() {
     used_ += count;
     chunk_left_ -= count;
     held_bytes_ += count;
-    if (held_bytes_ > kMostHeldBytes) throw RtmpError("its unfinished messages are too large");
+    if (held_bytes_ > kMostHeldBytes) throw CallError("its unfinished messages are too large");
     if (chunk_left_ > 0) break;
     Lane& lane = *std::exchange(lane_, nullptr);
     if (lane.message.body.size() < lane.length) continue;

@@ -38,7 +38,7 @@ class RtmpChunkReader {
   static constexpr std::size_t kMostHeldBytes = 32 << 20;
 
   void put(ByteView bytes);
-  // Throws RtmpError.
+  // Throws CallError.
   std::optional<RtmpMessage> take();
 
  private:

@@ -9,7 +9,7 @@ namespace holdfast::inline transport {
 // Turns a publisher's messages into the MPEG-TS that it would have sent by SRT, with its own times.
 class RtmpRemuxer {
  public:
-  // Throws RtmpError.
+  // Throws CallError.
   void put(Instant now, const RtmpMessage& message);
   // As TsWriter::take().
   Bytes take(Instant now) { return writer_.take(now); }

@@ -48,7 +48,7 @@ RtmpSession::Target join_url(AmfObject& connection, const std::string& name) {
 void RtmpSession::put(ByteView bytes) {
   received_ += bytes.size();
   if (!is_accepted_ && received_ > kMostBytesOfAStranger)
-    throw RtmpError("it sends much, and does not publish");
+    throw CallError("it sends much, and does not publish");
   chunks_.put(shake_hands(bytes));
   if (!is_accepted_ || received_ - acknowledged_ <= callers_window_.value_or(kWindowBytes) / 2) return;
   acknowledged_ = received_;
@@ -60,7 +60,7 @@ ByteView RtmpSession::shake_hands(ByteView bytes) {
   const std::size_t before = hello_.size();
   const std::size_t count = std::min(bytes.size(), kHandshakeBytes - before);
   append_bytes(hello_, bytes.first(count));
-  if (!hello_.empty() && hello_[0] != kRtmpVersion) throw RtmpError("it does not speak RTMP");
+  if (!hello_.empty() && hello_[0] != kRtmpVersion) throw CallError("it does not speak RTMP");
   if (before <= kHelloBytes && hello_.size() > kHelloBytes) {
     replies_.assign(1 + kHelloBytes, 0);
     replies_[0] = kRtmpVersion;
@@ -92,7 +92,7 @@ std::optional<RtmpMessage> RtmpSession::take() {
         answer(in.rest());
         break;
       case kAggregate:
-        throw RtmpError("it sends aggregate messages, which are not taken");
+        throw CallError("it sends aggregate messages, which are not taken");
       default:
         break;
     }
@@ -101,11 +101,11 @@ std::optional<RtmpMessage> RtmpSession::take() {
 }
 
 void RtmpSession::answer(ByteView command) {
-  if (command.size() > kMostBytesOfAStranger) throw RtmpError("one of its commands is too long");
+  if (command.size() > kMostBytesOfAStranger) throw CallError("one of its commands is too long");
   const std::vector<AmfValue> values = read_amf(command);
   const auto name = value_at<std::string>(values, 0);
   const auto transaction = value_at<double>(values, 1);
-  if (name == "play") throw RtmpError("nobody can watch through this port");
+  if (name == "play") throw CallError("nobody can watch through this port");
   if (name == "connect") {
     connection_ = value_at<AmfObject>(values, 2);
     answer_connect(transaction);

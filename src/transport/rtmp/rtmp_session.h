@@ -5,7 +5,7 @@
 
 namespace holdfast::inline transport {
 
-// A server's end of one publisher's connection. It does no I/O, and throws RtmpError.
+// A server's end of one publisher's connection. It does no I/O, and throws CallError.
 class RtmpSession {
  public:
   // Until it is accepted. Also the most for any one command.

@@ -29,6 +29,16 @@ void append_stamp(Bytes& to, std::uint64_t kind, Duration stamp) {
 
 }  // namespace
 
+TsFrame opus_frame(ByteView packet, std::uint8_t channels) {
+  TsFrame frame{.codec = {0x06, {5, 4, 'O', 'p', 'u', 's', 0x7f, 2, 0x80, channels}},
+                .is_sound = true,
+                .bytes = {0x7f, 0xe0}};
+  frame.bytes.resize(2 + (packet.size() / 255), 255);
+  frame.bytes.push_back(packet.size() % 255);
+  append_bytes(frame.bytes, packet);
+  return frame;
+}
+
 void TsWriter::put(Instant now, TsFrame frame, Duration decoded_at) {
   first_at_ = std::min(first_at_, now);
   if (std::optional<TsCodec>& codec = codecs_.at(frame.is_sound); !codec) {

@@ -26,6 +26,8 @@ struct TsFrame {
   Bytes bytes;
 };
 
+TsFrame opus_frame(ByteView packet, std::uint8_t channels);
+
 // Writes one program for an encoder to read, by ISO/IEC 13818-1. It has no clock references, which that does
 // not use.
 class TsWriter {

@@ -49,7 +49,8 @@ void CallCopies::aim_at(std::span<const EncoderInlet> inlets) {
                             [&](const EncoderCopy& copy) { return copy.is_aimed_at(inlet.address); }))
       continue;
     const auto idle = std::ranges::find_if(copies_, &EncoderCopy::is_idle);
-    (idle == copies_.end() ? copies_.emplace_back(call_, [this] { return start(); }) : *idle).aim_at(inlet);
+    (idle == copies_.end() ? copies_.emplace_back(call_, [this] { return start(); }) : *idle)
+        .aim_at(inlet, /*is_late=*/heard_at_ != kLongAgo);
   }
 }
 
@@ -72,6 +73,10 @@ std::vector<Bytes> CallCopies::take_replies() {
     if (Bytes reply = copy.take_reply(); !reply.empty()) replies.push_back(std::move(reply));
   }
   return replies;
+}
+
+bool CallCopies::take_need_of_key() {
+  return std::ranges::count_if(copies_, &EncoderCopy::take_gap) > 0;
 }
 
 std::vector<EncoderInlet> CallCopies::takers() const {

@@ -22,6 +22,8 @@ class CallCopies {
   void put(ByteView bytes);
   // To a presenter's page: the newest of each encoder since the last call.
   std::vector<Bytes> take_replies();
+  // Whether an encoder has missed some bytes since the last call.
+  bool take_need_of_key();
 
   // The encoders that have taken the call.
   [[nodiscard]] std::vector<EncoderInlet> takers() const;

@@ -28,21 +28,27 @@ class AckWatch {
     next_look_at_ = now + kLongestWaitForAnAck;
     SRT_TRACEBSTATS link{};
     srt_bstats(call.id(), &link, /*clear=*/0);
+    lost_ = link.pktSndLossTotal + link.pktSndDropTotal;
     return std::exchange(acks_, link.pktRecvACKTotal) == link.pktRecvACKTotal;
   }
+  // SRT does not tell whether what it sent again came in time.
+  bool take_loss() { return std::exchange(told_lost_, lost_) != lost_; }
 
  private:
   int acks_ = -1;
+  int lost_ = 0;
+  int told_lost_ = 0;
   Instant next_look_at_ = kLongAgo;
 };
 
 }  // namespace
 
-void EncoderCopy::aim_at(const std::optional<EncoderInlet>& inlet) {
+void EncoderCopy::aim_at(const std::optional<EncoderInlet>& inlet, bool is_late) {
   const std::scoped_lock lock(mutex_);
   if (!inlet && !inlet_) return;
   if (!inlet_) state_ = State::kAway;
   inlet_ = inlet;
+  has_gap_ = is_late;
   waiting_.clear();
   changed_.notify_one();
 }
@@ -65,8 +71,10 @@ void EncoderCopy::put(ByteView bytes, Duration kept_for) {
   const bool is_taken = state_ == State::kTaken;
   while (!waiting_.empty() &&
          (is_taken ? now - std::max(waiting_.front().first, taken_at_.load()) > kLongestWait
-                   : now - waiting_.front().first >= kept_for))
+                   : now - waiting_.front().first >= kept_for)) {
     waiting_.pop_front();
+    has_gap_ = true;
+  }
   waiting_.emplace_back(now, Bytes(bytes.begin(), bytes.end()));
   changed_.notify_one();
 }
@@ -137,13 +145,17 @@ void EncoderCopy::send_until_it_ends(const std::stop_token& stop, std::unique_pt
     const std::optional<Bytes> bytes = take(stop);
     if (!bytes) continue;
     if (second && second->is_ready_within(0)) {
-      if (second->is_connected()) call.swap(second);
+      if (second->is_connected()) {
+        call.swap(second);
+        has_gap_ = true;
+      }
       second.reset();
       acks = {};
     } else if (!second && acks.are_overdue(*call)) {
       second = make_socket(name, inlet);
       if (!second || !second->begin_connecting(inlet.address)) return;
     }
+    if (acks.take_loss()) has_gap_ = true;
     if (!call->send(*bytes)) return;
     if (call_.kind.is_page()) keep_replies(*call);
   }
@@ -166,6 +178,7 @@ void EncoderCopy::run(const std::stop_token& stop) {
       state_ = State::kTaken;
       send_until_it_ends(stop, *std::move(call), name, *inlet);
       state_ = State::kAway;
+      has_gap_ = true;
     } else if (call.error() == Failure::kOtherPresenter) {
       tell(trouble + "it has another presenter");
       state_ = State::kTurnedAway;

@@ -38,8 +38,8 @@ class EncoderCopy {
   EncoderCopy(const CopiedCall& call, std::function<CallStart()> start)
       : call_(call), start_(std::move(start)) {}
 
-  // With none it hangs up.
-  void aim_at(const std::optional<EncoderInlet>& inlet);
+  // With none it hangs up. One that `is_late` has missed the call's first bytes.
+  void aim_at(const std::optional<EncoderInlet>& inlet, bool is_late = true);
   [[nodiscard]] std::optional<EncoderInlet> inlet() const;
   [[nodiscard]] bool is_aimed_at(const Address& address) const;
   // It has no inlet, and is done with the last.
@@ -48,6 +48,8 @@ class EncoderCopy {
   void put(ByteView bytes, Duration kept_for);
   // The encoder's newest since the last call. Empty if it has sent none.
   Bytes take_reply();
+  // Whether the encoder, which has the call now, has missed some of it since this was last true.
+  bool take_gap() { return state_ == State::kTaken && has_gap_.exchange(false); }
   [[nodiscard]] State state() const { return state_; }
 
  private:
@@ -68,6 +70,7 @@ class EncoderCopy {
   std::function<CallStart()> start_;
   std::atomic<State> state_ = State::kIdle;
   std::atomic<Instant> taken_at_ = kLongAgo;
+  std::atomic<bool> has_gap_ = false;
   mutable std::mutex mutex_;
   std::optional<EncoderInlet> inlet_;
   std::condition_variable_any changed_;

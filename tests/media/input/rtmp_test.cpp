@@ -85,9 +85,9 @@ INSTANTIATE_TEST_SUITE_P(
 
 TEST(AnRtmpCall, IsToldWhyItCannotBePlayed) {
   EXPECT_THAT([] { RtmpRemuxer().put(kStart, {kPicture, {0x12, 0}}); },
-              ThrowsMessage<RtmpError>(HasSubstr("H.264")));
+              ThrowsMessage<CallError>(HasSubstr("H.264")));
   EXPECT_THAT([] { RtmpRemuxer().put(kStart, {kSound, {0xb2, 0}}); },
-              ThrowsMessage<RtmpError>(HasSubstr("AAC")));
+              ThrowsMessage<CallError>(HasSubstr("AAC")));
 }
 
 TEST(AnRtmpCall, HasOnlyTheNewestOfEachParameterSetRepeated) {

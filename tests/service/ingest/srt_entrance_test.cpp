@@ -226,6 +226,19 @@ TEST(ACopy, BringsNoOldBytesToAnEncoderThatJoinsInMidCall) {
   EXPECT_EQ(inlet.heard().marks, std::set{2U});
 }
 
+TEST(ACopy, KeepsACallsOpeningForAnEncoderThatIsStarting) {
+  const Address address = free_address();
+  const auto tell = [](const std::string& /*line*/) {};
+  CallCopies copies({.presenter = loopback_address(1), .tell = tell});
+  copies.aim_at(std::array{EncoderInlet{address}});
+  const Instant began = monotonic_now();
+  copies.put(Bytes{1});
+  for (; monotonic_now() < began + 1s; std::this_thread::sleep_for(10ms)) copies.put(Bytes{2});
+  const Inlet inlet(SrtListener::open({.place = {"127.0.0.1", address.port}}, tell).value());
+  ASSERT_TRUE(inlet.comes_to_hear(2));
+  EXPECT_EQ(inlet.heard().marks, (std::set{1U, 2U}));
+}
+
 TEST(AnEncoder, TakesNoNewcomerUntilItsPresenterHasHadTimeToFindIt) {
   const Instant before = monotonic_now();
   const Inlet inlet("");

@@ -1,0 +1,138 @@
+#include "service/ingest/whip_entrance.h"
+
+#include <poll.h>
+
+#include <future>
+
+#include "service/access/secrets.h"
+#include "transport/net/clock.h"
+
+namespace holdfast::inline service {
+namespace {
+
+constexpr int kRoundMs = 20;
+constexpr std::size_t kUserLetters = 16;
+constexpr std::size_t kPasswordLetters = 32;
+// With those that have fallen silent, or never began to send.
+constexpr int kMostSessionsOfALecture = 2 * Reception::kMaxCallsOfALecture;
+constexpr std::size_t kMostSessions = 2 * Reception::kMaxCalls;
+
+// The key is the credential, so any page may call.
+HttpResponse to_any_page(HttpResponse response) {
+  response.headers.insert({{"Access-Control-Allow-Origin", "*"},
+                           {"Access-Control-Allow-Methods", "POST, PATCH, DELETE"},
+                           {"Access-Control-Allow-Headers", "Authorization, Content-Type, If-Match"},
+                           {"Access-Control-Expose-Headers", "ETag, Link, Location"}});
+  return response;
+}
+
+HttpResponse plain(int status, const std::string& line) {
+  return {.status = status, .body = line + '\n'};
+}
+
+}  // namespace
+
+WhipEntrance::WhipEntrance(const Address& listen, std::string own_name, HttpsIdentity identity,
+                           Reception& reception)
+    : reception_(reception),
+      place_{std::move(own_name), listen.port},
+      socket_(listen),
+      server_({.listen = listen,
+               .handler = [this](const HttpRequest& request) { return to_any_page(answer(request)); },
+               .identity = std::move(identity)}) {}
+
+HttpResponse WhipEntrance::answer(const HttpRequest& request) {
+  if (request.method == "OPTIONS") return {.status = 204, .headers = {{"Accept-Post", "application/sdp"}}};
+  const std::string_view path = request.path().substr(request.path().empty() ? 0 : 1);
+  const std::string name(path.substr(0, path.find('/')));
+  const std::string_view page = path.substr(name.size());
+  // Whoever knows a session's address has shown the key, and may end it also once the lecture is full or
+  // over.
+  if (request.method == "DELETE" || request.method == "PATCH") {
+    const std::scoped_lock lock(mutex_);
+    const auto call = std::ranges::find_if(
+        calls_, [&](const WhipCall& each) { return same_secret(page, "/whip/" + each.own().password); });
+    if (call == calls_.end()) return plain(404, "no such session");
+    // Further addresses of the caller's are of no use, since this end only answers.
+    if (request.method == "PATCH") return {.status = 204};
+    call->hang_up();
+    return {};
+  }
+  std::string key(request.credential("Bearer"));
+  if (key.empty()) key = request.query("key");
+  const auto called = reception_.admit(name, key);
+  if (called && request.method == "POST" && page == "/whip") return take_offer(request, name, *called);
+  // A program may first ask with no key.
+  if (!called && !key.empty()) log_refused_call(request.peer, "WHIP", called.error());
+  HttpResponse refusal = plain(401, called ? "the key only lets one present" : called.error());
+  refusal.headers["WWW-Authenticate"] = "Bearer";
+  return refusal;
+}
+
+HttpResponse WhipEntrance::take_offer(const HttpRequest& request, const std::string& name,
+                                      const CalledName& called) {
+  const auto refuse = [&](int status, const std::string& cause) {
+    log_refused_call(request.peer, "WHIP", cause);
+    return plain(status, cause);
+  };
+  const auto offer = read_offer(request.body);
+  if (!offer) return refuse(400, offer.error());
+  auto addresses = resolve_addresses(place_);
+  if (!addresses) return refuse(503, "ingest.advertise: " + addresses.error());
+  // Some programs try only the first.
+  std::ranges::stable_partition(*addresses, is_ipv4);
+  const Certificate certificate = make_self_signed_certificate();
+  const WhipEndpoint own{make_secret().substr(0, kUserLetters), make_secret().substr(0, kPasswordLetters),
+                         certificate.hash, *addresses};
+  const HttpsIdentity identity = make_https_identity(certificate);
+
+  const std::scoped_lock lock(mutex_);
+  if (!make_room(called.lecture))
+    return refuse(503, std::string(Reception::explain(Reception::Refusal::kTooManyCalls)));
+  calls_.emplace_back(monotonic_now(), reception_, socket_, called, *offer, own, identity.get());
+  return {.status = 201,
+          .content_type = "application/sdp",
+          .body = write_answer(*offer, own),
+          .headers = {{"Location", '/' + name + "/whip/" + own.password}, {"ETag", '"' + own.user + '"'}}};
+}
+
+bool WhipEntrance::make_room(LectureId lecture) {
+  if (std::ranges::count(calls_, lecture, &WhipCall::lecture) >= kMostSessionsOfALecture) {
+    std::ranges::min_element(calls_, {}, [&](const WhipCall& each) {
+      return std::tuple(each.lecture() != lecture, each.is_sending(), each.is_over(), each.heard_at());
+    })->hang_up();
+  }
+  return calls_.size() < kMostSessions;
+}
+
+void WhipEntrance::on_datagram(const Address& from, ByteView datagram) {
+  const Instant now = monotonic_now();
+  const std::optional<IceCheck> check = IceCheck::read(datagram);
+  const auto call = std::ranges::find_if(
+      calls_, [&](WhipCall& each) { return check ? each.answer(now, from, *check) : each.is_at(from); });
+  if (call == calls_.end()) return;
+  if (!check) return call->put(now, from, datagram);
+  // A program may call again from the same port.
+  for (WhipCall& other : calls_) {
+    if (&other != &*call) other.forget(from);
+  }
+}
+
+void WhipEntrance::run(const std::stop_token& stop) {
+  FeedEndings endings;
+  for (Instant swept_at = monotonic_now(); !stop.stop_requested();) {
+    pollfd readable{.fd = socket_.descriptor(), .events = POLLIN};
+    poll(&readable, 1, kRoundMs);
+    const std::scoped_lock lock(mutex_);
+    socket_.receive([this](const Address& from, ByteView datagram) { on_datagram(from, datagram); });
+    const Instant now = monotonic_now();
+    for (WhipCall& call : calls_) endings.add(call.tend(now));
+    calls_.remove_if(std::mem_fn(&WhipCall::is_over));
+    socket_.flush();
+    if (now - swept_at < 1min) continue;
+    swept_at = now;
+    socket_.forget_silent_peers();
+  }
+}
+
+}  // namespace holdfast::inline service

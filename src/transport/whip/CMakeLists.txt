@@ -1,0 +1,5 @@
+find_package(Boost 1.81 REQUIRED CONFIG)
+find_package(fmt REQUIRED)
+find_package(OpenSSL REQUIRED)
+pkg_check_modules(srtp REQUIRED IMPORTED_TARGET GLOBAL libsrtp2)
+holdfast_library(holdfast_net holdfast_rtmp PRIVATE holdfast_http Boost::headers fmt::fmt OpenSSL::SSL PkgConfig::srtp)

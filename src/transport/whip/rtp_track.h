@@ -1,0 +1,53 @@
+#pragma once
+
+#include <map>
+
+#include "core/base/time.h"
+#include "transport/whip/rtp_packet.h"
+
+namespace holdfast::inline transport {
+
+// Puts the packets of one track in order, and asks for those that are missing.
+class RtpTrack {
+ public:
+  // It waits `patience` for a missing packet.
+  RtpTrack(int ticks_a_second, Duration patience) : ticks_a_second_(ticks_a_second), patience_(patience) {}
+
+  void put(Instant now, RtpPacket packet);
+  std::optional<RtpPacket> take(Instant now);
+  // When a packet with that stamp would have come, had it been as quick as the first. For each in turn.
+  Instant time_of(std::uint32_t stamp);
+
+  [[nodiscard]] std::optional<std::uint32_t> source() const { return source_; }
+  // From these the sender learns the round trip.
+  void note_senders_time(Instant now, std::uint32_t time);
+  void report_reception(Instant now, Bytes& to);
+  void report_missing(Instant now, Bytes& to);
+
+ private:
+  struct Waiting {
+    RtpPacket packet;
+    Instant came_at;
+    Instant asked_at = kLongAgo;  // for those that are missing before it
+  };
+
+  int ticks_a_second_;
+  Duration patience_;
+  std::optional<std::uint32_t> source_;
+  std::map<std::int64_t, Waiting> waiting_;
+  std::size_t waiting_bytes_ = 0;
+  std::int64_t next_ = 0;
+  std::int64_t newest_ = 0;
+  Instant began_at_;
+  std::uint32_t last_stamp_ = 0;
+  std::int64_t ticks_ = 0;
+
+  std::int64_t lost_ = 0;
+  // Since the share of lost packets was last reckoned.
+  std::int64_t expected_lately_ = 0;
+  std::int64_t lost_lately_ = 0;
+  std::uint32_t senders_time_ = 0;
+  Instant senders_time_at_;
+};
+
+}  // namespace holdfast::inline transport
