@@ -56,7 +56,7 @@ HttpResponse WhipEntrance::answer(const HttpRequest& request) {
     // Further addresses of the caller's are of no use, since this end only answers.
     if (request.method == "PATCH") return {.status = 204};
     call->hang_up();
-    return {};
+    return plain(200, "the call has ended");
   }
   std::string key(request.credential("Bearer"));
   if (key.empty()) key = request.query("key");
