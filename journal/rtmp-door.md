@@ -30,4 +30,4 @@ It has been called by FFmpeg 5.1, by FFmpeg 9 with H.265, Opus and AC-3, and by 
 
 A second independent test found three more things that MediaMTX had done for us. Units that are parted by start codes now play (`input.AnRtmpCall.MayPartItsUnitsWithStartCodes`). The silent calls of a frozen program now make room once their lecture has four (`ingest.Entrance.HangsUpOnASilentCallOnceItsLectureIsFull`). And a rule that hung up on a call with no picture for 10 s is gone, since a late picture had played.
 
-WHIP stays with MediaMTX, since leaving it would take ICE, DTLS and SRTP.
+WHIP [left MediaMTX later](bugs/v06-k64-whip-asks-for-keys.md).

@@ -12,4 +12,4 @@
 
 **Cost and limits.** The name grows by 51 characters. An encoder of 0.6.0 passes over them, but knows a call that it turned away only by its whole name, so the ages are in whole seconds.
 
-**The order was not enough.** A copier takes about 1 s to find a restarted encoder, and a rival had the class meanwhile: eight crashes of both encoders left 29 of its pictures in the recording. So for its first 1.5 s an encoder takes no copy of a call that is under 4 s old. Sixteen crashes then left none (`ingest.AnEncoder.TakesNoNewcomerUntilItsPresenterHasHadTimeToFindIt`). A call that starts its own encoders is live after 2.7 to 3.8 s, where it was after 1.7 to 2.2. A hall that calls in an encoder's first second also loses all before its next key, in the recording too, so `operations.ways_in` waits that time out. Keeping those bytes would start the encoder behind the other.
+**The order was not enough.** A copier takes about 1 s to find a restarted encoder, and a rival had the class meanwhile: eight crashes of both encoders left 29 of its pictures in the recording. So for its first 1.5 s an encoder takes no copy of a call that is under 4 s old. Sixteen crashes then left none (`ingest.AnEncoder.TakesNoNewcomerUntilItsPresenterHasHadTimeToFindIt`). That [cost a call its opening](v06-call-at-an-encoders-start.md), until the encoder took it and let it wait.

@@ -10,4 +10,4 @@
 
 **Test.** `input.WholeRecording.ThatIsCutBetweenTwoPacketsOfAPictureSaysSo`.
 
-**What remains.** A file that is cut exactly between two frames has the bytes of a whole, shorter one, and still ends as before.
+**A cut exactly between two frames** has the bytes of a whole, shorter file, so only the standby's copy shows it. A leader whose file has ended now tells the class "disconnected" for as long as the other encoder says that its own is playing (`relay.APair.TellsOfNoEndWhileTheStandbysCopyGoesOn`). The standby takes over 1 s later, as before, and that second is not shown.

@@ -1,11 +1,17 @@
-# A browser that presents by WHIP is asked for a key every 2 s
+# WHIP lost its first 2 s, and was asked for a key every 2 s
 
-**Found by** the search for [a delay after a takeover](../delay-after-a-late-standby.md). It is open.
+**Found by** the search for [a delay after a takeover](../delay-after-a-late-standby.md), and an independent test of the connectors.
 
-**How it shows.** On a large screen and a low bit rate, keys fill the call. The picture moves once in 2 s, and trails its sound.
+**How it showed.** On a large screen and a low bit rate, keys filled the call. The picture moved once in 2 s, and trailed its sound. And nothing before a call's second key was shown or recorded.
 
-**Cause.** `keyFrameInterval` is a constant in the source of MediaMTX, in 1.17.1 and in its newest. No setting changes it.
+**Cause.** `keyFrameInterval` is a constant in the source of MediaMTX, and its reader could come only after the first key.
 
-**What to try.** Nothing was built. It takes a patched MediaMTX or a WebRTC server of our own, which asks for a key only when an encoder needs one. The presenter's page does so already.
+**Fix.** The ingest host ends the call itself, as it does [RTMP](../rtmp-door.md): ICE as a lite agent, DTLS by OpenSSL, SRTP by libsrtp, and its own resends, reports and rewrapping as MPEG-TS. Debian 12 has no libdatachannel, and a patched MediaMTX would have added Go to the build.
+It asks for a key after a packet is given up, after a silence, and when an encoder joins or has lost something of its copy.
 
-**Test.** `test_a_browser_that_loses_nothing_is_asked_for_no_keys` in `operations.halls`, which is expected to fail.
+**Tests.** `test_a_browser_that_loses_nothing_is_asked_for_no_keys` and `test_a_browser_presents_by_whip` in `operations.halls`, `operations.ways_in`, whose browser shows its first slide only for 40 pictures, `ingest.AWhip*`, and the fuzzer `gateway`.
+The first version missed a key that came in fragments, and so went on asking. Only the unit test of H.265 showed that, since the test page's keys fit one packet.
+
+**Tried with** Chromium and FFmpeg's WHIP muxer, and not with OBS or Firefox. With 3% of its packets dropped, Chromium was asked for 94 resends and 3 keys in 19 s, and the students' longest gap was 72 ms.
+
+**Cost.** About 1,200 lines and the library libsrtp2, in place of MediaMTX. The key must be a bearer token or `?key=`. MediaMTX also took it as the password of HTTP Basic, and had a page of its own, which the manual never named. A caller whose address changes can go on, but one that restarts ICE must call anew.

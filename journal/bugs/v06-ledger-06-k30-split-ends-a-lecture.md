@@ -14,4 +14,4 @@
 
 **Cost.** If a hall loses an encoder, a relay and its presenter's call together, and gets no source for `ends_after_s`, its next source waits for `lecture start`, `lecture end` or `declare-dead`.
 
-**What is left.** An encoder that restarts during the split forgets it.
+**A restart in the split** made the encoder forget it, and end the lecture after all. While the other encoder has a source, or may have, each now keeps an empty file `encoder-N.STREAM.paired` in its state folder. One that starts with that file doubts until it hears the other or every voter (`test_nor_does_one_that_restarts_in_the_split`). So the cost above also comes after a power cut in mid-lecture from which an encoder and a voter do not return. An encoder that has lost its disk still forgets.

@@ -9,6 +9,7 @@ import urllib.error
 import urllib.request
 
 from hall_rig import HallRig
+from known_issue import known_issue
 from rig import free_port, until
 
 
@@ -49,6 +50,18 @@ class HallsTest(HallRig):
         until("a call through the next ingest process", is_back)
         for key in keys.values():
             self.assertNotIn(key, "".join(log.read_text() for log in (*logs, self.ingest.log)))
+
+    @known_issue("ingest-restart-drops-calls", "it is hung up on")
+    def test_a_call_outlasts_an_orderly_restart_of_its_ingest_host(self):
+        self.open_doors("rtmp")
+        lecture, _ = self.book("hall-a")
+        presenter = self.present(self.rtmp(lecture, self.key(lecture)))
+        self.until_pair(lecture)
+        self.ingest.terminate()
+        self.ingest.wait()
+        self.serve_ingest()
+        until("either", lambda: presenter.poll() is not None or "is copied to" in self.ingest.log.read_text())
+        self.assertIsNone(presenter.poll(), "it is hung up on")
 
     def test_a_browser_presents_by_whip(self):
         self.open_doors("whip")

@@ -8,6 +8,7 @@
 #include "kits/av1_kit/coded_stream.h"
 #include "kits/av1_kit/fidelity.h"
 #include "kits/av1_kit/pictures.h"
+#include "kits/known_kit/known_issue.h"
 
 namespace holdfast {
 namespace {
@@ -127,11 +128,21 @@ TEST_F(ScrollDenoiser, AMarkOnTheGroundComesWholeAtOnceHoweverFaintItIs) {
   }
 }
 
-// The presenter's codec leaves just such changes, so they cannot come whole at once.
+// The presenter's codec leaves just such changes.
+TEST_F(ScrollDenoiser, AFaintMarkThatTouchesAStrokeComesWholeAtOnce) {
+  const KnownIssue issue("faint-mark-in-a-scroll", "halved");
+  int halved = 0;
+  for (int x = 20; x < 300; ++x) {
+    const Area mark{x, x, 1, 1};
+    const Picture typed = mark.lightened(*clean(1), 30);
+    halved += mark.shades(denoised(*clean(0), typed)) == mark.shades(typed) ? 0 : 1;
+  }
+  EXPECT_EQ(halved, 0);
+}
+
 TEST_F(ScrollDenoiser, AFaintMarkThatTouchesAStrokeShowsInEveryFrameAndIsWholeOnceThePageRests) {
   constexpr int kFaint = 30;
   constexpr int kLastStep = 3;
-  int halved = 0;
   for (int x = 20; x < 300; x += 3) {
     SharedPicture plain = clean(0);
     SharedPicture marked = plain;
@@ -145,10 +156,8 @@ TEST_F(ScrollDenoiser, AFaintMarkThatTouchesAStrokeShowsInEveryFrameAndIsWholeOn
       const int shown = mark.shades(*marked)[0] - mark.shades(*plain)[0];
       EXPECT_GE(2 * shown, whole) << "at " << x << " in step " << step;
       EXPECT_TRUE(!is_at_rest || *marked == *input) << "at " << x;
-      halved += shown < whole ? 1 : 0;
     }
   }
-  EXPECT_GT(halved, 0) << "the denoiser touched no mark";
 }
 
 TEST_F(ScrollDenoiser, AMarkThatHasGoneLeavesNothingOnTheGroundHoweverFaintItWas) {
