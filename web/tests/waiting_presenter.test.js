@@ -47,3 +47,21 @@ scopedTest(
     await guest.untilState("ready");
   },
 );
+
+scopedTest("a presenter is warned of the booked end, and then told that it has come", async (scope) => {
+  const campus = await startCampus(scope);
+  const browser = await launch(scope, "chromium", { args: presenterArgs });
+  const { presenterLink, from } = await campus.book("law", { from: -2, until: 4, input: "" });
+  const presenter = await Presenter.open(browser, presenterLink.replace("#", "/#"), red);
+  await presenter.untilState("ready");
+  await presenter.press("share");
+  await presenter.untilState("live");
+  await presenter.until("a warning", async () =>
+    /cut off in \d minutes/.test(await presenter.text("warning")),
+  );
+  await presenter.screenshot("presenter-near-the-end");
+  const soon = new Date(Date.now() + 15_000).toISOString().replace(/\.\d+/, "");
+  await campus.run("lecture", "add", "--stream", "law", "--from", from, "--until", soon);
+  await presenter.untilState("timed-out");
+  assert.match(await presenter.text("headline"), /booked time is over/);
+});

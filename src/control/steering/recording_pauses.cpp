@@ -7,9 +7,31 @@ namespace {
 constexpr std::chrono::days kPausesListedFor{4};
 constexpr std::size_t kMostPauses = 500;
 
+std::uint32_t input_delay_ms(const HeardHosts& hosts, LectureId lecture) {
+  std::uint32_t at_ingest = 0;
+  std::uint32_t at_encoder = 0;
+  for (const auto& [id, host] : hosts) {
+    if (host.report.latencies_ms.contains(lecture))
+      at_ingest = std::max(at_ingest, host.report.latencies_ms.at(lecture));
+    for (const EncoderReport& encoder : host.report.encoders) {
+      if (encoder.lecture == lecture) at_encoder = std::max(at_encoder, encoder.input_delay_ms);
+    }
+  }
+  return at_ingest + at_encoder;
+}
+
+// It is noted beforehand, since whoever ends the pause may hear no hosts, and coarsely, since each change is
+// a bulletin.
+void note_delay(RecordingPause& pause, std::uint32_t measured_ms) {
+  constexpr std::uint32_t kStepMs = 1000;
+  if (measured_ms > std::max(pause.input_delay_ms, kStepMs) ||
+      (measured_ms > 0 && measured_ms + (3 * kStepMs) < pause.input_delay_ms))
+    pause.input_delay_ms = (measured_ms + kStepMs - 1) / kStepMs * kStepMs;
+}
+
 }  // namespace
 
-void note_pauses(sys_seconds now, const Bulletin& last, Bulletin& next) {
+void note_pauses(sys_seconds now, const Bulletin& last, Bulletin& next, const HeardHosts& hosts) {
   for (const auto& [id, lecture] : next.lectures) {
     const bool is_on = lecture.booking.record;
     const bool was_open = last.lectures.contains(id);
@@ -21,7 +43,9 @@ void note_pauses(sys_seconds now, const Bulletin& last, Bulletin& next) {
     if (was_unlisted || (!is_on && std::ranges::none_of(pauses, is_open)))
       pauses.push_back({last.revision + 1, was_open ? now : sys_seconds{}, {}, was_unlisted});
     for (RecordingPause& pause : pauses) {
-      if (is_on && is_open(pause)) pause.until = now + 1s;
+      if (!is_open(pause)) continue;
+      note_delay(pause, input_delay_ms(hosts, id));
+      if (is_on) pause.until = now + 1s;
     }
     if (pauses.size() > kMostPauses) pauses.erase(pauses.begin());
   }

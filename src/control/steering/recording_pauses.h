@@ -1,11 +1,11 @@
 #pragma once
 
-#include "control/bulletin/bulletin.h"
+#include "control/steering/host_roll.h"
 
 namespace holdfast::inline control {
 
 // Notes when the recording of an open lecture is turned off or on. Each time is rounded into the recorded
 // part.
-void note_pauses(sys_seconds now, const Bulletin& last, Bulletin& next);
+void note_pauses(sys_seconds now, const Bulletin& last, Bulletin& next, const HeardHosts& hosts = {});
 
 }  // namespace holdfast::inline control

@@ -61,6 +61,7 @@ class Outlet {
   void note_first_stamp(Instant now, std::int64_t stamp);
   void note_damage();
   void note_delay(Instant now, Duration delay) { source_.note_delay(now, delay); }
+  [[nodiscard]] bool is_on_air() const { return switch_->is_on_air(output_); }
   void set_called() { source_.set_called(); }
   [[nodiscard]] bool may_await_presenter() const { return source_.may_await_presenter(); }
   void end() { source_.end(); }

@@ -25,6 +25,7 @@ constexpr Duration kShortestStill = 500ms;
 constexpr Duration kLongestFramePeriod = 1500ms;
 // The reader looks up at least every 100 ms.
 constexpr Duration kShortestOwnPause = 250ms;
+constexpr Duration kShortestStall = 150ms;
 // Near the end of a file, the reader keeps only so far ahead.
 constexpr Duration kEnoughInHand = 1s;
 constexpr Duration kFilePollPeriod = 20ms;
@@ -300,6 +301,7 @@ void Playback::place_in_time(AVPacket& packet, Route& route) {
   const auto passed = place_.kind == InputKind::kNetwork ? std::optional(now - read_at_) : std::nullopt;
   const bool has_lost_stamp = is_video && packet.pts == AV_NOPTS_VALUE && demuxer_->is("rtsp");
   if (!splicer_.restamp(packet, demuxer_->context(), passed)) return;
+  if (passed > kShortestStall && !output_.is_on_air()) timeline_.on_unseen_stall(now);
   read_at_ = now;
   const Duration period = is_video ? slow_frame_period(Duration{packet.dts}) : Duration{};
   route.newest_stamp = Duration{packet.dts};

@@ -53,6 +53,9 @@ void Timeline::note_packet(Duration decoded, Duration shown, Instant now, bool w
   newest_stamp_ = std::max(newest_stamp_, decoded);
   if (is_live_ && !origin_) origin_ = just_in_time;
   if (now < backlog_until_) skip_backlog(just_in_time, now);
+  if (const Instant needed = std::max(unstalled_origin_, just_in_time);
+      now < recovers_until_ && needed < origin_)
+    fall_to(needed, now);
   if (was_held || now < fell_at_) return;
   if (is_live_ && sets_delay) origin_ = std::max(*origin_, just_in_time);
   if (recording_ == Recording::kBroadcast) undo_pauses(just_in_time, now);
@@ -67,8 +70,17 @@ void Timeline::expect_backlog(Instant now) {
 }
 
 void Timeline::skip_backlog(Instant just_in_time, Instant now) {
-  if (*origin_ - just_in_time <= (fell_at_ == kLongAgo ? kLongestPlayedBacklog : kJitter)) return;
-  origin_ = just_in_time;
+  if (*origin_ - just_in_time > (fell_at_ == kLongAgo ? kLongestPlayedBacklog : kJitter))
+    fall_to(just_in_time, now);
+}
+
+void Timeline::on_unseen_stall(Instant now) {
+  const std::scoped_lock lock(mutex_);
+  if (origin_ && std::exchange(recovers_until_, now + kWindow) <= now) unstalled_origin_ = *origin_;
+}
+
+void Timeline::fall_to(Instant origin, Instant now) {
+  origin_ = origin;
   late_sound_.forget();
   fell_at_ = std::max(fell_at_, now);
 }
@@ -82,9 +94,7 @@ void Timeline::close_window(Instant now) {
     spared_ += spare;
     needed_ = std::max(needed_, window.latest);
     if (spared_ < kSpareToFall) return;
-    origin_ = needed_;
-    late_sound_.forget();
-    fell_at_ = now;
+    fall_to(needed_, now);
   } else if (spare > kJitter) {
     *origin_ -= kGlide;
   }

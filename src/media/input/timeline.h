@@ -40,6 +40,8 @@ class Timeline {
   // This process has stood still. What came meanwhile adds nothing to the delay, which would leave it behind
   // the other encoder.
   void on_paused(Instant now);
+  // Nothing has come for a while, and nobody is shown this input. If the rest follows, so does the old delay.
+  void on_unseen_stall(Instant now);
   // Its first packets may have waited. If that was long they are only decoded, for the same reason.
   void expect_backlog(Instant now);
   // A recording plays from the first call of start().
@@ -77,6 +79,7 @@ class Timeline {
 
   void note_packet(Duration decoded, Duration shown, Instant now, bool was_held, bool sets_delay);
   [[nodiscard]] bool has_live_sender() const { return is_live_ && kind_ != InputKind::kDevice; }
+  void fall_to(Instant origin, Instant now);
   void skip_backlog(Instant just_in_time, Instant now);
   void close_window(Instant now);
   void undo_pauses(Instant just_in_time, Instant now);
@@ -95,6 +98,8 @@ class Timeline {
   LateSound late_sound_;
   Instant fell_at_ = kLongAgo;
   Instant backlog_until_ = kLongAgo;
+  Instant recovers_until_ = kLongAgo;
+  Instant unstalled_origin_;
   // Of a broadcast.
   bool ran_dry_ = false;
   Instant read_at_ = kLongAgo;

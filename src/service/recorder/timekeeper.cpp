@@ -5,8 +5,10 @@
 namespace holdfast::inline service {
 namespace {
 
-// An encoder dates what it gets, which may have been on its way for as long as the longest latency of SRT.
-constexpr Duration kLongestInputDelay = 2s;
+// An encoder dates what it gets, which may have been on its way for so long, or for what was measured and a
+// margin.
+constexpr Duration kUsualInputDelay = 2s;
+constexpr Duration kUnmeasuredDelay = 1s;
 // The note is written again for each change of its bearings.
 constexpr Duration kLeadError = 100ms;
 constexpr Duration kEpochError = 500ms;
@@ -65,10 +67,11 @@ void Timekeeper::follow(Instant now, ArchiveWallTime wall, Instant current_at, c
     for (const RecordingPause& pause : found->second) {
       if (pause.began_earlier) first_listed = pause.revision;
       Pause& own = listed[pause.revision];
-      if (pause.until != sys_seconds{}) own.until = date(pause.until) + kLongestInputDelay;
+      const Duration delay = std::max(kUsualInputDelay, pause.input_delay_ms * 1ms + kUnmeasuredDelay);
+      if (pause.until != sys_seconds{}) own.until = date(pause.until) + delay;
       if (pause.from != sys_seconds{}) {
         own.from = date(pause.from);
-      } else if (first_entry_ < own.until - 2 * kLongestInputDelay) {
+      } else if (first_entry_ < own.until - delay - kUsualInputDelay) {
         own.from = clock_.at(now);  // a control service that was restored has opened it a second time
       }
     }
@@ -80,7 +83,7 @@ void Timekeeper::follow(Instant now, ArchiveWallTime wall, Instant current_at, c
   if (open == bulletin.lectures.end() || !open->second.booking.record) return;
   for (auto& [revision, pause] : pauses_) {
     if (pause.until == Pause::kOpen && revision < bulletin.revision)
-      pause.until = clock_.at(now) + kLongestInputDelay;
+      pause.until = clock_.at(now) + kUsualInputDelay;
   }
 }
 

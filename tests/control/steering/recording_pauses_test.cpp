@@ -30,6 +30,19 @@ TEST(RecordingPauses, AreListedFromTheOpeningAndForSomeDaysAfterTheEnd) {
   EXPECT_TRUE(bulletin.pauses.empty());
 }
 
+TEST(RecordingPauses, EndWithTheDelayOfTheirInput) {
+  constexpr LectureId kLecture{5};
+  Bulletin off{.lectures = {{kLecture, {}}}, .pauses = {{kLecture, {{1}}}}};
+  HeardHosts hosts;
+  hosts[{HostKind::kAgent, 1}].report.encoders = {{.lecture = kLecture, .input_delay_ms = 200}};
+  hosts[{HostKind::kIngest, 1}].report.latencies_ms = {{kLecture, 4000}};
+  note_pauses(sys_seconds{1s}, Bulletin(off), off, hosts);
+  Bulletin on = off;
+  on.lectures[kLecture].booking.record = true;
+  note_pauses(sys_seconds{2s}, off, on);
+  EXPECT_EQ(on.pauses.at(kLecture).at(0).input_delay_ms, 5000U);
+}
+
 TEST(RecordingPauses, NeverReachBackOverWhatAnEarlierReleaseMayHaveRecorded) {
   constexpr sys_seconds kNoon{1'800'000'000s};
   const Bulletin old{.revision = 4, .lectures = {{LectureId{5}, {}}}};

@@ -152,6 +152,19 @@ TEST(ACopysOpening, IsPlayedWholeOnlyIfItHasNotWaitedLong) {
   }
 }
 
+TEST(TwoOutputs, AreInStepAgainAsSoonAsTheIdleOnesStallIsOver) {
+  Timeline timeline(InputKind::kNetwork);
+  timeline.on_read(0s, 0s, kStart, /*was_held=*/false);
+  Instant now = kStart + 1300ms;
+  timeline.on_unseen_stall(now);
+  for (Duration stamp = 20ms; stamp <= 1400ms; stamp += 20ms) {
+    now = std::max(now + 1ms, kStart + stamp);
+    timeline.on_read(stamp, stamp, now, /*was_held=*/false);
+    timeline.sound_due(stamp, 20ms, now, now);
+  }
+  EXPECT_EQ(timeline.picture_due(1400ms, now, now), kStart + 1400ms);
+}
+
 TEST(TwoOutputs, ChangePlacesOnlyWhenTheOneOnTheAirFallsSilent) {
   const std::array pictures{std::make_shared<Picture>(PictureSize{16, 16}),
                             std::make_shared<Picture>(PictureSize{16, 16})};

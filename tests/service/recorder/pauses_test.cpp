@@ -91,6 +91,14 @@ TEST(Timekeeper, PlacesAPauseThatItHasMissedByItsDates) {
   EXPECT_EQ(times.pauses(), (Pauses{{7, {kNoon + 10s, kNoon + 43s}}}));
 }
 
+TEST(Timekeeper, EndsAPauseOnlyOnceALateInputHasBroughtAllOfIt) {
+  Timekeeper times(kStart, kNoon + 60s, {});
+  const RecordingPause pause{
+      .revision = 7, .from = kNoon + 10s, .until = kNoon + 41s, .input_delay_ms = 8000};
+  times.follow(kStart, kNoon + 60s, kLongAgo, {.pauses = {{kLecture, {pause}}}}, kLecture);
+  EXPECT_EQ(times.pauses(), (Pauses{{7, {kNoon + 10s, kNoon + 50s}}}));
+}
+
 TEST(Timekeeper, EndsAPauseThatControlHasForgotten) {
   Timekeeper times(kStart, kNoon, {.pauses = {{7, {kNoon - 10s}}}});
   times.follow(kStart, kNoon, kStart, {.revision = 8, .lectures = {{kLecture, {{.record = true}}}}},

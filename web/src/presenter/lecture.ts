@@ -30,6 +30,7 @@ export class Lecture {
   readonly id: string;
   readonly query: string;
   private clockAheadMs = 0;
+  private until = Infinity;
 
   constructor(fragment: string) {
     // A link that was copied from a sentence may have its full stop.
@@ -42,6 +43,11 @@ export class Lecture {
   /** By the hosts' clock. */
   get nowMs(): number {
     return Math.round(Date.now() + this.clockAheadMs);
+  }
+
+  /** Until the booked end, as that was when the lecture was last on. */
+  get secondsLeft(): number {
+    return this.until - this.nowMs / 1000;
   }
 
   async refresh(): Promise<void> {
@@ -78,6 +84,7 @@ export class Lecture {
       return true;
     }
     this.news = (await response.json()) as News;
+    this.until = this.news.until ?? this.until;
     this.trouble = undefined;
     this.clockAheadMs = this.news.time_ms - Date.now();
     if (this.news.hosts.length > 0) this.setHosts(this.news.hosts);

@@ -4,10 +4,13 @@ import { WakeLock } from "../page/wake_lock";
 import { Broadcast, chooseScreen, findLack } from "./broadcast";
 import { Lecture } from "./lecture";
 import { button, draw, listMicrophones, microphones } from "./view";
-import { type State, warnings } from "./words";
+import { endWarning, type State, warnings } from "./words";
 
 const newsMs = 1000;
 const endingMs = 8000;
+const endWarningSeconds = 300;
+// The hosts' clocks differ by less.
+const clockSlackSeconds = 2;
 // The hosts' news of the encoders may be so many seconds old.
 const looksToBeVacant = 7;
 
@@ -38,6 +41,7 @@ function remember(change: Partial<Memory>): void {
 function state(): State {
   const { news, trouble } = lecture;
   if (news?.cancelled) return "cancelled";
+  if (news?.state === "ended" && lecture.secondsLeft < clockSlackSeconds) return "timed-out";
   if (news?.state === "ended" || news?.state === "own-input") return news.state;
   if (!broadcast) return trouble ?? (news ? offAir : "loading");
   // A pause reaches the students only as a picture.
@@ -51,6 +55,7 @@ function warning(): string {
   if (mishap) return mishap;
   if (!broadcast) return state() === "ready" && lecture.news?.presented ? warnings.presented : "";
   if (broadcast.lacksMicrophone) return warnings.noMicrophone;
+  if (lecture.secondsLeft <= endWarningSeconds) return endWarning(lecture.secondsLeft);
   return broadcast.report.isSlow && broadcast.report.isLive ? warnings.slow : "";
 }
 
@@ -96,7 +101,7 @@ async function end(): Promise<void> {
   mishap = "";
   await lecture.askToEnd();
   await sleep(endingMs);
-  if (state() !== "ended") mishap = warnings.notEnded;
+  if (lecture.news?.state !== "ended") mishap = warnings.notEnded;
 }
 
 function listen(script: string): void {

@@ -51,6 +51,12 @@ export const states = {
     "If you take over, students see your screen in place of theirs.",
   ],
   ended: ["Ended", "over", "The lecture has ended", "You can close this page."],
+  "timed-out": [
+    "Ended",
+    "over",
+    "The booked time is over",
+    "Students no longer see or hear you. To go on, ask the operator to book another lecture.",
+  ],
   cancelled: [
     "Not live",
     "stop",
@@ -96,6 +102,12 @@ export const receptions = {
   warning: "Some had trouble in the last minute.",
   bad: "Many are having trouble.",
 };
+
+export function endWarning(secondsLeft: number): string {
+  const minutes = Math.ceil(secondsLeft / 60);
+  const when = minutes > 1 ? `in ${minutes} minutes` : "within a minute";
+  return `The lecture will be cut off ${when}, at its booked end. The operator can extend it until then.`;
+}
 
 export const warnings = {
   noScreen:

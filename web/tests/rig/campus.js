@@ -32,9 +32,9 @@ function hostOf(scope, folder, name, ...args) {
 async function book(
   run,
   stream,
-  { from = 0, input = "test", title = "", record = false, classSize = 30 } = {},
+  { from = 0, until = from + 60, input = "test", title = "", record = false, classSize = 30 } = {},
 ) {
-  const times = ["--from", inMinutes(from), "--until", inMinutes(from + 60)];
+  const times = ["--from", inMinutes(from), "--until", inMinutes(until)];
   const [id] = (
     await run(
       "lecture",
@@ -50,7 +50,7 @@ async function book(
     )
   ).split(" ");
   const [presenterLink] = /http\S+/.exec(await run("lecture", "keys", id));
-  return { id, link: await run("ticket", "--lecture", id), presenterLink };
+  return { id, link: await run("ticket", "--lecture", id), presenterLink, from: times[1] };
 }
 
 /** With `rtmp`, each ingest host has such an address too. */

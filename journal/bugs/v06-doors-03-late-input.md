@@ -1,0 +1,14 @@
+# A late input carried the end of a pause into the recording
+
+**Found by** an independent test of who gets to see what.
+
+**How it showed.** With a live playlist, 5 s of slides and sound from before `--record` were in the copy. With SRT at a latency of 4 s, over 2 s of sound were.
+
+**Cause.** A pause was lengthened by a fixed 2 s for what is still on its way.
+
+**Fix.** Each encoder reports how late its input has been in the last 20 to 40 s: what it has in hand, SRT's latency, and a playlist's longest segment. An ingest host reports its calls' latency. Control notes the sum in the open pause, and recorders end the pause that much and 1 s later.
+The first try noted it as the pause ended, and changed nothing: the catalogue ends a pause by itself, and hears no hosts.
+
+**Tests.** `steering.RecordingPauses.EndWithTheDelayOfTheirInput` and `recorder.Timekeeper.EndsAPauseOnlyOnceALateInputHasBroughtAllOfIt`. Only the find's script covers the measuring.
+
+**Cost and limits.** As much of the lecture is not recorded. Three optional fields are new, and hosts of 0.6.0 report no delay. Nobody can measure a delay inside the sender, such as OBS's stream delay, nor that of a playlist which no encoder has opened yet.
