@@ -14,3 +14,5 @@
 and the wait was 5.1 to 5.6 s, against that script's 5 s: 2.6 s to make 4.7 MB, and the rest to send and decode it. A refusal in time would meet the check, and only send the student away just before the picture.
 
 The leader now tells the relays when its next key can come, going by how long the last one took. That cannot foresee the first slow key, which is what the marked test has.
+
+**Why it stays.** A joiner can be given a new key, or an old one and all the spine since. The relay already chooses the quicker. Where the host needs longer for the one than is promised, and the other is too old, no picture can come in time. A lossy key would be quicker, but goes to everyone, which the brief forbids for a join.

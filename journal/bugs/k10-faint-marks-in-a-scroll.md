@@ -33,4 +33,4 @@ The gain is that of `ViewersSeeSharperTextThanTheInputHad`, which demands 0.5 dB
 Only 48 keeps the gain, and it cannot see a mark of over 5 pixels. It would have passed the marked test and helped no real mark, so it was dropped. A screen with a mark and one without it
 can leave the presenter's codec as the same pixels, so any filter that lessens the smudge in one lessens the mark in the other.
 
-**Closed as lossy coding.** Such a mark shows in every frame, at half its strength or more, and is whole once the page rests. `ScrollDenoiser.AFaintMarkThatTouchesAStrokeShowsInEveryFrameAndIsWholeOnceThePageRests` holds it to that.
+**Its ceiling.** It was closed for a time as lossy coding, and is listed again. Such a mark shows in every frame, at half its strength or more, and is whole once the page rests. `ScrollDenoiser.AFaintMarkThatTouchesAStrokeShowsInEveryFrameAndIsWholeOnceThePageRests` holds it to that.

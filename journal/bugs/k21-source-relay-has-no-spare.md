@@ -23,3 +23,4 @@ That takes the caller's address and socket id from a file that outlives the proc
 
 **Closed.** A sender's second output may now call another relay as its [backup](../presenters-page.md#where-two-paths-meet), and a relay that restarts ends its old call as an ingest host does.
 The marked test had one output and a relay that stayed dead, which no system can pass. It now has a backup, and asks that the source is live at every look. A second test restarts the relay.
+The case of one output is listed again, with `test_so_does_one_whose_sender_has_one_output`, since a class still loses its picture.

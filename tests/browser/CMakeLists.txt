@@ -12,6 +12,8 @@ foreach(file ${files})
 endforeach()
 set_property(TEST browser.recording APPEND PROPERTY LABELS recording)
 set_tests_properties(browser.teaching_day PROPERTIES LABELS "browser;teaching-day" PROCESSORS 4)
+# It times a class's gaps.
+set_tests_properties(browser.presenter PROPERTIES RUN_SERIAL TRUE)
 
 set(next_release ${CMAKE_BINARY_DIR}/next-release)
 add_test(NAME browser.next_release

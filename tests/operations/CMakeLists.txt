@@ -14,6 +14,8 @@ endforeach()
 set_property(TEST operations.recording APPEND PROPERTY LABELS recording)
 # The longest start first, or the run ends by waiting minutes for them alone.
 set_tests_properties(operations.thin_links operations.standby_input PROPERTIES COST 300)
+# It times a class's gaps.
+set_tests_properties(operations.pool PROPERTIES RUN_SERIAL TRUE)
 if(holdfast_lacks)
   # It installs the package, which this build may not make.
   set_tests_properties(operations.manual PROPERTIES DISABLED TRUE)

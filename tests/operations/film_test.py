@@ -7,7 +7,7 @@ import time
 import unittest
 
 from known_issue import known_issue
-from rig import HOLDFAST, ProcessTest, get, until
+from rig import HOLDFAST, PATIENCE_S, ProcessTest, get, until
 
 GRAINY_FILM = "lavfi:testsrc2=size=2560x1440:rate=30,noise=alls=12:allf=t,trim=end_frame=30,loop=-1:30"
 
@@ -26,7 +26,9 @@ class FilmTest(ProcessTest):
 
         first, began = until("the first frames", made), time.monotonic()
         time.sleep(5)
-        self.assertGreaterEqual((made() - first) / (time.monotonic() - began), 20, "frames a second")
+        rate = (made() - first) / (time.monotonic() - began)
+        until("a picture a second, however busy the machine is", lambda: made() - first >= PATIENCE_S)
+        self.assertGreaterEqual(rate, 20, "frames a second")
 
 
 if __name__ == "__main__":

@@ -125,7 +125,7 @@ class PoolRig(ControlTest):
         self.assertGreater(displayed[-1]["at_us"] / 1e6, time.time() - 10)
         quiet, disturbed = worst_gap_ms(displayed, 0, fault_at), worst_gap_ms(displayed, fault_at)
         print(f"worst gap: {quiet:.0f} ms before the faults, {disturbed:.0f} ms from then on")
-        self.assertLess(disturbed, 250 + quiet)  # so a slow machine is allowed its own gaps
+        self.assertLess(disturbed, min(250 + quiet, 500))  # a slow machine is allowed some gaps of its own
         keys = {}
         for event in self.events(self.records, "--event", "key_accepted", "--lecture", lecture):
             keys.setdefault((event["frame"], event["frame_kind"]), event["at_us"])

@@ -9,6 +9,7 @@ from pathlib import Path
 from control_rig import ADMIN_TOKEN, SECRET
 from pool_rig import PoolRig, runs
 from rig import until
+from srt_tap import SrtTap
 
 
 class PoolTest(PoolRig):
@@ -86,15 +87,14 @@ class PoolTest(PoolRig):
     def test_a_restarted_ingest_host_ends_both_halves_of_its_old_call_at_once(self):
         lecture, _ = self.book("hall-a")
         url = self.url(lecture)
-        presenter = self.present(url)
+        tap = SrtTap(self.presenters_port)
+        presenter = self.present(url.replace(f":{self.presenters_port}?", f":{tap.port}?"))
         self.until_pair(lecture)
         self.kill(self.control)
         self.kill(self.ingest)
         self.serve_ingest()
-        started = time.monotonic()
+        until("its hang-up", lambda: tap.is_hung_up_on)
         presenter.wait()
-        print(f"hung up after {time.monotonic() - started:.2f} s")
-        self.assertLess(time.monotonic() - started, 3)  # by itself it gives up after 5 s
         self.present(url)
         until("both copies", lambda: self.ingest.log.read_text().count("is copied to") == 2)
 

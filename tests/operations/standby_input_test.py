@@ -13,6 +13,7 @@ from pathlib import Path
 
 from known_issue import known_issue
 from rig import HOLDFAST, PATIENCE_S, ProcessTest, free_port, get, until
+from srt_tap import SrtTap
 
 RECORDING_S = 12
 FPS = 30
@@ -51,17 +52,18 @@ class StandbyInputTest(ProcessTest):
                           "-i", "sine", "-c:v", "libx264", "-tune", "zerolatency", "-g", FPS, "-pix_fmt", "yuv420p",
                           "-f", "mpegts", place)
 
-    def present_through_a_relay(self):
+    def present_through_a_relay(self, is_tapped=False):
         """Gives that relay's process, and the encoders'."""
         text = self.config.read_text()
         for number in (1, 2):
             text = text.replace(f"[encoders.{number}]",
                                 f'[encoders.{number}]\ninput = "srt://127.0.0.1:{free_port()}?mode=listener"')
         self.config.write_text(text)
-        place = f"srt://127.0.0.1:{free_port()}"
-        copier = self.serve("relay", 4, "--input", f"{place}?mode=listener")
+        port = free_port()
+        self.tap = SrtTap(port) if is_tapped else None
+        copier = self.serve("relay", 4, "--input", f"srt://127.0.0.1:{port}?mode=listener")
         encoders = {number: self.serve("encoder", number) for number in (1, 2)}
-        self.presenter = self.present(place)
+        self.presenter = self.present(f"srt://127.0.0.1:{self.tap.port if is_tapped else port}")
         until("a standby that could take over", lambda: self.frames() > FPS and self.status(1)["well"])
         return copier, encoders
 
@@ -80,13 +82,21 @@ class StandbyInputTest(ProcessTest):
             return "has dropped" in encoders[1].log.read_text()
         until("the end of the first call", has_dropped)
 
+    @known_issue("source-relay-has-no-spare", "disconnected")
+    def test_so_does_one_whose_sender_has_one_output(self):
+        copier, encoders = self.present_through_a_relay()
+        copier.kill()
+        until("the end of the call", lambda: all("has dropped" in each.log.read_text() for each in encoders.values()))
+        self.assertEqual(self.status(1)["source"], "live")
+
     def test_a_relay_that_restarts_ends_its_old_call(self):
-        copier, _ = self.present_through_a_relay()
+        copier, _ = self.present_through_a_relay(is_tapped=True)
         until("its note of the call", lambda: any(path.read_text() for path in self.folder.rglob("*.calls")))
         copier.kill()
         copier.wait()
         self.serve("relay", 4, *copier.args[-2:])
-        self.presenter.wait(3)  # by itself it gives up after 5 s
+        until("its hang-up", lambda: self.tap.is_hung_up_on)
+        self.presenter.wait()
 
     def test_an_encoder_that_restarts_is_called_before_its_old_call_times_out(self):
         _, encoders = self.present_through_a_relay()

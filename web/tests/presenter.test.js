@@ -46,7 +46,7 @@ function assertUnseen(gaps, quiet, note) {
   const words = `the screen stood for ${gaps.join(", ")} ms, and for ${quiet} ms with no fault`;
   note(words);
   assert.ok(gaps.filter((gap) => gap > 250 + quiet).length <= 1, words);
-  assert.ok(Math.max(...gaps) <= 700 + quiet, words);
+  assert.ok(Math.max(...gaps) <= 500, words);
 }
 
 /** Sends something that is no piece. */

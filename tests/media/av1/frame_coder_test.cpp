@@ -293,5 +293,15 @@ TEST(ChangeGuess, TellsANewPageFromAScroll) {
   EXPECT_GT(guess_change(*desktop_at(0s), *page).bytes, 8 * scroll);
 }
 
+TEST(FrameCoder, FollowsAPatchThatGrowsLighterByOneShadeAtATime) {
+  constexpr int kSide = 32;
+  CodedStream stream;
+  for (int shade = 40; shade < 70; ++shade) {
+    const auto picture = std::make_shared<Picture>(PictureSize{640, 360});
+    for (int y = 0; y < kSide; ++y) std::fill_n(picture->row(0, y), kSide, shade);
+    EXPECT_NEAR(stream.add_to_spine(picture).shown.row(0, 8)[8], shade, 6);
+  }
+}
+
 }  // namespace
 }  // namespace holdfast
