@@ -10,4 +10,6 @@
 
 **Test.** `test_a_camera_that_replaces_a_presenter_waits_for_its_hour` in `operations.new_settings`. Only the find's script was run without the fix.
 
+**What failed.** While the camera waited, `status` said that the lecture's encoders had failed, if a presenter had made a sound check. An independent test of the fix found that (`lectern/03`; `CampusTest.ALectureThatWaitsForItsHourAgainIsInNoTrouble`).
+
 **Cost.** None.

@@ -130,7 +130,8 @@ HeardHosts HostRoll::hosts(Instant now, const Bulletin& bulletin) const {
     if (!hosts.contains(id) && now - entry.heard_at >= kHostLostAfter) continue;
     const auto retired = bulletin.retired_lives.find(id);
     HeardHost& host = hosts[id];
-    if (retired != bulletin.retired_lives.end() && retired->second == entry.report.life)
+    if (!bulletin.hosts.contains(id) && retired != bulletin.retired_lives.end() &&
+        retired->second == entry.report.life)
       host.is_retired = true;
     host = {entry.report,
             now - entry.heard_at,

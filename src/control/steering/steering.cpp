@@ -82,8 +82,10 @@ bool lacks_its_site(const HeardHosts& hosts, const OpenLecture& lecture) {
 
 void list_hosts(const HeardHosts& hosts, Bulletin& next) {
   for (const auto& [id, host] : hosts) {
-    next.hosts[id].offer = host.report.offer;
-    if (next.retired_lives.erase(id) > 0) next.hosts[id].is_retired = host.is_retired;
+    ListedHost& listed = next.hosts.try_emplace(id, ListedHost{.is_retired = host.is_retired}).first->second;
+    listed.offer = host.report.offer;
+    if (!listed.is_retired) next.retired_lives.erase(id);
+    if (listed.is_retired && host.report.life != 0) next.retired_lives[id] = host.report.life;
   }
 }
 
@@ -91,8 +93,7 @@ void forget_retired_hosts(const HeardHosts& hosts, Bulletin& next) {
   for (const auto& [id, host] : hosts) {
     if (!host.is_retired || host.silence < kHostGoneAfter || next.lectures_on(id) > 0) continue;
     next.hosts.erase(id);
-    if (next.retired_lives.size() >= kMaxHosts) next.retired_lives.erase(next.retired_lives.begin());
-    if (host.report.life != 0) next.retired_lives[id] = host.report.life;
+    if (next.retired_lives.size() > kMaxHosts) next.retired_lives.erase(next.retired_lives.begin());
   }
 }
 

@@ -83,7 +83,9 @@ void judge_unfed_call(std::uint32_t ingest, LectureVerdict& verdict) {
 
 void judge_open(const CampusWatch& watch, LectureVerdict& verdict) {
   const RosterLecture& lecture = *verdict.lecture;
-  verdict.state = watch.lecture(lecture.id)->has_begun ? State::kLive : State::kWaiting;
+  // A camera may have replaced a presenter who came early.
+  const bool awaits_its_hour = lecture.encoders.empty() && watch.wall() < lecture.from + kSettling;
+  verdict.state = watch.lecture(lecture.id)->has_begun && !awaits_its_hour ? State::kLive : State::kWaiting;
   if (const auto* speaker = watch.speaker(lecture.id); speaker != nullptr && speaker->second.summary) {
     verdict.summary = &*speaker->second.summary;
     verdict.viewers = verdict.summary->viewers;

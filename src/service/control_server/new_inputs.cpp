@@ -15,6 +15,11 @@ std::string who_lacks_the_input(const CampusView& view, const BookedLecture& boo
   if (open == view.bulletin->lectures.end()) return "";
   if (open->second.booking.input != booking.input) return "the pool";
   for (const auto& [id, host] : view.hosts) {
+    // The last report of a dead host stays, though its encoder has been shut out.
+    const auto is_in = [&](const std::vector<std::uint32_t>& agents) {
+      return std::ranges::count(agents, id.number) > 0;
+    };
+    if (!is_in(open->second.agents) && !is_in(open->second.former_agents)) continue;
     for (const EncoderReport& each : host.report.encoders) {
       if (each.lecture == booking.id && each.revision != 0 && each.revision < open->second.input_changed_at)
         return format_host_id(id);

@@ -284,6 +284,7 @@ TEST_F(Campus, ARetiredHostJoinsAnewOnlyIfItIsStartedAgain) {
   for (const std::uint64_t life : {1, 2}) {
     run(10s);
     silent = {retired};
+    roll = HostRoll(clock);
     run(1min);
     ASSERT_FALSE(bulletin.hosts.contains(retired));
     silent = {};

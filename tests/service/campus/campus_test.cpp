@@ -365,6 +365,13 @@ TEST_F(CampusTest, ACallThatReachesNoEncoderIsTheServersFault) {
   EXPECT_EQ(all()["well"], true);
 }
 
+TEST_F(CampusTest, ALectureThatWaitsForItsHourAgainIsInNoTrouble) {
+  roster.lectures[0].from = wall + 4min;
+  roster.lectures[0].encoders = {};
+  run(5s);
+  expect_all_good();
+}
+
 TEST_F(CampusTest, FreezesAreAddedUpAcrossAnEncodersRestart) {
   relays[0].status.own.freezes = 5;
   run(3s);
