@@ -79,6 +79,14 @@ class KeptChangesTest(ControlTest):
         self.until_door(self.book("lab")[1], "open")
         self.assertEqual(self.door(ticket), "ended")
 
+    def test_a_cancellation_too_is_confirmed_only_once_a_host_keeps_it(self):
+        self.open_hall()
+        lecture, _ = self.book("hall", 900_000, 903_600)
+        self.relay.send_signal(signal.SIGSTOP)
+        self.assertNotEqual(self.call(f"/lectures/{lecture}/remove", "", WRITER | {"X-Holdfast-Timeout": "2"})[0], 200)
+        self.relay.send_signal(signal.SIGCONT)
+        until("a confirmation", lambda: self.call(f"/lectures/{lecture}/remove", "")[0] == 200)
+
     def test_a_lecture_that_is_made_longer_as_it_ends_goes_on_or_the_change_is_refused(self):
         lecture, ticket = self.open_hall()
         end = time.time() + 5

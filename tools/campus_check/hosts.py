@@ -41,8 +41,16 @@ class Host:
             flags = ["--config", self.folder / "hosts.toml", "--id", number]
         if role in ("agent", "relay"):
             flags += ["--records", self.folder / "records" / self.name]
-        # Control exits while its database is down, and systemd would start it again.
-        until(self.name, lambda: self.launch(self.program, role, "--state-dir", self.disk, *flags).readline())
+
+        def starts() -> bool:
+            # That of 0.6.0 exits while its database is down, and systemd would start it again.
+            if self.launch(self.program, role, "--state-dir", self.disk, *flags).readline():
+                return True
+            self.process.wait()
+            last_line = (self.folder / f"{self.name}.log").read_text().rstrip().rpartition("\n")[2]
+            return role != "control" or "PostgreSQL: " not in last_line
+
+        until(self.name, starts)
 
     def signal_all(self, number: int) -> list[int]:
         pids = pids_of(self.name)

@@ -92,6 +92,7 @@ void fields(auto io, Is<BookedLecture> auto& self) {
   io("input", self.input);
   io("record", self.record);
   io("state", self.state);
+  io("changed_at", self.changed_at);
 }
 
 void fields(auto io, Is<EncoderSlot> auto& self) {

@@ -47,6 +47,8 @@ void take_lectures(Bulletin& next, const Bulletin& other) {
       next.lectures[id] = lecture;
     } else if (open->first == id) {
       take_later_hosts(open->second, lecture);
+      if (lecture.booking.changed_at > open->second.booking.changed_at)
+        open->second.booking = lecture.booking;
     } else {
       next.end(next.made_at, id);
       continue;
@@ -77,7 +79,9 @@ void take_pauses(Bulletin& next, const Bulletin& other) {
 
 bool forgets_lectures(const Bulletin& next, const Bulletin& last) {
   const auto is_dropped = [&](const auto& each) {
-    return !next.lectures.contains(each.first) && !next.has_ended(each.first);
+    const auto kept = next.lectures.find(each.first);
+    return kept == next.lectures.end() ? !next.has_ended(each.first)
+                                       : kept->second.booking.changed_at < each.second.booking.changed_at;
   };
   return std::ranges::any_of(last.lectures, is_dropped) ||
          std::ranges::any_of(last.ended, [&](const auto& each) { return !next.has_ended(each.first); }) ||

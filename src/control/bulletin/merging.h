@@ -6,12 +6,12 @@
 // whichever has the higher revision.
 namespace holdfast::inline control {
 
-// Whether `next` lacks an end that `last` has, or drops a lecture without ending it.
+// Whether `next` lacks an end or a change that `last` has, or drops a lecture without ending it.
 bool forgets_lectures(const Bulletin& next, const Bulletin& last);
 
-// Every end of either holds, an open lecture goes only by an end, and its generations and its voters' round
-// never fall. It is `own` itself if that needs no change, and else of a revision that no holder of either
-// refuses.
+// Every end of either holds, an open lecture goes only by an end, it keeps the later change of its booking,
+// and its generations and its voters' round never fall. It is `own` itself if that needs no change, and else
+// of a revision that no holder of either refuses.
 Bulletin merged(const Bulletin& own, const Bulletin& theirs);
 
 }  // namespace holdfast::inline control

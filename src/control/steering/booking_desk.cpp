@@ -27,11 +27,15 @@ LectureId above(const auto& by_id, LectureId id) {
   return id;
 }
 
+bool is_of_release_0_6(const HeardHost& host) {
+  return host.report.version == "0.6.0";
+}
+
 // Why that agent might leave the lecture's present input on the air. Empty if it would not.
 std::string_view why_it_keeps_its_input(const HeardHost& agent, bool is_planned, LectureId lecture) {
   if (agent.is_lost()) return is_planned ? "is lost" : "";
   if (is_planned && !agent.has_reported) return "has not been heard yet";
-  if (is_planned && agent.report.version == "0.6.0") return "is of version 0.6.0";
+  if (is_planned && is_of_release_0_6(agent)) return "is of version 0.6.0";
   for (const EncoderReport& encoder : agent.report.encoders) {
     if (encoder.lecture != lecture) continue;
     if (!is_planned && encoder.holds_slot) return "is handing the lecture over";
@@ -69,8 +73,11 @@ std::string BookingDesk::give_id(const Course& course, BookedLecture& booking) c
     while (ids_.contains(id)) id = next_lecture(id);
     return id;
   };
-  LectureId id =
-      unused(lecture_id_at(booking.stream, std::max(booking.from, std::min(bulletin_.horizon(), now_))));
+  // A host of release 0.6.0 takes an id of the past for ended, until it hears that the lecture is open.
+  const bool has_old_host = std::ranges::any_of(
+      hosts_, [](const auto& each) { return !each.second.is_lost() && is_of_release_0_6(each.second); });
+  const sys_seconds earliest = has_old_host ? now_ : std::min(bulletin_.horizon(), now_);
+  LectureId id = unused(lecture_id_at(booking.stream, std::max(booking.from, earliest)));
   if (bulletin_.ended.contains(id)) return kHasEnded;
   const auto near = starting(course.by_start, booking.from - kLongestLecture - 1h, booking.until + 1h);
   for (const auto& [from, other] : near) {
@@ -121,12 +128,16 @@ BookingOutcome BookingDesk::book(BookedLecture booking, const OmittedFields& omi
   }
   const bool is_new = same == last;
   booking.id = is_new ? LectureId{} : same->second.id;
+  // After a restore, some host may have it open as it was booked before.
+  if (booking.from <= now_ + kChangeOfLectures) booking.changed_at = now_;
   if (!is_new) {
     booking.state = same->second.state;
+    booking.changed_at = same->second.changed_at;
     keep_omitted(omitted, same->second, booking);
     if (booking == same->second) return {booking};
     if (const std::string refusal = refusal_of_change(same->second, booking); !refusal.empty())
       return {booking, refusal};
+    booking.changed_at = std::max(now_, booking.changed_at + 1s);
     room_.remove(same->second);
   }
   std::string refusal = fit_into(course, booking);

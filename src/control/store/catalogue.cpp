@@ -25,6 +25,7 @@ constexpr std::array kSchema{
     "starts_at BIGINT NOT NULL, ends_at BIGINT NOT NULL, state SMALLINT NOT NULL, class_size INTEGER NOT "
     "NULL, "
     "max_kbps INTEGER NOT NULL, site TEXT NOT NULL, input TEXT NOT NULL)",
+    "CREATE TABLE IF NOT EXISTS changes (lecture TEXT PRIMARY KEY, changed_at BIGINT NOT NULL)",
     "CREATE TABLE IF NOT EXISTS requests (name TEXT PRIMARY KEY, made_at BIGINT NOT NULL, answer TEXT NOT "
     "NULL)",
     "CREATE INDEX IF NOT EXISTS requests_by_time ON requests (made_at)",
@@ -66,7 +67,8 @@ BookedLecture booking_of(const Database::Row& row) {
           number(7),
           row[8],
           row[9],
-          number(10) != 0};
+          number(10) != 0,
+          time(11)};
 }
 
 }  // namespace
@@ -88,8 +90,10 @@ Catalogue::Catalogue(const std::string& place) : database_(open_database(place))
 }
 
 std::vector<BookedLecture> Catalogue::select(const std::string& condition, const Database::Row& values) {
-  const auto rows =
-      database_->run(std::string("SELECT ") + kColumns + " FROM bookings WHERE " + condition, values);
+  const auto rows = database_->run(
+      std::string("SELECT ") + kColumns +
+          ", COALESCE(changed_at, 0) FROM bookings LEFT JOIN changes ON lecture = id WHERE " + condition,
+      values);
   std::vector<BookedLecture> bookings(rows.size());
   std::ranges::transform(rows, bookings.begin(), booking_of);
   return bookings;
@@ -113,10 +117,15 @@ void Catalogue::change_bookings(const std::function<void()>& statements) {
 void Catalogue::store(std::span<const BookedLecture> bookings) {
   std::set<std::string> streams;
   std::vector<Database::Row> rows;
+  std::vector<Database::Row> changes;
   for (const BookedLecture& booking : bookings) {
     streams.insert(booking.stream);
     rows.push_back(row_of(booking));
+    if (booking.changed_at != sys_seconds{})
+      changes.push_back({format_lecture_id(booking.id), text_of(booking.changed_at)});
   }
+  database_->insert("changes", std::move(changes),
+                    "ON CONFLICT (lecture) DO UPDATE SET changed_at = excluded.changed_at");
   database_->insert(std::string("bookings (") + kColumns + ')', std::move(rows),
                     "ON CONFLICT (id) DO UPDATE SET title = excluded.title, ends_at = excluded.ends_at, "
                     "class_size = excluded.class_size, max_kbps = excluded.max_kbps, site = excluded.site, "
@@ -165,7 +174,10 @@ void Catalogue::publish_switches(sys_seconds now, const Bulletin& stored,
                                  std::span<const BookedLecture> changed) {
   Bulletin next = stored;
   for (const BookedLecture& booking : changed) {
-    if (next.lectures.contains(booking.id)) next.lectures.at(booking.id).booking.record = booking.record;
+    const auto open = next.lectures.find(booking.id);
+    if (open != next.lectures.end() &&
+        std::exchange(open->second.booking.record, booking.record) != booking.record)
+      open->second.booking.changed_at = booking.changed_at;
   }
   if (next.lectures == stored.lectures) return;
   note_pauses(now, stored, next);
@@ -315,7 +327,12 @@ bool Catalogue::catch_up(const Bulletin& theirs) {
     for (const auto& [id, booking] : next.closed) {
       if (!own.closed.contains(id) || own.closed.at(id) != booking) news.push_back(booking);
     }
-    store(news);
+    std::vector<BookedLecture> later;
+    std::ranges::copy_if(news, std::back_inserter(later), [this](const BookedLecture& booking) {
+      const sys_seconds own_change = find(booking.id).value_or(BookedLecture{}).changed_at;
+      return own_change == sys_seconds{} || own_change < booking.changed_at;
+    });
+    store(later);
     for (const BookedLecture& booking : news) {
       raise_state(booking.id, booking.state);
       // Only a removal makes way for another lecture of the same start.

@@ -36,6 +36,7 @@ struct BookedLecture {
   // Empty for a presenter who calls by SRT, kTestInput for the synthetic picture, or else what FFmpeg opens.
   std::string input;
   bool record = false;
+  sys_seconds changed_at;  // later with each change, and perhaps zero before the first
 
   friend bool operator==(const BookedLecture&, const BookedLecture&) = default;
 

@@ -110,9 +110,13 @@ class Exchange {
   HttpResponse close(BookedLecture::State state) {
     HttpResponse response =
         change([&] { return describe_.lecture(catalogue_.advance(find(subject_).id, state).value()); });
-    const LectureId id = find(subject_).id;
+    const BookedLecture booking = find(subject_);
+    const LectureId id = booking.id;
     const Bulletin bulletin = catalogue_.bulletin();
-    if (bulletin.lectures.contains(id) || bulletin.ended.contains(id)) response.status = kEndIsStored;
+    const bool will_be_listed = booking.until > now_ && !bulletin.hosts.empty() &&
+                                (bulletin.closed.size() < kMaxClosedLectures || bulletin.closed.contains(id));
+    if (bulletin.lectures.contains(id) || bulletin.ended.contains(id) || will_be_listed)
+      response.status = kEndIsStored;
     return response;
   }
 
@@ -246,7 +250,7 @@ bool is_change(const HttpRequest& request) {
 HttpResponse route(const ControlSettings& settings, Catalogue& catalogue, const CampusView& view,
                    const HttpRequest& request) try {
   HttpResponse response = Exchange(settings, catalogue, view, request).answer();
-  // Hosts keep the end of an open lecture.
+  // Hosts keep an end.
   if ((is_change(request) || request.path() == "/stays") && response.status != kEndIsStored)
     catalogue.await_standby();
   return response;

@@ -146,6 +146,38 @@ TEST_F(KeptChanges, AnOldBulletinOfAHigherRevisionUndoesNothing) {
   EXPECT_FALSE(restored.catalogue.catch_up(old));
 }
 
+TEST_F(KeptChanges, ABulletinThatARestoredControlMakesUnheardUndoesNoChange) {
+  BookedLecture booking = lecture_of("hall", 0h, 5min);
+  booking.record = true;
+  restored.open(booking);
+  const LectureId id = open(booking);
+  booking.until += 1h;
+  booking.record = false;
+  open(booking);
+  restored.now += 1min;
+  restored.open(lecture_of("lab"));
+  restored.catch_up_with(*this);
+  restored.now += 10min;
+  ASSERT_THAT(restored.turn().lectures, Contains(Key(id)));
+  EXPECT_FALSE(restored.turn().lectures.at(id).booking.record);
+}
+
+TEST_F(KeptChanges, AChangeAfterARestoreOutlastsTheBulletinThatIsHandedBack) {
+  const LectureId id = restored.open(lecture_of("hall"));
+  for (const hours until : {1h, 2h}) open(lecture_of("hall", 0h, until));
+  EXPECT_TRUE(forgets_lectures(restored.turn(), turn()));
+  restored.now += 1min;
+  restored.book(lecture_of("hall", 0h, 3h));
+  restored.catch_up_with(*this);
+  EXPECT_EQ(restored.turn().lectures.at(id).booking.until, kTen + 3h);
+}
+
+TEST_F(KeptChanges, ALateBookingGetsNoIdThatAHostOfTheLastReleaseTakesForEnded) {
+  hosts[{HostKind::kIngest, 1}].report.version = "0.6.0";
+  now += 5min;
+  EXPECT_GE(start_by_id(open(lecture_of("hall"))), now - 1min);
+}
+
 TEST_F(KeptChanges, AnEndComesBackFromABulletinOfALowerRevision) {
   catalogue.advance(open(lecture_of("hall")), kEnded);
   const LectureId id = restored.open(lecture_of("hall"));
