@@ -36,6 +36,9 @@ class NewSettingsTest(PoolRig):
         status, text = self.call("/lectures", booking | {"input": ""})
         self.assertIn(status, (409, 504))
         self.assertRegex(text, f"agent-{leader} .* may go on with the old one")
+        self.kill_host(self.agents[leader])
+        until("a change, once a successor has its slot",
+              lambda: self.call("/lectures", booking | {"input": "lavfi:color=red:s=320x180"})[0] == 200)
 
     def test_an_agent_with_a_new_secret_replaces_the_encoder_that_it_adopts(self):
         lecture, _ = self.book("hall", 0, 3600, "--input", "test")

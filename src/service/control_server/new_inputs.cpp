@@ -9,20 +9,26 @@
 namespace holdfast::inline service {
 namespace {
 
+// The last report of a dead host stays.
+bool is_unseated(const CampusView& view, const EncoderReport& old) {
+  const auto has_its_slot = [&](const EncoderReport& each) {
+    return each.lecture == old.lecture && each.slot == old.slot && each.generation > old.generation &&
+           each.holds_slot;
+  };
+  return std::ranges::any_of(view.hosts, [&](const auto& host) {
+    return std::ranges::any_of(host.second.report.encoders, has_its_slot);
+  });
+}
+
 // Empty if nobody does.
 std::string who_lacks_the_input(const CampusView& view, const BookedLecture& booking) {
   const auto open = view.bulletin->lectures.find(booking.id);
   if (open == view.bulletin->lectures.end()) return "";
   if (open->second.booking.input != booking.input) return "the pool";
   for (const auto& [id, host] : view.hosts) {
-    // The last report of a dead host stays, though its encoder has been shut out.
-    const auto is_in = [&](const std::vector<std::uint32_t>& agents) {
-      return std::ranges::count(agents, id.number) > 0;
-    };
-    if (!is_in(open->second.agents) && !is_in(open->second.former_agents)) continue;
     for (const EncoderReport& each : host.report.encoders) {
-      if (each.lecture == booking.id && each.revision != 0 && each.revision < open->second.input_changed_at)
-        return format_host_id(id);
+      const bool is_behind = each.revision != 0 && each.revision < open->second.input_changed_at;
+      if (each.lecture == booking.id && is_behind && !is_unseated(view, each)) return format_host_id(id);
     }
   }
   return "";
