@@ -12,7 +12,8 @@
 
 **What the first fix broke,** as a second independent test found. It withheld a standby's camera or still image for the whole of the next lecture, so now only a call is. And it took a server for ended only if FFmpeg gave no error, which missed RTMP's usual end and a killed SRT server (`input.CalledServer.*`).
 
-**A call that the outage breaks.** A program that then called again began the next lecture. A call is now as old as the last if that fell silent with no goodbye under 5 minutes ago, and its timestamps carry on from there, by no more than the time between (`test_one_whose_stream_carries_on_begins_no_lecture` in `operations.redial`).
+**A call that the outage breaks.** A program that then called again began the next lecture. A call is now as old as the last if that fell silent with no goodbye under 5 minutes ago, it comes from the same address, and its timestamps have gone on by about the time between, or not at all (`test_one_whose_stream_carries_on_begins_no_lecture` in `operations.redial`).
+At first any step up to that time would do, from any address, and an independent test showed a next presenter to nobody with that (`input.ABrokenCall.*`).
 
 **Open: `redial-after-the-end`.** A program that starts its timestamps anew sends the very bytes that the next presenter would at the same desk, after the last had pulled the cable or killed the program. No rule can show the one and withhold the other. Going by the address was not built, since it would leave that next class dark.
 

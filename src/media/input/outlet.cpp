@@ -10,6 +10,7 @@ namespace {
 // By then a lecture with no source has ended by itself.
 constexpr Duration kLongestOutage = 5min;
 constexpr Duration kStampSlack = 2s;
+constexpr Duration kSendersBacklog = 8s;
 constexpr std::int64_t kTsTicksASecond = 90'000;
 constexpr std::int64_t kLastTsStamp = (std::int64_t{1} << 33) - 1;
 
@@ -69,11 +70,17 @@ void Outlet::disconnect() {
   if (switch_->lose(output_)) source_.disconnect();
 }
 
-void Outlet::note_first_stamp(Instant now, std::int64_t stamp) {
+void Outlet::note_break(Instant heard_at, std::string presenter) {
+  broke_at_ = heard_at;
+  broken_presenter_ = std::move(presenter);
+}
+
+void Outlet::note_first_stamp(Instant now, const std::string& presenter, std::int64_t stamp) {
   const Instant broke_at = std::exchange(broke_at_, kLongAgo);
-  if (broke_at < now - kLongestOutage) return;
+  if (broke_at < now - kLongestOutage || presenter != broken_presenter_) return;
   const Duration step = Duration{1s} * ((stamp - last_stamp_) & kLastTsStamp) / kTsTicksASecond;
-  if (step <= now - broke_at + kStampSlack) note_call(last_called_at_);
+  const Duration lag = now - broke_at - step;
+  if (step <= kStampSlack || (lag >= -kStampSlack && lag <= kSendersBacklog)) note_call(last_called_at_);
 }
 
 void Outlet::note_call(Instant at) {

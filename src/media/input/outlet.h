@@ -55,10 +55,10 @@ class Outlet {
   // Whether it is below the last that this reader had, even in an earlier opening.
   bool note_stamp(std::int64_t stamp) { return stamp < std::exchange(last_stamp_, stamp); }
   // Its call has ended with no goodbye.
-  void note_break(Instant heard_at) { broke_at_ = heard_at; }
+  void note_break(Instant heard_at, std::string presenter);
   // For a call's first picture, before note_stamp(). One that carries on from a broken call is as old as
   // that.
-  void note_first_stamp(Instant now, std::int64_t stamp);
+  void note_first_stamp(Instant now, const std::string& presenter, std::int64_t stamp);
   void note_damage();
   void note_delay(Instant now, Duration delay) { source_.note_delay(now, delay); }
   [[nodiscard]] bool is_on_air() const { return switch_->is_on_air(output_); }
@@ -80,6 +80,7 @@ class Outlet {
   Instant called_at_ = kLongAgo;
   Instant last_called_at_ = kLongAgo;
   Instant broke_at_ = kLongAgo;
+  std::string broken_presenter_;
 };
 
 }  // namespace holdfast::inline media

@@ -102,7 +102,8 @@ Playback::~Playback() {
 
 tl::expected<void, std::string> Playback::run(const std::stop_token& stop) {
   auto ended = read_to_end(stop);
-  if (read_at_ < monotonic_now() - kSilenceOfABreak && pictures_.track) output_.note_break(read_at_);
+  if (read_at_ < monotonic_now() - kSilenceOfABreak && pictures_.track)
+    output_.note_break(read_at_, demuxer_->presenter());
   tell_of_lost_part();
   play_out(stop);
   if (!ended) return ended;
@@ -280,7 +281,7 @@ tl::expected<void, std::string> Playback::deliver(const std::stop_token& stop, O
 void Playback::note_stamp(std::int64_t stamp) {
   const bool is_first = pictures_.track->packets() == 0;
   if (is_first && place_.listens && !place_.takes_any_sender)
-    output_.note_first_stamp(monotonic_now(), stamp);
+    output_.note_first_stamp(monotonic_now(), demuxer_->presenter(), stamp);
   // A server that was killed says no goodbye, but its next run counts from the start.
   if (output_.note_stamp(stamp) && is_first && !place_.listens) output_.note_call(monotonic_now());
 }

@@ -69,7 +69,9 @@ IngestServer::IngestServer(const IngestSettings& settings, ServerClock& clock)
                  shut_out_revoked(monotonic_now());
                }),
       calls_(basics_.loop(), settings.server.state_dir + '/' + format_host_id(offer_.id) + ".calls"),
+      places_(basics_.loop(), settings.server.state_dir + '/' + format_host_id(offer_.id) + ".places"),
       srt_(parse_host_port(settings.listen).value(), informed_reception(), calls_.kept()) {
+  reception_.places().read(places_.kept());
   route_srt_log(log_input);
   const HttpsIdentity identity = watch_certificate(settings);
   if (!settings.rtmp_listen.empty())
@@ -146,6 +148,7 @@ void IngestServer::run() {
                      .certificate_starts = reported_time(certificate_.starts),
                      .certificate_expires = reported_time(certificate_.expires)});
     calls_.keep(srt_.served());
+    places_.keep(reception_.places().write(wall_us_now()));
     return house_at;
   });
   log_event(LogLevel::kInfo, "ingest stopped");

@@ -81,6 +81,7 @@ std::vector<LectureId> Reception::lectures_with_a_call() const {
   const std::scoped_lock lock(mutex_);
   std::vector<LectureId> lectures;
   std::ranges::unique_copy(calls_, std::back_inserter(lectures));
+  std::erase_if(lectures, [&](LectureId each) { return lapsed_.count(each) == calls_.count(each); });
   return lectures;
 }
 
@@ -94,7 +95,10 @@ LectureFeed::LectureFeed(Reception& reception, LectureId lecture, const Address&
     : reception_(reception),
       lecture_(lecture),
       key_(reception.key_of(lecture)),
-      copies_({presenter, std::bind_front(log_call, lecture), reception.copier_, kind}) {
+      presenter_(format_lecture_id(lecture) + '/' +
+                 (kind.is_page() ? std::to_string(kind.page_run) : format_ip(presenter))),
+      copies_({presenter, std::bind_front(log_call, lecture), reception.copier_, kind,
+               reception.places_.start_of(wall_us_now(), presenter_, kind.is_page())}) {
   const std::scoped_lock lock(reception_.mutex_);
   if (is_full(reception_.calls_, lecture)) refusal_ = kTooManyCalls;
   reception_.calls_.insert(lecture);
@@ -102,6 +106,7 @@ LectureFeed::LectureFeed(Reception& reception, LectureId lecture, const Address&
 }
 
 LectureFeed::~LectureFeed() {
+  note_lapse(false);
   if (refusal_) cause_ = Reception::explain(*refusal_);
   log_call(lecture_, cause_.empty() ? "has dropped" : "is hung up on: " + cause_);
   const std::scoped_lock lock(reception_.mutex_);
@@ -117,6 +122,8 @@ std::optional<Reception::Refusal> LectureFeed::pass_on(ByteView bytes) {
     // The machine of a program that has frozen keeps its call up for good.
     if (!refusal_ && copies_.has_lapsed()) refusal_ = reception_.screen(lecture_);
     aim(*bulletin);
+    note_lapse(copies_.has_lapsed());
+    if (!has_lapsed_) reception_.places_.note(wall_us_now(), presenter_, copies_.start().wall_us);
   }
   if (!refusal_ && !bytes.empty()) copies_.put(bytes);
   return refusal_;
@@ -137,6 +144,16 @@ bool LectureFeed::pass_on_all(const std::stop_token& stop, SrtCall& call,
     if (pass_on(ByteView(message).first(*bytes)) || !cause_.empty()) return false;
   }
   return true;
+}
+
+void LectureFeed::note_lapse(bool has_lapsed) {
+  if (std::exchange(has_lapsed_, has_lapsed) == has_lapsed) return;
+  const std::scoped_lock lock(reception_.mutex_);
+  if (has_lapsed) {
+    reception_.lapsed_.insert(lecture_);
+  } else {
+    reception_.lapsed_.extract(lecture_);
+  }
 }
 
 void LectureFeed::aim(const Bulletin& bulletin) {

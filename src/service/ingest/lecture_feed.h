@@ -4,6 +4,7 @@
 #include <set>
 
 #include "control/bulletin/bulletin.h"
+#include "service/ingest/call_places.h"
 #include "transport/srt/call_copies.h"
 
 namespace holdfast::inline service {
@@ -38,6 +39,8 @@ class Reception {
   // Or why a hall that calls that name with that key is refused.
   [[nodiscard]] tl::expected<CalledName, std::string> admit(std::string_view name,
                                                             const std::string& key) const;
+  CallPlaces& places() { return places_; }
+  // One that has lapsed does not count.
   [[nodiscard]] std::vector<LectureId> lectures_with_a_call() const;
   [[nodiscard]] std::map<LectureId, std::uint32_t> latencies_ms() const;
 
@@ -49,6 +52,8 @@ class Reception {
   mutable std::mutex mutex_;
   std::shared_ptr<const Bulletin> bulletin_ = std::make_shared<Bulletin>();
   std::multiset<LectureId> calls_;
+  std::multiset<LectureId> lapsed_;  // of those
+  CallPlaces places_;
   std::map<LectureId, std::uint32_t> latencies_ms_;
 };
 
@@ -75,11 +80,14 @@ class LectureFeed {
   void end_for(std::string cause) { cause_ = std::move(cause); }
 
  private:
+  void note_lapse(bool has_lapsed);
   void aim(const Bulletin& bulletin);
 
   Reception& reception_;
   LectureId lecture_;
   std::string key_;
+  std::string presenter_;  // as CallPlaces knows them
+  bool has_lapsed_ = false;
   CallCopies copies_;
   std::optional<Reception::Refusal> refusal_;
   std::string cause_;

@@ -16,11 +16,14 @@ constexpr Duration kLongestOpening = 4s;
 
 CallCopies::CallCopies(CopiedCall call) : call_(std::move(call)), called_at_(monotonic_now()) {
   start_anew();
+  if (call_.started_wall_us == 0 || call_.started_wall_us > started_wall_us_) return;
+  started_at_ -= Duration(started_wall_us_ - call_.started_wall_us);
+  started_wall_us_ = call_.started_wall_us;
 }
 
 void CallCopies::start_anew() {
   const std::scoped_lock lock(mutex_);
-  started_wall_us_ = std::chrono::system_clock::now().time_since_epoch() / 1us;
+  started_wall_us_ = wall_us_now();
   started_at_ = monotonic_now();
 }
 
@@ -38,7 +41,9 @@ bool CallCopies::has_lapsed() const {
 }
 
 void CallCopies::aim_at(std::span<const EncoderInlet> inlets) {
-  if (has_lapsed()) start_anew();
+  if (has_lapsed() &&
+      (!call_.kind.is_page() || monotonic_now() - std::max(heard_at_, called_at_) >= kPlaceIsKept))
+    start_anew();
   for (EncoderCopy& copy : copies_) {
     if (std::ranges::none_of(inlets,
                              [&](const EncoderInlet& inlet) { return copy.is_aimed_at(inlet.address); }))

@@ -25,6 +25,7 @@ class CallCopies {
   // Whether an encoder has missed some bytes since the last call.
   bool take_need_of_key();
 
+  CallStart start();
   // The encoders that have taken the call.
   [[nodiscard]] std::vector<EncoderInlet> takers() const;
   // It has been silent until no encoder had it. If it sends again, it is a newcomer.
@@ -36,7 +37,6 @@ class CallCopies {
   [[nodiscard]] bool is_any(EncoderCopy::State state) const;
   [[nodiscard]] bool is_taken() const { return is_any(EncoderCopy::State::kTaken); }
   void start_anew();
-  CallStart start();
 
   CopiedCall call_;
   const Instant called_at_;

@@ -21,11 +21,19 @@ struct CallKind {
   [[nodiscard]] bool is_page() const { return page_run != 0; }
 };
 
+// Time for a copier to restart and its presenter's program to call again, or for a page to get over an
+// outage.
+inline constexpr Duration kPlaceIsKept = 15s;
+
 // When a presenter began to send.
 struct CallStart {
   std::uint64_t wall_us = 0;  // by its copier's clock, or 0 if unknown
   Duration age{};
   Duration age_of_call{};  // which is greater if the call has lapsed since
 };
+
+inline std::uint64_t wall_us_now() {
+  return std::chrono::system_clock::now().time_since_epoch() / 1us;
+}
 
 }  // namespace holdfast::inline transport

@@ -44,10 +44,10 @@ bool Contender::is_of_one_hall_with(const Contender& other) const {
 
 void Contender::succeed(const Contender& former) {
   if (copy_name == former.copy_name) called_at = std::min(called_at, former.called_at);
-  const bool is_same = kind.is_page() ? kind == former.kind : is_of_one_hall_with(former);
-  if (is_same && has_copier_restarted(former.copy_name, copy_name) && former.place_.wall_us != 0 &&
-      former.place_.wall_us < place_.wall_us)
-    place_ = former.place_;
+  const bool is_same = kind.is_page()
+                           ? kind == former.kind
+                           : is_of_one_hall_with(former) && has_copier_restarted(former.copy_name, copy_name);
+  if (is_same && former.place_.wall_us != 0 && former.place_.wall_us < place_.wall_us) place_ = former.place_;
 }
 
 }  // namespace holdfast::inline transport

@@ -19,8 +19,9 @@ class Contender {
   [[nodiscard]] bool goes_before(const Contender& other) const;
   // Students may be shown either's picture at any moment.
   [[nodiscard]] bool is_of_one_hall_with(const Contender& other) const;
+  [[nodiscard]] const std::string& presenter() const { return presenter_; }
   // Learns from an earlier dial of this copy. Takes its place if that is this presenter's call, which a
-  // restart of their copier has broken.
+  // restart of their copier has broken, or the same page.
   void succeed(const Contender& former);
 
   std::string label;

@@ -45,6 +45,8 @@ class SrtCall {
   [[nodiscard]] const CallKind& kind() const { return kind_; }
   // When the presenter called, unless this end did.
   [[nodiscard]] virtual std::optional<Instant> called_at() const { return std::nullopt; }
+  // The presenter's IP address, if they called.
+  [[nodiscard]] virtual std::string presenter() const { return {}; }
   // A copy may begin with what has waited for this encoder.
   [[nodiscard]] virtual bool is_copy() const { return false; }
   // To a presenter's page. It may be lost.

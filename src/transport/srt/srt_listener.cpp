@@ -20,8 +20,6 @@ namespace {
 
 constexpr std::size_t kRememberedCopies = 64;
 constexpr int kMostArrivals = 4;
-// Time for a copier to restart, and for its presenter's program to call again.
-constexpr Duration kPlaceIsKept = 15s;
 // A copier takes so long to notice an encoder's restart. Until then a newcomer could have the class.
 constexpr Duration kTimeToFindAnEncoder = 1500ms;
 // A second presenter is hung up on sooner.
@@ -98,6 +96,7 @@ class SrtListener::Call final : public SrtCall {
       : SrtCall(caller.socket, caller.peer, listener.tell_, caller.kind),
         listener_(listener),
         label_(caller.label),
+        presenter_(caller.presenter()),
         called_at_(caller.called_at),
         is_copy_(!caller.copy_name.empty()) {
     if (kind().is_page()) paths_.emplace().add(caller.socket);
@@ -131,6 +130,7 @@ class SrtListener::Call final : public SrtCall {
   }
 
   [[nodiscard]] std::optional<Instant> called_at() const override { return called_at_; }
+  [[nodiscard]] std::string presenter() const override { return presenter_; }
   [[nodiscard]] bool is_copy() const override { return is_copy_; }
 
   void reply(ByteView message) override {
@@ -167,6 +167,7 @@ class SrtListener::Call final : public SrtCall {
 
   SrtListener& listener_;
   std::string label_;
+  std::string presenter_;
   Instant called_at_;
   bool is_copy_;
   std::int64_t received_before_rival_ = 0;

@@ -209,6 +209,29 @@ TEST_F(Entrance, TakesOneWhoHasLapsedForANewcomer) {
   EXPECT_TRUE(inlet.comes_to_hear(2));
 }
 
+TEST_F(Entrance, ReportsNoCallThatHasLapsed) {
+  Presenter presenter = call(physics);
+  for (const bool is_silent : {false, true, false}) {
+    presenter.is_silent = is_silent;
+    EXPECT_TRUE(eventually([&] { return reception.lectures_with_a_call().empty() == is_silent; }));
+  }
+}
+
+TEST(APresentersPlace, OutlastsARestartOfTheirHostOrAPagesOutage) {
+  constexpr std::uint64_t kSecond = 1'000'000;
+  CallPlaces places;
+  places.note(100 * kSecond, "first", 7);
+  places.note(100 * kSecond, "first", 9);
+  EXPECT_EQ(places.start_of(110 * kSecond, "first", /*is_page=*/true), 7U);
+  EXPECT_EQ(places.start_of(110 * kSecond, "first", /*is_page=*/false), 0U);
+  CallPlaces next;
+  next.read(places.write(100 * kSecond));
+  EXPECT_EQ(next.start_of(114 * kSecond, "first", /*is_page=*/false), 8U);
+  EXPECT_EQ(next.start_of(117 * kSecond, "first", /*is_page=*/false), 0U);
+  EXPECT_EQ(next.start_of(101 * kSecond, "second", /*is_page=*/false), 0U);
+  EXPECT_EQ(places.write(103 * kSecond), "") << "one who has hung up has no place";
+}
+
 TEST(ACopy, BringsNoOldBytesToAnEncoderThatJoinsInMidCall) {
   const Address address = free_address();
   const auto tell = [](const std::string& /*line*/) {};
