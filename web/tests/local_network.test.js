@@ -26,7 +26,7 @@ scopedTest("a public page asks for its private relays before it needs them", asy
   const tab = await Tab.open(browser, fleet.url, { inPage: [noteFetches] });
   assert.equal((await tab.watch()).relay, 0);
   await until("the window's request to the private relay", async () =>
-    (await tab.frame.evaluate(() => window.fetched)).includes(`${fleet.relays[1].url}join`),
+    (await tab.frame.evaluate(() => window.fetched)).includes(`${fleet.relays[1].url}recorders`),
   );
 });
 

@@ -44,9 +44,11 @@ export class Captions {
   /** A Worker that is started again gets the last lines again. */
   private readonly known = new Set<string>();
   private readonly waiting: Caption[] = [];
+  private latest: Caption[] = [];
   private readonly rows: Row[] = [];
   private seated?: { at: number; date: number };
   private pinned: string | undefined;
+  private isHeld = false;
   private timer: number | undefined;
 
   constructor() {
@@ -71,7 +73,10 @@ export class Captions {
     captions.forEach((caption, index) => {
       const showAt = Math.min(caption.showAt + lagMs, performance.now() + longestWaitMs);
       const oldestMs = seatedMs + (index >= captions.length - backlogLines ? backlogMs : 0);
-      if (!this.known.has(caption.id) && caption.ageMs < oldestMs) this.waiting.push({ ...caption, showAt });
+      if (!this.known.has(caption.id) && caption.ageMs < oldestMs) {
+        this.waiting.push({ ...caption, showAt });
+        this.latest = [...this.latest, { ...caption, showAt }].slice(-backlogLines);
+      }
       this.known.add(caption.id);
     });
     this.advance();
@@ -79,8 +84,9 @@ export class Captions {
 
   /** Shows a recording's line, or none, in place of the live ones. With no text those go on. */
   pin(text: string | undefined): void {
-    if (text === this.pinned) return;
+    if (text === this.pinned && !this.isHeld) return;
     this.pinned = text;
+    this.isHeld = false;
     this.rows.length = this.waiting.length = 0;
     this.log.replaceChildren();
     if (text) {
@@ -88,6 +94,16 @@ export class Captions {
       this.addRow(text).readAt = 0;
     }
     this.reflect();
+    const isCurrent = (line: Caption) =>
+      line.showAt + line.text.length * readingMsPerCharacter + lingerMs > performance.now();
+    this.waiting.push(...this.latest.filter(isCurrent));
+    this.advance();
+  }
+
+  /** The live lines stay as they are, under a picture that is paused. */
+  hold(): void {
+    this.pinned = "";
+    this.isHeld = true;
   }
 
   private addRow(text: string): Row {

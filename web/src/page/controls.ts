@@ -73,6 +73,11 @@ export class Controls {
     bar.onpointerup = bar.onclick = ({ type, detail }) => {
       if (type === "pointerup" || detail > 0) this.stage.focus({ preventScroll: true });
     };
+    for (const id of ["transcript-lines", "slides"]) {
+      element(id, HTMLElement).onclick = ({ detail, target }) => {
+        if (detail > 0 && (target as Element).closest("button")) this.stage.focus({ preventScroll: true });
+      };
+    }
     document.onfullscreenchange = this.reflect.bind(this);
     addEventListener("keydown", this.onKey.bind(this));
     addEventListener("click", () => {

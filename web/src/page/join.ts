@@ -9,10 +9,10 @@ export type Denial =
 
 export type JoinAnswer =
   | { outcome: "invited"; invitation: Invitation; hasStarted: boolean; hasEnded: boolean; time: string }
-  /** For good. With `hasNext`, the same link is for the stream's next lecture too. */
-  | { outcome: "ended"; hasNext: boolean }
-  /** One who is early may be given a `pass` to wait with. */
-  | { outcome: "denied"; denial: Denial; reason: string; pass?: string }
+  /** For good. With `hasNext`, the same link is for the stream's next lecture too, which may be yet to open. */
+  | { outcome: "ended"; hasNext: boolean; mayHaveNext?: boolean }
+  /** One who is early may be given a `pass` to wait with. With `isIdle` the link is good, and no lecture is open. */
+  | { outcome: "denied"; denial: Denial; reason: string; pass?: string; isIdle?: boolean }
   /** A browser does not tell a closed port from the false certificate of a network that wants a sign-in. */
   | { outcome: "unreachable"; sign: "silence" | "turnedAway" | "strangePage" };
 
@@ -66,7 +66,14 @@ async function ask(
     if ([401, 403, 429].includes(response.status) || body.code === "unknown_stream") {
       const reason = typeof body.error === "string" ? body.error.slice(0, maxReasonLength) : "";
       const pass = typeof body.ticket === "string" ? body.ticket : undefined;
-      return { outcome: "denied", denial: denialOf(response.status, body.code, ticket), reason, pass };
+      const denial = denialOf(response.status, body.code, ticket);
+      return {
+        outcome: "denied",
+        denial,
+        reason,
+        pass,
+        isIdle: denial === "ticketEarly" && "contacts" in body,
+      };
     }
     if (response.ok && typeof body.stream === "string" && Array.isArray(body.contacts)) {
       const contacts = body.contacts.filter((contact) => typeof contact === "string").slice(0, maxContacts);
@@ -99,10 +106,17 @@ async function askForOwnLecture(endpoint: string): Promise<JoinAnswer> {
     const mayYetWork = next.outcome !== "denied" || ["ticketEarly", "ticketBusy"].includes(next.denial);
     return mayYetWork ? next : answer;
   }
-  return { outcome: "ended", hasNext: next.outcome === "invited" };
+  return endBefore(next);
 }
 
-export function joinEndpointOf(contact: string): string {
+/** `next` is the answer to the link alone. */
+function endBefore(next: JoinAnswer): JoinAnswer {
+  const mayHaveNext =
+    next.outcome === "unreachable" || (next.outcome === "denied" && next.denial === "ticketEarly");
+  return { outcome: "ended", hasNext: next.outcome === "invited", mayHaveNext };
+}
+
+function joinEndpointOf(contact: string): string {
   return urlAt(contact, "join");
 }
 
@@ -117,7 +131,7 @@ export class Joiner {
 
   /** Every relay is a front door, so one that does not answer is passed over until another fails. */
   async join(): Promise<JoinAnswer> {
-    const endpoint = this.endpoints[this.failures % this.endpoints.length] ?? "join";
+    const endpoint = this.endpoint();
     const answer = await askForOwnLecture(endpoint);
 
     if (answer.outcome === "unreachable") this.failures += 1;
@@ -140,6 +154,17 @@ export class Joiner {
       return answer;
     }
     return this.strangePage ?? answer;
+  }
+
+  /** After the end of its own lecture. */
+  async askForNext(): Promise<JoinAnswer> {
+    const next = await ask(this.endpoint(), ticketInLink());
+    if (next.outcome === "unreachable") this.failures += 1;
+    return endBefore(next);
+  }
+
+  private endpoint(): string {
+    return this.endpoints[this.failures % this.endpoints.length] ?? "join";
   }
 
   /** Only a relay that has closed this page's seat knows that the link has too many devices. No join waits for it. */

@@ -1,6 +1,6 @@
 // A page on a public address needs the student's permission to reach a relay on a private one. Only a request
 // raises that question, so the page makes one to each relay now, and not when a failover is waiting for it.
-import { joinEndpointOf } from "./join";
+import { urlAt } from "../terms";
 
 /** The permission has had two names. Browsers that have no such rule know neither. */
 async function isPermission(wanted: PermissionState): Promise<boolean> {
@@ -13,14 +13,15 @@ async function isPermission(wanted: PermissionState): Promise<boolean> {
 }
 
 export class LocalNetwork {
-  private readonly asked = new Set([`${location.origin}/join`]);
+  private readonly asked = new Set([`${location.origin}/recorders`]);
   isDenied = false;
 
   async askFor(contacts: string[]): Promise<void> {
     this.isDenied = await isPermission("denied");
     // A fleet that has just lost a relay has no handshakes to spare, and the page asks it again and again.
     if (this.asked.size > 1) return;
-    for (const endpoint of contacts.map(joinEndpointOf)) {
+    // Any origin may ask for this, and it counts as no refused ticket.
+    for (const endpoint of contacts.map((contact) => urlAt(contact, "recorders"))) {
       if (this.asked.has(endpoint)) continue;
       this.asked.add(endpoint);
       if (!(await isPermission("prompt"))) return;

@@ -11,6 +11,8 @@ export interface Memory {
   tab?: string;
   reloadedToUpdate?: boolean;
   seat?: Seat;
+  /** In the recording of a lecture that is over. */
+  place?: { lecture: string; atS: number };
 }
 
 interface Note extends Memory {

@@ -28,6 +28,8 @@ export type PlayerState =
 
 export interface Situation {
   state: PlayerState;
+  /** Truer words than the state's usual ones. */
+  variant?: keyof typeof variants;
   /** A countdown, or the relay's own words. */
   aside?: string;
   /** The lecture has ended, and the link is for the next one too. */
@@ -194,6 +196,19 @@ export const wordings: Record<PlayerState, Wording> = {
   ],
 };
 
+const variants = {
+  noLecture: ["idle", "No lecture", "No lecture is on now", `${keepOpen} if one begins, you will see it.`],
+  endedWithMore: ["over", "Ended", "The lecture has ended", ""],
+  muted: ["warn", "Muted", "The sound is off", "Turn it on, or press the headphones to see the picture."],
+  silent: [
+    "warn",
+    "No sound",
+    "There is no sound to play just now",
+    "Press the headphones to see the picture.",
+  ],
+  choosing: ["live", "Live", "Earlier lectures", ""],
+} satisfies Record<string, Wording>;
+
 /** Whether pictures arrive in that state, however late. */
 export function isPlaying(state: PlayerState): boolean {
   return ["live", "listening", "tooSlow", "slowDevice", "stranded"].includes(state);
@@ -210,13 +225,14 @@ export class Notice {
   }
 
   show(
-    { state, aside = "", hasNext = false, shiftMs = 0 }: Situation,
+    { state, variant, aside = "", hasNext = false, shiftMs = 0 }: Situation,
     stream: string,
     supportCode: string,
   ): void {
-    const [tone, usualBadge, headline, advice] = wordings[state];
+    const [tone, usualBadge, headline, advice] = variant ? variants[variant] : wordings[state];
     const badge = state === "live" && shiftMs > 0 ? `${Math.round(shiftMs / 1000)} s behind` : usualBadge;
     Object.assign(this.player.dataset, { state, tone });
+    this.player.classList.toggle("choosing", variant === "choosing");
     const texts = { badge, headline, advice, aside, stream, "support-code": supportCode };
     for (const [id, text] of Object.entries(texts)) setText(element(id, HTMLElement), text);
     element("support", HTMLElement).hidden =

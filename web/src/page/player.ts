@@ -32,6 +32,7 @@ const rejoinDeniedMs = 15_000;
 const rejoinRefusedMs = 10_000;
 const rejoinSeatedMs = 600_000;
 const reloadMs = 2000;
+const silenceMs = 3000;
 
 /** For a page's own scripts and for tests; docs/player.md lists them. */
 function announce(name: "status" | "picture", detail: unknown): void {
@@ -76,6 +77,8 @@ export class Player {
   /** A state that nothing but a reload ends. */
   private final: PlayerState | undefined;
   private hasNextLecture = false;
+  private mayHaveNextLecture = false;
+  private soundAt = 0;
   private soundUnsupported = false;
 
   async run(): Promise<void> {
@@ -84,6 +87,7 @@ export class Player {
     if (self.origin === "null") this.final = "sandboxed";
     document.addEventListener("visibilitychange", this.onSightChange.bind(this));
     addEventListener("pagehide", () => this.worker.tell({ type: "leave" }));
+    this.witness.listen(this.soundOnly.isOn);
     setInterval(this.render.bind(this), renderMs);
     this.render();
 
@@ -94,6 +98,10 @@ export class Player {
         joinedAt = performance.now();
       }
       await sleep(spread(renderMs));
+    }
+    while (this.mayHaveNextLecture) {
+      await sleep(spread(rejoinDeniedMs));
+      this.accept(await this.joiner.askForNext());
     }
   }
 
@@ -122,6 +130,7 @@ export class Player {
   private accept(answer: JoinAnswer): void {
     if (answer.outcome === "ended") {
       this.hasNextLecture = answer.hasNext;
+      this.mayHaveNextLecture = answer.mayHaveNext === true;
       this.finish("ended");
       return;
     }
@@ -176,6 +185,7 @@ export class Player {
       return;
     }
     this.worker.tell({ type: "taken", what: message.type });
+    if (message.type === "sound") this.soundAt = performance.now();
     if (message.type === "picture") this.pictures.add(message.picture, this.speaker.pictureHoldMs());
     else if (message.type === "sound") this.speaker.play(message.sound, this.screen.lagMs);
     else this.onStatus(message.status, message.decoder);
@@ -239,15 +249,19 @@ export class Player {
   }
 
   private describeLive(): Situation {
-    return this.soundOnly.isOn
-      ? { state: "listening", aside: this.soundOnly.costs() }
-      : { state: "live", shiftMs: this.witness.status?.shiftMs ?? 0 };
+    if (!this.soundOnly.isOn) return { state: "live", shiftMs: this.witness.status?.shiftMs ?? 0 };
+    if (performance.now() - this.soundAt > silenceMs) return { state: "listening", variant: "silent" };
+    if (this.speaker.isMuted() || this.speaker.needsGesture())
+      return { state: "listening", variant: "muted" };
+    return { state: "listening", aside: this.soundOnly.costs() };
   }
 
   private render(): void {
     const live = this.final ? { state: this.final, hasNext: this.hasNextLecture } : this.witness.situation();
     const state = this.replay.update(live.state, this.invitation);
-    const situation = state === "live" ? this.describeLive() : state === live.state ? live : { state };
+    const situation = this.replay.withOffer(
+      state === "live" ? this.describeLive() : state === live.state ? live : { state },
+    );
     this.notice.show(situation, this.invitation?.stream ?? "", this.witness.status?.supportCode ?? "");
     if (["ended", "ticketRevoked"].includes(live.state)) this.screen.clear();
     this.screen.mark(state);

@@ -1,7 +1,9 @@
 // The student's choice to do without the picture, and what each way downloads.
 import type { ViewerStatus } from "../terms";
 import { element } from "./dom";
+import { keepChoice, recallChoice } from "./preferences";
 
+const storageKey = "holdfast-sound-only";
 // Any shorter measure is mostly of the first key frame.
 const tellingMs = 20_000;
 
@@ -23,12 +25,14 @@ export class SoundOnly {
   private readonly full = new Meter(250);
   private readonly sound = new Meter(25);
   private last: { at: number; bytes: number } | undefined;
-  isOn = false;
+  isOn = recallChoice<{ on: unknown }>(storageKey).on === true;
 
   constructor(onSwitch: () => void) {
+    this.button.setAttribute("aria-pressed", String(this.isOn));
     this.button.onclick = () => {
       this.isOn = !this.isOn;
       this.button.setAttribute("aria-pressed", String(this.isOn));
+      keepChoice(storageKey, { on: this.isOn });
       onSwitch();
     };
   }

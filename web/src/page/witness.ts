@@ -138,6 +138,7 @@ export class Witness {
 
   private whyLost(): Situation {
     const { answer } = this;
+    if (answer?.outcome === "denied" && answer.isIdle) return { state: answer.denial, variant: "noLecture" };
     if (answer?.outcome === "denied")
       return { state: answer.denial, aside: answer.denial === "ticketInvalid" ? answer.reason : "" };
     if (answer?.outcome === "unreachable")

@@ -1,7 +1,8 @@
 // Takes the student out of the live lecture into a recording, and back. The seat is kept meanwhile.
 import type { Captions } from "../page/captions";
 import { sleep, spread } from "../page/dom";
-import type { PlayerState } from "../page/notice";
+import { recall, remember } from "../page/memory";
+import type { PlayerState, Situation } from "../page/notice";
 import type { Speaker } from "../page/speaker";
 import type { Surface } from "../page/surface";
 import type { Transcript } from "../page/transcript";
@@ -30,6 +31,8 @@ const copyLagS = 3.5;
 const nearestS = 9;
 const cuesLastMs = 3000;
 const reopenMs = 2000;
+// Safari lets a page change its history only three times a second.
+const placeStepS = 2;
 
 export class Replay implements Moves {
   private readonly reel = new Reel();
@@ -42,6 +45,7 @@ export class Replay implements Moves {
   private speed = 1;
   private cues = { lecture: "", askedAt: -Infinity, untilS: 0, lines: [] as Cue[] };
   private isReopening = false;
+  private placeBeforeReload = recall().place;
 
   constructor(private readonly page: Page) {
     const { video } = this.reel;
@@ -62,11 +66,16 @@ export class Replay implements Moves {
   update(state: PlayerState, invitation: Invitation | undefined): PlayerState {
     if (state === "ticketRevoked") this.leave();
     this.shelf.update(state, invitation);
+    if (state !== "joining") void this.resume();
     if (this.reel.hasFailed && this.watched && !this.isReopening) void this.reopen(this.watched);
     this.reflect();
     if (!this.watched) return state;
     if (this.reel.hasFailed && this.reel.isStalled()) return "replayLost";
     return this.isPaused ? "replayPaused" : "replay";
+  }
+
+  withOffer(situation: Situation): Situation {
+    return this.shelf.withOffer(situation);
   }
 
   prepare(): void {
@@ -162,8 +171,28 @@ export class Replay implements Moves {
   private switchTo(recording: Recording | undefined): void {
     this.watched = recording;
     this.page.speaker.yieldTo(recording && this.reel.video);
-    this.page.captions.pin(recording && "");
+    if (recording && this.reel.url === undefined) this.page.captions.hold();
+    else this.page.captions.pin(recording && "");
+    if (!recording) remember({ place: undefined });
     this.page.onSwitch();
+  }
+
+  private async resume(): Promise<void> {
+    const place = this.placeBeforeReload;
+    if (!place) return;
+    this.placeBeforeReload = undefined;
+    const [copy] = await this.shelf.copiesOf(place);
+    if (copy && !this.watched) this.play(copy, place.atS);
+  }
+
+  /** After its end, a reload is a wish for the next lecture. */
+  private keepPlace(lecture: string, atS: number): void {
+    const kept = recall().place;
+    if (this.reel.video.ended) {
+      if (kept) remember({ place: undefined });
+    } else if (kept?.lecture !== lecture || Math.abs(kept.atS - atS) > placeStepS) {
+      remember({ place: { lecture, atS } });
+    }
   }
 
   /** From the other recorder if it can, at the same place. */
@@ -209,7 +238,7 @@ export class Replay implements Moves {
     const isNeeded = isRead || (this.isOn() && positionS + nearestS > untilS);
     if (isNeeded && untilS < (this.reel.lengthS() ?? Infinity)) this.prepare();
     const line = lines.find((each) => each.fromS <= positionS && positionS < each.untilS);
-    if (this.watched) this.page.captions.pin(line?.text ?? "");
+    if (this.watched && this.reel.url !== undefined) this.page.captions.pin(line?.text ?? "");
   }
 
   private reflect(): void {
@@ -220,6 +249,7 @@ export class Replay implements Moves {
       Object.assign(this.page.surface, { width: video.videoWidth, height: video.videoHeight });
       if (video.playbackRate !== this.speed) video.playbackRate = this.speed;
     }
+    if (this.watched && !hasLive) this.keepPlace(this.watched.lecture, positionS);
     this.reflectCues(positionS);
     const { isPaused, speed } = this;
     const place = {

@@ -1,7 +1,7 @@
-// Knows the recordings that the link opens, and offers them while no lecture is on.
+// Knows the recordings that the link opens, and offers them while no lecture is on, or when asked.
 import { element, spread } from "../page/dom";
 import { isPlaying } from "../page/notice";
-import type { PlayerState } from "../page/notice";
+import type { PlayerState, Situation } from "../page/notice";
 import type { Invitation } from "../terms";
 import { findRecorders, findRecordings } from "./catalogue";
 import type { Catalogue, Recording } from "./catalogue";
@@ -23,6 +23,9 @@ const calendar = new Intl.DateTimeFormat(undefined, { dateStyle: "medium", timeS
 export class Shelf {
   private readonly list = element("recordings", HTMLElement);
   private readonly sign = element("recorded", HTMLElement);
+  private readonly earlier = element("earlier", HTMLButtonElement);
+  /** While the student chooses among earlier lectures, what is to be said of them. */
+  private choice: { aside: string } | undefined;
   private catalogue: Catalogue = noRecordings;
   private invitation: Invitation | undefined;
   private phase: "during" | "between" | undefined;
@@ -30,7 +33,12 @@ export class Shelf {
   private waitMs = retryMs;
   private checkSignAt = 0;
 
-  constructor(private readonly onChosen: (recording: Recording) => void) {}
+  constructor(private readonly onChosen: (recording: Recording) => void) {
+    this.earlier.onclick = () => {
+      if (this.choice) this.choice = undefined;
+      else void this.offerEarlier();
+    };
+  }
 
   /** Of the lecture that is on. */
   current(): Recording | undefined {
@@ -50,7 +58,21 @@ export class Shelf {
     else if (phase === "during" && this.catalogue.mayChange && performance.now() >= this.checkSignAt)
       void this.checkSign();
     this.sign.hidden = !this.catalogue.isRecording || phase !== "during";
-    this.list.hidden = !statesBetweenLectures.includes(state) || !this.list.hasChildNodes();
+  }
+
+  /** Shows the list if that goes with the notice, and gives the notice that goes with it. */
+  withOffer(situation: Situation): Situation {
+    const { state, hasNext } = situation;
+    const isLive = state === "live" || state === "listening";
+    this.earlier.hidden =
+      this.phase !== "during" || state.startsWith("replay") || this.catalogue.recorders.length === 0;
+    if (this.earlier.hidden) this.choice = undefined;
+    this.earlier.setAttribute("aria-pressed", String(this.choice !== undefined));
+    this.list.hidden = !(this.choice ?? statesBetweenLectures.includes(state)) || !this.list.hasChildNodes();
+    if (this.choice && isLive) return { state, variant: "choosing", ...this.choice };
+    return state === "ended" && (hasNext || !this.list.hidden)
+      ? { ...situation, variant: "endedWithMore" }
+      : situation;
   }
 
   isRecording(): boolean {
@@ -63,7 +85,7 @@ export class Shelf {
   }
 
   /** As they are now. */
-  async copiesOf({ lecture }: Recording): Promise<Recording[]> {
+  async copiesOf({ lecture }: Pick<Recording, "lecture">): Promise<Recording[]> {
     const catalogue = await findRecordings(this.invitation?.contacts ?? [], lecture);
     return catalogue?.copies.filter((each) => each.lecture === lecture) ?? [];
   }
@@ -89,11 +111,20 @@ export class Shelf {
     const isAwaited = !found || found.isPartial || (found.isRecording && phase === "during");
     if (isAwaited && !this.current()) this.askAt = performance.now() + spread(this.waitMs);
     this.waitMs = Math.min(1.3 * this.waitMs, slowestRetryMs);
-    this.offer();
+    if (!this.choice) this.offer(this.catalogue.copies);
   }
 
-  private offer(): void {
-    const { copies } = this.catalogue;
+  private async offerEarlier(): Promise<void> {
+    const choice = (this.choice = { aside: "Looking for recordings…" });
+    this.offer([]);
+    const found = await findRecordings(this.invitation?.contacts ?? []);
+    if (this.choice !== choice) return;
+    this.offer(found?.copies.filter(({ lecture }) => lecture !== this.invitation?.lecture) ?? []);
+    const none = this.list.hasChildNodes() ? "" : "Your link opens no other recording.";
+    choice.aside = !found || found.isPartial ? "Some recordings cannot be reached just now." : none;
+  }
+
+  private offer(copies: Recording[]): void {
     const best = copies.filter((copy) => copies.find(({ lecture }) => lecture === copy.lecture) === copy);
     best.forEach((recording, index) => {
       // A button that stays keeps the focus.

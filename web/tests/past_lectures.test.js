@@ -1,0 +1,116 @@
+// A course's link over two lectures: the way to a recording, to the next lecture, and to the sound alone.
+import assert from "node:assert/strict";
+import { audit } from "./rig/audit.js";
+import { launch } from "./rig/browser.js";
+import { startCampus } from "./rig/campus.js";
+import { postCaption } from "./rig/captions.js";
+import { scopedTest } from "./rig/checks.js";
+import { makeClapper } from "./rig/media.js";
+import { until } from "./rig/processes.js";
+import { Rewinder } from "./rig/replay.js";
+
+const phone = { width: 360, height: 640 };
+// It stays on for 17 s.
+const line = "The force is the mass times the acceleration. ".repeat(5).trim();
+
+function untilText(tab, id, pattern) {
+  return tab.until(`${pattern} in the ${id}`, async () => pattern.test(await tab.text(id)));
+}
+
+async function listenAndReload(tab) {
+  await tab.page.waitForSelector("#sound-only:not([hidden])");
+  for (const key of ["m", "a"]) await tab.page.keyboard.press(key);
+  await untilText(tab, "headline", /sound is off/);
+  await tab.page.reload();
+  await tab.untilState("listening");
+  await tab.page.keyboard.press("a");
+  await tab.watch(1);
+}
+
+async function pauseUnderACaption(tab, post) {
+  await post(line);
+  await untilText(tab, "captions", /force/);
+  const [live, paused] = await tab.page.evaluate(() =>
+    ["pause", "go-live"].map((id) => {
+      const { textContent } = document.getElementById("captions");
+      document.getElementById(id).click();
+      return textContent;
+    }),
+  );
+  assert.equal(paused, live);
+  await untilText(tab, "captions", /force/);
+}
+
+async function checkPhone(tab) {
+  await tab.screenshot("phone-bar");
+  await audit(tab, "on a phone");
+  const widths = await tab.page.$$eval("#bar button:not([hidden]), #time", (all) =>
+    all.map((each) => [each.id, each.offsetWidth]),
+  );
+  assert.deepEqual(
+    widths.filter(([id, width]) => width < (id === "time" ? 1 : 44)),
+    [],
+  );
+}
+
+async function watchThePastLecture(tab) {
+  await tab.page.keyboard.press("l");
+  await untilText(tab, "recordings", /^Watch the recording: .*Forces$/);
+  await tab.page.waitForSelector("#player.choosing #recordings button", { visible: true });
+  await tab.screenshot("earlier");
+  await tab.page.click("#recordings button");
+  await tab.untilAt(0, Infinity);
+  await tab.page.keyboard.press("k");
+  await tab.untilState("replayPaused");
+  await tab.page.waitForSelector("#transcript-toggle:not([hidden])");
+  await tab.page.keyboard.press("r");
+  await (await tab.page.waitForSelector("#transcript li button")).click();
+  assert.equal(await tab.page.evaluate(() => document.activeElement.id), "stage", "so Space pauses");
+  await tab.seek(6);
+  await tab.page.waitForFunction(() => history.state.place?.atS >= 4);
+  await tab.page.evaluateOnNewDocument(() =>
+    addEventListener("seeked", ({ target }) => (window.beganAtS ??= target.currentTime), true),
+  );
+  await tab.page.reload();
+  await tab.page.waitForFunction(() => window.beganAtS >= 4);
+}
+
+scopedTest("a course's link leads from one lecture to the next, and back", async (scope) => {
+  const [campus, input, browser] = await Promise.all([
+    startCampus(scope, { recorders: 1, relays: 1 }),
+    makeClapper(scope, 300),
+    launch(scope),
+  ]);
+  const { id } = await campus.book("physics", { input, title: "Forces", record: true, from: -1 });
+  const link = await campus.run("ticket", "--stream", "physics");
+  const tab = await Rewinder.open(browser, link, { viewport: phone });
+  await tab.watch(1);
+  await listenAndReload(tab);
+  await tab.untilLength(12);
+  const [, token] = /^caption.* (\S+)$/m.exec(await campus.run("lecture", "keys", id));
+  await pauseUnderACaption(tab, (text) =>
+    until(
+      "a caption",
+      async () => (await postCaption(new URL("/", link).href, text, { Authorization: `Bearer ${token}` })).ok,
+    ),
+  );
+  await checkPhone(tab);
+
+  await campus.run("lecture", "end", id);
+  await tab.page.waitForSelector("#recordings button", { visible: true });
+  assert.equal(await tab.text("advice"), "");
+  const late = await Rewinder.open(await browser.createBrowserContext(), link);
+  await untilText(late, "headline", /^No lecture is on now$/);
+  await late.page.close();
+
+  await campus.book("physics");
+  await tab.until("the way to the next", () => tab.page.$("#reload:not([hidden])"));
+  await tab.page.evaluate(() => localStorage.setItem("holdfast-sound-only", '{"on":true}'));
+  await Promise.all([tab.page.waitForNavigation(), tab.page.click("#reload")]);
+  await untilText(tab, "headline", /no sound/);
+  await tab.page.keyboard.press("a");
+  await tab.watch(1);
+  await tab.page.waitForSelector("#earlier:not([hidden])");
+  await watchThePastLecture(tab);
+  assert.deepEqual(await tab.seen("errors"), []);
+});
