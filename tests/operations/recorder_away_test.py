@@ -1,12 +1,13 @@
 """A recorder that misses something: the end of its lecture, or what control has decided."""
 
 import json
+import os
 import unittest
 
 from archive_file import FRAME, contents, entries
 from control_rig import READER, SECRET, ControlTest, WithPostgresql, derive
 from recording_test import WithOneRecorder, fetch
-from rig import SecuredFleetTest, until
+from rig import HOLDFAST, SecuredFleetTest, until
 
 
 class InAHall(WithOneRecorder, SecuredFleetTest):
@@ -28,6 +29,24 @@ class InAHall(WithOneRecorder, SecuredFleetTest):
         self.until_whole(1, lecture)
         self.assertIn("The exam is on Friday.", contents(self.archive(1, lecture)))
         self.assertGreater(last_capture(), before)
+
+    def test_its_export_is_no_success_if_nobody_could_give_it_the_end(self):
+        self.serve_recorder(1)
+        lecture = self.until_recording(self.ticket())["lecture"]
+        log = self.recorders[1].log.read_text().splitlines()
+        copier = [json.loads(line)["pid"] for line in log if "copy begun" in line][-1]
+        self.assertEqual(os.getpriority(os.PRIO_PROCESS, copier), min(os.nice(0) + 3, 19), "a live copy keeps up")
+        self.recorders[1].kill()
+        self.holdfast("lecture", "end")
+        for relay in self.relays:
+            relay.kill()
+            relay.wait()
+        self.serve("relay", "--id", 11)
+        self.serve_recorder(1)
+        self.until_whole(1, lecture)
+        film = self.folder / "film.mp4"
+        self.assertIn("stop early", self.run_to_end(HOLDFAST, "export", self.archive(1, lecture), "-o", film, code=3))
+        self.assertGreater(film.stat().st_size, 0)
 
 
 class OnACampus(WithPostgresql, ControlTest):

@@ -12,20 +12,44 @@ constexpr int kThumbnailSide = 320;
 constexpr int kColumns = 32;
 constexpr int kRows = 18;
 constexpr int kUnnoticedLevels = 24;
+constexpr std::size_t kLooksKept = 6;
+// Of the thumbnail. A pointer that leaves one place for another changes fewer.
+constexpr int kLeastTitlePixels = 170;
 
 using Cells = std::bitset<std::size_t{kColumns} * kRows>;
+
+// Calls `visit` with the cell of each pixel that differs. Both have one size.
+void compare(const AVFrame& one, const AVFrame& other, const auto& visit) {
+  for (int y = 0; y < one.height; ++y) {
+    for (int x = 0; x < one.width; ++x) {
+      const int at = (y * one.linesize[0]) + x;
+      if (std::abs(one.data[0][at] - other.data[0][at]) > kUnnoticedLevels)
+        visit((y * kRows / one.height * kColumns) + (x * kColumns / one.width));
+    }
+  }
+}
 
 Cells differing_cells(const AVFrame& one, const AVFrame* other) {
   Cells cells;
   if (other == nullptr || other->width != one.width || other->height != one.height) return cells.set();
-  for (int y = 0; y < one.height; ++y) {
-    for (int x = 0; x < one.width; ++x) {
-      const int at = (y * one.linesize[0]) + x;
-      if (std::abs(one.data[0][at] - other->data[0][at]) > kUnnoticedLevels)
-        cells.set((y * kRows / one.height * kColumns) + (x * kColumns / one.width));
-    }
-  }
+  compare(one, *other, [&](int cell) { cells.set(cell); });
   return cells;
+}
+
+// Those that are not of one shade.
+Cells written_cells(const AVFrame& picture) {
+  AVFrame left = picture;
+  AVFrame right = picture;
+  --left.width;
+  ++right.data[0];
+  Cells cells;
+  compare(left, right, [&](int cell) { cells.set(cell); });
+  return cells;
+}
+
+Cells with_neighbours(Cells cells) {
+  cells |= cells << 1 | cells >> 1;
+  return cells | cells << kColumns | cells >> kColumns;
 }
 
 std::string jpeg_of(const AVFrame& thumbnail) {
@@ -43,17 +67,33 @@ std::string jpeg_of(const AVFrame& thumbnail) {
 }  // namespace
 
 std::optional<FoundSlide> SlideFinder::look(const Picture& picture, ReplayTime at) {
-  if (seen_ && at < seen_at_ + kLookSpacing) return std::nullopt;
-  const Thumbnail before = std::exchange(seen_, shrink(picture));
+  if (!seen_.empty() && at < seen_at_ + kLookSpacing) return std::nullopt;
+  const Thumbnail before = seen_.empty() ? nullptr : seen_.front();
+  const Thumbnail seen = seen_.emplace_front(shrink(picture));
+  if (seen_.size() > kLooksKept) seen_.pop_back();
   const ReplayTime before_at = std::exchange(seen_at_, at);
-  const Cells moving = differing_cells(*seen_, before.get());
+  const Cells moving = differing_cells(*seen, before.get());
   // A camera's inset never rests.
   const bool rests = moving.count() <= moving.size() / 8;
-  const bool is_new = (differing_cells(*seen_, slide_.get()) & ~moving).count() >= moving.size() / 10;
-  if (!rests || !is_new || (slide_at_ && before_at < *slide_at_ + kLeastSlideSpacing)) return std::nullopt;
-  slide_ = seen_;
+  if (!rests || (slide_at_ && before_at < *slide_at_ + kLeastSlideSpacing)) return std::nullopt;
+  const std::size_t changed = (differing_cells(*seen, slide_.get()) & ~moving).count();
+  if (changed < moving.size() / 10 && (changed == 0 || !has_new_title())) return std::nullopt;
+  slide_ = seen;
   slide_at_ = before_at;
-  return FoundSlide{before_at, jpeg_of(*seen_)};
+  return FoundSlide{before_at, jpeg_of(*seen)};
+}
+
+// In the look before the last, writing changed where nothing has moved before or since.
+bool SlideFinder::has_new_title() const {
+  if (seen_.size() < kLooksKept || differing_cells(*seen_[1], seen_[2].get()).all()) return false;
+  Cells restless;
+  for (std::size_t look = 0; look + 1 < seen_.size(); ++look) {
+    if (look != 1) restless |= differing_cells(*seen_[look], seen_[look + 1].get());
+  }
+  const Cells counted = written_cells(*seen_[2]) & ~with_neighbours(restless);
+  int pixels = 0;
+  compare(*seen_[1], *seen_[2], [&](int cell) { pixels += counted[cell] ? 1 : 0; });
+  return pixels >= kLeastTitlePixels;
 }
 
 SlideFinder::Thumbnail SlideFinder::shrink(const Picture& picture) {

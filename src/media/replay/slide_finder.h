@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <optional>
 
 #include "media/av1/picture.h"
@@ -12,7 +13,8 @@ struct FoundSlide {
   std::string jpeg;
 };
 
-// A slide is a picture that has come to rest, and differs from the last by more than a pointer or a word.
+// A slide is a picture that has come to rest, and differs from the last by a tenth, or by a title that was
+// replaced at one stroke.
 class SlideFinder {
  public:
   // It looks once a second, however often it is called.
@@ -21,10 +23,11 @@ class SlideFinder {
  private:
   using Thumbnail = std::shared_ptr<const AVFrame>;
 
+  [[nodiscard]] bool has_new_title() const;
   Thumbnail shrink(const Picture& picture);
 
   Owned<SwsContext> scaler_;
-  Thumbnail seen_;
+  std::deque<Thumbnail> seen_;  // in the last few looks, the newest first
   Thumbnail slide_;
   ReplayTime seen_at_{};
   std::optional<ReplayTime> slide_at_;

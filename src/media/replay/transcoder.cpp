@@ -3,11 +3,18 @@
 #include "media/av1/fit_picture.h"
 
 namespace holdfast::inline media {
+namespace {
+
+// The coder of sound holds back up to two of its packets.
+constexpr ReplayTime kSoundDelay{43};
+
+}  // namespace
 
 void Transcoder::add(const PlayedEntry& entry) {
   if (entry.kind == EntryKind::kCaption) return;
   const auto at = std::chrono::floor<ReplayTime>(entry.at);
   newest_ = std::max(newest_, at);
+  if (former_ && at >= former_->until + kSoundDelay) add_sound_to_former();
   while (video_ && cut_at_ + settings_.clip_length <= at) cut(cut_at_ + settings_.clip_length);
   if (entry.kind == EntryKind::kSound) {
     sound_.add(entry.opus, at);
@@ -37,11 +44,25 @@ void Transcoder::show(const PictureView& picture, ReplayTime at) {
     video_->show(picture, at);
     return;
   }
-  if (video_ && at > cut_at_) cut(at);
-  video_.emplace(picture, cut_at_, settings_.threads);
+  if (video_ && at > cut_at_) {
+    add_sound_to_former();
+    former_video_ = std::move(video_);
+    former_ = Clip{.from = std::exchange(cut_at_, at), .until = at};
+    former_->tracks.push_back({former_video_->context(), former_video_->cut(at)});
+  }
+  video_ = std::make_unique<H264Track>(picture, cut_at_, settings_.threads);
+}
+
+// A player places a new size by its first sound, and would leave a hole if that were early.
+void Transcoder::add_sound_to_former() {
+  if (!former_) return;
+  former_->tracks.push_back({sound_.context(), sound_.cut(former_->until + kSoundDelay, /*is_last=*/false)});
+  take_(*std::exchange(former_, std::nullopt));
+  former_video_.reset();
 }
 
 void Transcoder::cut(ReplayTime at, bool is_last) {
+  add_sound_to_former();
   Clip clip{.from = std::exchange(cut_at_, at), .until = at};
   clip.tracks.push_back({video_->context(), video_->cut(at)});
   clip.tracks.push_back({sound_.context(), sound_.cut(at, is_last)});

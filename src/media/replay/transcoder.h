@@ -49,12 +49,16 @@ class Transcoder {
  private:
   [[nodiscard]] bool is_dispensable(const Frame& frame) const;
   void show(const PictureView& picture, ReplayTime at);
+  void add_sound_to_former();
   void cut(ReplayTime at, bool is_last = false);
 
   Settings settings_;
   std::function<void(Clip)> take_;
   Dav1dDecoder decoder_;
-  std::optional<H264Track> video_;
+  std::unique_ptr<H264Track> video_;
+  // The last clip of another size, which waits for the sound up to its end.
+  std::unique_ptr<H264Track> former_video_;
+  std::optional<Clip> former_;
   AacTrack sound_;
   ReplayTime cut_at_{};
   ReplayTime newest_{};

@@ -34,13 +34,14 @@ void sync_files(const fs::path& folder) {
 
 }  // namespace
 
-CopyMaker::Process::Process(const fs::path& program, const Recording& recording, std::uint32_t copy)
+CopyMaker::Process::Process(const fs::path& program, const Recording& recording, std::uint32_t copy,
+                            bool has_share)
     : copy_(copy), repairs_(recording.repairs()) {
   const fs::path folder = recording.copy_folder(copy);
   fs::remove_all(folder);
   fs::create_directory(folder);
-  pid_ = spawn({"setpriv", "--pdeathsig", "KILL", "nice", "-n", "19", "ionice", "-t", "-n", "7", program,
-                "replay", recording.folder(), folder, "--follow"});
+  pid_ = spawn({"setpriv", "--pdeathsig", "KILL", "nice", "-n", has_share ? "3" : "19", "ionice", "-t", "-n",
+                "7", program, "replay", recording.folder(), folder, "--follow"});
   log_event(LogLevel::kInfo, "copy begun",
             {{"lecture", format_lecture_id(recording.note().lecture)}, {"copy", copy}, {"pid", pid_}});
 }
@@ -101,7 +102,7 @@ bool CopyMaker::poll(Instant now, bool may_start) {
   const bool is_in_hand = next_ || (served_ && served_->repairs() == recording_->repairs());
   if (is_unfinished && !is_in_hand && may_start && now >= start_at_ && note.bytes > 0) {
     start_at_ = now;
-    next_ = std::make_unique<Process>(program_, *recording_, recording_->number_next_copy());
+    next_ = std::make_unique<Process>(program_, *recording_, recording_->number_next_copy(), has_share());
   }
   return is_unfinished || former_copy_ != 0;
 }

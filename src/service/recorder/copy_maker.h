@@ -10,19 +10,23 @@ namespace holdfast::inline service {
 // no file that a player has been told of ever changes. The last copy is served until the next has caught up.
 class CopyMaker {
  public:
-  CopyMaker(std::filesystem::path program, std::shared_ptr<Recording> recording)
-      : program_(std::move(program)), recording_(std::move(recording)) {}
+  // With `has_share` it gets a share of a busy machine while its lecture is on, and otherwise only what is
+  // idle.
+  CopyMaker(std::filesystem::path program, std::shared_ptr<Recording> recording, bool has_share = false)
+      : program_(std::move(program)), recording_(std::move(recording)), has_share_(has_share) {}
 
   // False once nothing is left to do. It waits for the disk, and throws std::runtime_error if that fails.
   bool poll(Instant now, bool may_start);
   [[nodiscard]] bool is_catching_up() const { return next_ != nullptr; }
+  [[nodiscard]] bool has_share() const { return has_share_ && !recording_->note().has_ended; }
   [[nodiscard]] bool keeps_failing(Instant now) const;
 
  private:
   // It is killed with this object, or with the thread that made it.
   class Process {
    public:
-    Process(const std::filesystem::path& program, const Recording& recording, std::uint32_t copy);
+    Process(const std::filesystem::path& program, const Recording& recording, std::uint32_t copy,
+            bool has_share);
     ~Process();
     Process(const Process&) = delete;
     Process& operator=(const Process&) = delete;
@@ -43,6 +47,7 @@ class CopyMaker {
 
   std::filesystem::path program_;
   std::shared_ptr<Recording> recording_;
+  bool has_share_;
   std::unique_ptr<Process> served_;
   std::unique_ptr<Process> next_;
   Instant served_since_ = kLongAgo;

@@ -1,5 +1,7 @@
 #include "service/recorder/librarian.h"
 
+#include <thread>
+
 #include "core/wire/lecture_id.h"
 #include "service/server/log.h"
 
@@ -104,7 +106,11 @@ void Librarian::make_copy(const std::shared_ptr<Recording>& recording, Report& r
     waiting_.insert(id);
     return;
   }
-  CopyMaker& maker = makers_.try_emplace(id, program_, recording).first->second;
+  // The recorder's own loop must outweigh them all, since only the archive cannot be made again.
+  const bool has_share = !is_in_hand && std::ranges::count_if(makers_, [](const auto& each) {
+                                          return each.second.has_share();
+                                        }) < std::thread::hardware_concurrency();
+  CopyMaker& maker = makers_.try_emplace(id, program_, recording, has_share).first->second;
   if (maker.keeps_failing(monotonic_now())) {
     report.fault =
         "It cannot make the copy of " + format_lecture_id(id) + " that students play. Its log says why.";

@@ -190,6 +190,14 @@ TEST_F(Replay, AnExportIsRefusedWhileAnotherWritesItsFile) {
   EXPECT_TRUE(fs::exists(root / "one.mp4.draft"));
 }
 
+// hls.js places what follows by its sound, and never ends a stream whose buffer has a hole.
+TEST_F(Replay, TheSoundOfANewSizeDoesNotBeginBeforeItsPicture) {
+  copy_until(1h);
+  std::ofstream(root / "part.mp4") << text_of(copy / "init-2.mp4") << text_of(copy / "2.m4s");
+  EXPECT_THAT(measure("-copyts -i part.mp4 -af ashowinfo -f null -", "pts_time:").at(0),
+              DoubleNear(5.011, 0.011));
+}
+
 TEST_F(Replay, AnExportSaysWhyItMayNotBeTheWholeLecture) {
   EXPECT_THAT(export_mp4({archive}, root / "early.mp4"), ElementsAre(HasSubstr("stop early")));
   mark_archive_ended(archive);
@@ -231,6 +239,20 @@ TEST(Slides, AreFoundWhereAPageComesToRestAndNotForAPointerAnInsetOrAFilm) {
     }
   }
   EXPECT_THAT(found, ElementsAre(0s, 10s, 30s));
+}
+
+TEST(Slides, AreFoundWhereOnlyTheTitleChangesAndNotForAnAddedLine) {
+  const SharedPicture text = small_text({1280, 720});
+  SlideFinder finder;
+  std::vector<ReplayTime> found;
+  for (int second = 0; second < 40; ++second) {
+    Picture picture = *part_of(*text, 0, 0, kLarge);
+    picture.paste(part_of(*text, 0, second < 10 ? 200 : 406, {240, 32})->view(), 40, 20);
+    if (second < 20) picture.paste(flat({400, 40}, 44).view(), 0, 200);
+    picture.paste(flat({16, 16}, 0).view(), second < 30 ? 100 : 300, 100);
+    if (const std::optional<FoundSlide> slide = finder.look(picture, second * 1s)) found.push_back(slide->at);
+  }
+  EXPECT_THAT(found, ElementsAre(0s, 10s));
 }
 
 }  // namespace
