@@ -24,6 +24,6 @@ An independent test of the first version broke it in five ways:
 | The last words of a pause were still in SRT's buffer. | A pause ends 2 s later. |
 | What 0.6.0 had taken after a pause was dated by its arrival. | Such entries are dated again by their epoch. |
 
-Up to a second is lost before a pause and 3 s after it, and the picture begins with a checkpoint. A recorder that both missed the switch and has a wrong clock still misplaces the pause.
+Up to a second is lost before a pause and 3 s after it, and the picture begins with a checkpoint. A recorder that both missed the switch and has a wrong clock [misplaced the pause](v06-tally-05-06-recorders-clock.md).
 
 **Tests.** `operations.off_the_record`, `OffTheRecord.*`, `Timekeeper.*`, `RecordingPauses.*` and `Tapped.TakesNothingFromAPause…`.

@@ -20,6 +20,6 @@
 
 **Cost.** Some tens of bytes for each key, in copies and exports.
 
-**What stays.** A copy that 0.6.0 made is not made again for this.
+**Copies of 0.6.0** that change their size are made again when a recorder next reads them, which `Upkeep.ACopyOfRelease060…` tests. One whose archive is damaged stays, since it may be all that is left.
 
 The same runs showed [another bug](v06-replay-home-hangs.md).

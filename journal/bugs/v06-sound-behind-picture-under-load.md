@@ -1,20 +1,19 @@
-# Sound is over 80 ms behind the picture on an overloaded machine
+# Sound was over 80 ms behind the picture on an overloaded machine
 
-**Open.** Found by `browser.sound` in a full run of the tests: 96 and 109 ms against a limit of 80. Its check of a wall clock that is set back failed on the same limit.
+`browser.sound` found it in a full run of the tests: 96 and 109 ms against a limit of 80. Release 0.6.0 failed alike, with 63 to 95 ms.
 
-**Measured.** Its first two checks, one run of each build, all at once on ten cores of a machine with a load average of 80 to 100:
+**Cause.** We split each clap's offset into the core's plan, the sound's lag in the page and the picture's. The core's was 57 ms, loaded or not: 50 by design, and Opus's 6.5 ms of look-ahead, which nothing made up for.
+The page delayed the sound by a mean of a mean of the pictures' lag, and held pictures by what that mean left over. A few slow pictures at the start raised it for five seconds, in which quick pictures were not held: 57 + 64 - 24 = 97 ms.
 
-| Build | Loudspeaker | Earphones |
-|---|---|---|
-| 0.6.0 | 75 ms | 81 ms |
-| 3edda528 | 65 ms | 58 ms |
-| ee63252f | 88 ms | 74 ms |
-| The build that failed | 106 ms | 89 ms |
+**Fix.** The pictures' lag is a median, and a picture is held for wherever the sound really is, with Opus's delay.
 
-In two more runs side by side, at a load average near 50, 0.6.0 failed both (63 and 91 ms; 95 and 79 ms), and the build that had failed passed both (79 and 75 ms; 74 and 51 ms).
+| 12 runs each, three at once beside 28 busy loops on 4 cores | least | median | most |
+|---|---|---|---|
+| before | 49 ms | 60 ms | 75 ms |
+| after | 43 ms | 48 ms | 56 ms |
 
-**Likely cause.** `SoundBuffer` plans sound 50 ms behind the picture (`kBehindPicture`), to have time for a resend, which leaves 30 ms for all else. Clap by clap, the core's own times in 0.6.0 were mostly 57 ms apart, and ranged from -101 to 163 ms under load. In the build that failed they ranged from -83 to 155 ms.
+**Wrong guesses.** That a change since 0.6.0 did it, and that the core's 50 ms must go. They give a resend its time.
 
-**What failed.** The guess that a fix since 0.6.0 in the input's timeline or in the viewer did it: reading their changes found none that moves a file's sound. The runs are too few to rule out a small regression.
+**Cost.** With sound on, a browser shows the picture 6.5 ms later.
 
-**To try.** Compare both builds on an idle machine. Lower `kBehindPicture`, and count the holes in the sound that this costs on lossy links.
+**Test.** "pictures that were slow at the start…" in `browser.speaker`, which had 116 ms without the fix.
