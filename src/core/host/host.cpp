@@ -389,6 +389,7 @@ std::vector<wire::Offer> Host::carriers_of(LectureId id) {
 }
 
 Instant Host::poll(Instant now) {
+  if (now > next_poll_at_) config_.relay.link_gauge->on_late(now - next_poll_at_);
   if (now >= next_sharing_at_) share_link(now);
   if (now >= next_sweep_at_) {
     next_sweep_at_ = now + 1s;
@@ -404,8 +405,10 @@ Instant Host::poll(Instant now) {
   woken_.clear();
   usher_.poll(now);
   if (now >= drain_.deadline()) drain_.look(now, status(now).drained);
-  return std::min(
+  const Instant due = std::min(
       {turns_.empty() ? kNever : turns_.top().first, next_sharing_at_, usher_.deadline(), drain_.deadline()});
+  next_poll_at_ = std::max(due, now);
+  return due;
 }
 
 void Host::run(Instant now, LectureId id) {

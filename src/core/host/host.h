@@ -123,6 +123,7 @@ class Host {
   Turns turns_;  // one for each attachment
   std::vector<LectureId> woken_;
   std::map<LectureId, Lecture> lectures_;  // so those of one stream are neighbours, oldest first
+  Instant next_poll_at_ = kNever;
   Instant next_sharing_at_ = kNever;
   Instant next_sweep_at_ = kLongAgo;
   RelayStatus detached_;  // the totals of lectures that it no longer carries

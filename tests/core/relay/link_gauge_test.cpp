@@ -52,6 +52,31 @@ TEST_F(ALinkGauge, DoesNotTakeABusyThreadForAQueue) {
   EXPECT_FALSE(gauge.mbps(now));
 }
 
+TEST_F(ALinkGauge, DoesNotBlameTheLinkWhileItsIdleThreadWaitsForACore) {
+  sample = {.upward_queue = 110ms, .viewer_queues = {250ms, 250ms, 250ms, 250ms}, .short_viewers = 4};
+  for (int stall = 0; stall < 20; ++stall) {
+    gauge.on_late(90ms);
+    hear(5, 0.01);
+  }
+  EXPECT_FALSE(gauge.mbps(now));
+}
+
+TEST_F(ALinkGauge, FindsAQueueThatItsLatenessDoesNotExplain) {
+  sample.upward_queue = 200ms;
+  sample.viewer_queues.assign(4, 200ms);
+  for (int stall = 0; stall < 4; ++stall) {
+    gauge.on_late(40ms);
+    hear(1);
+  }
+  EXPECT_NEAR(gauge.mbps(now).value_or(0), 25, 0.01);
+}
+
+TEST_F(ALinkGauge, FindsAQueueSoonAfterAStall) {
+  gauge.on_late(300ms);
+  hear(35);
+  EXPECT_NEAR(gauge.mbps(now).value_or(0), 25, 0.01);
+}
+
 TEST_F(ALinkGauge, HasNothingToSayOfALinkThatIsFullAsTold) {
   gauge = LinkGauge(27);
   hear(50);

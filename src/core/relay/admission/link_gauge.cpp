@@ -35,11 +35,17 @@ constexpr Duration kTrialTakes = 3s;
 constexpr std::size_t kServedSamples = 28;
 // Fewer may well be early students who each have a poor link.
 constexpr std::size_t kTellingAudience = 16;
+// A thread works in rounds, so it is always a little late.
+constexpr Duration kUsualLateness = 5ms;
+// Its sending, its reading and whatever else on the host handles a packet may each be as late.
+constexpr int kWaitsOnTheHost = 3;
+// Viewers may go short for this alone.
+constexpr Duration kTellingLateness = 50ms;
 
-bool is_queued(const LinkGauge::Sample& sample) {
-  const auto queued =
-      std::ranges::count_if(sample.viewer_queues, [](Duration each) { return each > kTellingQueue; });
-  return sample.upward_queue > kTellingQueue && sample.viewer_queues.size() >= kFewestViewers &&
+bool is_queued(const LinkGauge::Sample& sample, Duration lateness) {
+  const auto is_long = [&](Duration queue) { return queue > kTellingQueue + kWaitsOnTheHost * lateness; };
+  const auto queued = std::ranges::count_if(sample.viewer_queues, is_long);
+  return is_long(sample.upward_queue) && sample.viewer_queues.size() >= kFewestViewers &&
          4 * static_cast<std::size_t>(queued) >= 3 * sample.viewer_queues.size();
 }
 
@@ -63,12 +69,17 @@ void LinkGauge::add(Instant now, const Sample& sample, double cpu_busy, const vo
   if (lecture == pacer_) judge(now, std::exchange(gathered_, {}), cpu_busy);
 }
 
+void LinkGauge::on_late(Duration by) {
+  lateness_ = std::max(lateness_, by - kUsualLateness);
+}
+
 void LinkGauge::judge(Instant now, const Sample& sample, double cpu_busy) {
   readings_.push_back({now, static_cast<double>(sample.arrived_bytes)});
   // A thread with no time to spare is as late for everyone as a full link is.
   const bool has_time = cpu_busy < kTargetBusy;
-  queued_ = has_time && is_queued(sample) ? queued_ + 1 : 0;
-  short_ = has_time && is_short(sample) ? short_ + 1 : 0;
+  queued_ = has_time && is_queued(sample, lateness_) ? queued_ + 1 : 0;
+  short_ = has_time && lateness_ < kTellingLateness && is_short(sample) ? short_ + 1 : 0;
+  lateness_ -= lateness_ / 8;
   calm_ = queued_ + short_ == 0 ? calm_ + 1 : 0;
   const bool are_served = sample.short_viewers * 8 <= sample.viewer_queues.size() &&
                           (sample.whole_viewers > 0 || sample.viewer_queues.size() < kFewestViewers);

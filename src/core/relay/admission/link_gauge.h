@@ -41,6 +41,8 @@ class LinkGauge {
 
   // `lecture` only tells one reporter from another.
   void add(Instant now, const Sample& sample, double cpu_busy, const void* lecture = nullptr);
+  // The thread that takes the samples ran so long after it was due. One that waits for a core is not busy.
+  void on_late(Duration by);
   // Nothing while it has no reason to doubt what it was told.
   [[nodiscard]] std::optional<double> mbps(Instant now) const;
   [[nodiscard]] bool was_full_lately(Instant now) const;
@@ -72,6 +74,7 @@ class LinkGauge {
   boost::circular_buffer<Reading> readings_;
   Sample gathered_;
   const void* pacer_ = nullptr;  // the lecture whose samples end the rounds
+  Duration lateness_{};          // the worst, which fades
   // Samples in a row.
   std::size_t queued_ = 0;
   std::size_t short_ = 0;
