@@ -4,6 +4,12 @@
 
 **Cause.** A far voter's consent binds for up to 2.69 s, and one that starts sits out 2.36 s.
 
-**Not fixed.** Sitting out 2.69 s would put every first key after a start past the 2.5 s that a joiner is promised. That was reasoned, and not run. The next thing to try is a note on the voter's disk before its first long consent.
+**How near it is.** A consent lasts for a round trip and 100 ms from its request, and at most 660 ms. By arithmetic, if both ways are equally long the keys are at worst 1.98 s apart, plus the time that the restart takes. The whole 0.33 s needs a path whose delay is all on the way back.
 
-**Test.** `KeyVote.OutlastsARestartThoughTheConsentWasALongOne`, expected to fail. The case of many old disks has none.
+**What was tried.** A started voter or encoder sat out the whole 2.69 s, unless the other encoder had told it since that its last key was old. Of 802 tests of the cores and the simulator, one failed:
+with the standby dead, the first key after a restart of all came at 2.70 s, where `Leadership.AFirstKeyIsReadyWhenVotersThatStartedLaterAreFree` allows 2.39 s and a joiner is promised 2.5 s. So it was undone.
+A voter with no memory cannot keep both promises. A note on its disk before its first long consent would, unless that disk is lost too. That was not built.
+
+**Many old disks.** If all who knew of a change of voters are restored, their side is in the very state of a power cut before that change, after which it must make keys.
+
+**Tests,** expected to fail: `KeyVote.OutlastsARestartThoughTheConsentWasALongOne`, and `PooledLectures.KeepKeysApartWhenAllWhoKnewOfAChangeOfVotersAreRestored`, whose keys come 0.33 s apart.

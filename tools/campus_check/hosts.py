@@ -41,6 +41,8 @@ class Host:
             flags = ["--config", self.folder / "hosts.toml", "--id", number]
         if role in ("agent", "relay"):
             flags += ["--records", self.folder / "records" / self.name]
+        if role == "agent":
+            flags += ["--max-leaders", "16"]  # the default follows the machine's cores
 
         def starts() -> bool:
             # That of 0.6.0 exits while its database is down, and systemd would start it again.

@@ -1,1 +1,1 @@
-holdfast_test(holdfast_steering)
+holdfast_test(holdfast_steering holdfast_known_kit)

@@ -6,6 +6,7 @@
 #include "control/steering/booking_desk.h"
 #include "core/fleet/key_vote.h"
 #include "core/wire/lecture_id.h"
+#include "kits/known_kit/known_issue.h"
 
 namespace holdfast {
 namespace {
@@ -261,6 +262,15 @@ TEST_F(Campus, VotersStayWhileMostOfThemAreOutOfReachWithAnEncoder) {
   EXPECT_THAT(relays(), SizeIs(5));
   silent.erase(lost);
   run(6s);
+  EXPECT_THAT(plan().former_voters, IsEmpty());
+}
+
+TEST_F(Campus, GivesUpMostVotersThatHaveDiedWithAnEncoder) {
+  const wire::Voters old = open_hall();
+  silent = {host_of(old[0]), host_of(old[1]), agent(0)};
+  run(1min);
+  ASSERT_THAT(plan().voters, testing::AllOf(Not(Contains(old[0])), Not(Contains(old[1]))));
+  const KnownIssue issue("waits-for-the-dead", "former_voters");
   EXPECT_THAT(plan().former_voters, IsEmpty());
 }
 

@@ -1,1 +1,1 @@
-holdfast_test(holdfast_store)
+holdfast_test(holdfast_store holdfast_known_kit)

@@ -3,6 +3,7 @@
 #include "control/bulletin/merging.h"
 #include "control/steering/steering.h"
 #include "control/store/catalogue.h"
+#include "kits/known_kit/known_issue.h"
 
 namespace holdfast {
 namespace {
@@ -98,6 +99,23 @@ TEST_F(KeptChanges, ALostBookingGetsItsIdBackAfterItsStart) {
   EXPECT_FALSE(restored.turn().has_ended(id));
   EXPECT_EQ(restored.open(lecture_of("hall", 1h, 2h)), id);
   EXPECT_THAT(restored.turn().lectures, Contains(Key(id)));
+}
+
+TEST_F(KeptChanges, ALaterBookingOutlastsARestore) {
+  const LectureId on = open(lecture_of("hall"));
+  const LectureId later = open(lecture_of("hall", 24h, 25h));
+  restored.catch_up_with(*this);
+  ASSERT_TRUE(restored.catalogue.find(on).has_value());
+  const KnownIssue issue("lost-with-the-database", "later");
+  EXPECT_TRUE(restored.catalogue.find(later).has_value());
+}
+
+TEST_F(KeptChanges, ARestoreBringsNoWithdrawnKeyBack) {
+  const BookedLecture booking = lecture_of("hall", 24h, 25h);
+  catalogue.advance(open(booking), kRemoved);
+  const LectureId second = open(booking);
+  restored.catch_up_with(*this);
+  EXPECT_EQ(restored.open(booking), second);
 }
 
 TEST_F(KeptChanges, ALectureThatReplacedARemovedOneCanBeChangedAfterARestore) {

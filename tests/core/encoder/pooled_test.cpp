@@ -2,6 +2,7 @@
 #include "core/base/random.h"
 #include "core/fleet/key_vote.h"
 #include "kits/core_kit/key_spacing.h"
+#include "kits/known_kit/known_issue.h"
 
 namespace holdfast {
 namespace {
@@ -343,6 +344,37 @@ TEST(PooledLectures, ComeBackFromAPowerCutWithNoControlOnceEveryVoterHas) {
   EXPECT_FALSE(lecture.makes_keys());
   lecture.dead = {};
   EXPECT_TRUE(lecture.makes_keys());
+}
+
+TEST(PooledLectures, ComeBackFromAPowerCutWithNoControlThoughAVoterStaysAway) {
+  PooledLecture lecture(3, {1, 2, 3});
+  lecture.dead = {3};
+  for (const std::uint32_t slot : {0, 1}) lecture.start_encoder_from_disk(slot, lecture.round);
+  for (const std::size_t relay : {1, 2}) lecture.start_from_disk(relay, lecture.round);
+  lecture.fleet.run(4s);
+  const bool makes_keys_unaided = lecture.makes_keys();
+  lecture.publish();
+  ASSERT_TRUE(lecture.makes_keys());
+  const KnownIssue issue("waits-for-the-dead", "makes_keys_unaided");
+  EXPECT_TRUE(makes_keys_unaided);
+}
+
+// Voter 3 was told of the change, and has been restored like both encoders. Their successors run on.
+TEST(PooledLectures, KeepKeysApartWhenAllWhoKnewOfAChangeOfVotersAreRestored) {
+  PooledLecture lecture(5, {1, 2, 3});
+  const wire::VoterRound first_round = lecture.round;
+  lecture.cut_off = {1, 2};
+  lecture.name_voters({3, 4, 5});
+  lecture.fleet.run(3s);
+  lecture.drop_former_voters();
+  lecture.cut_off.insert({3, lecture.host(0), lecture.host(1)});
+  lecture.start_from_disk(3, first_round);
+  for (const std::uint32_t slot : {0, 1}) lecture.start_encoder_from_disk(slot, first_round);
+  for (const std::uint32_t slot : {0, 1}) lecture.replace(slot);
+  lecture.publish();
+  run_asking_for_keys(lecture.fleet, 20s);
+  const KnownIssue issue("forgotten-vote", "least_key_spacing");
+  EXPECT_GE(least_key_spacing(lecture.fleet, kLongAgo), 2s);
 }
 
 // Each cut-off encoder is replaced on the other side, and runs on.

@@ -153,6 +153,16 @@ TEST_F(MovedEncoder, ThatIsLostIsReplacedForTheOneRelayThatIsLeft) {
   EXPECT_EQ(fleet.viewer(2).status(fleet.now()).state, ViewerState::kLive);
 }
 
+TEST_F(MovedEncoder, ThatDiesIsReplacedByTheOldHostUnaided) {
+  start_new_host();
+  fleet.run(5s);
+  expect_all_at(1);
+  fleet.suspend_encoder(1h, 1);
+  fleet.run(20s);
+  const KnownIssue issue("no-way-back", "fleet.members");
+  EXPECT_EQ(status(0).fleet.members, 3U);
+}
+
 TEST_F(MovedEncoder, KeepsTheFleetThroughALongCut) {
   start_new_host();
   fleet.run(5s);

@@ -130,6 +130,23 @@ TEST(Sources, AStillImageStartsWhileTheOtherEncoderAndARelayAreOff) {
   EXPECT_EQ(viewers_of(run, 0, 20s, 21s), 10);
 }
 
+TEST(Sources, AStillImageIsShownWhenARelayIsLostWithTheLeader) {
+  const SimulatedRun run =
+      run_pair({source("standby", "still", 0),
+                R"({"at_s": 10, "kind": "kill", "who": {"relay_ids": [3]}, "for_s": null})",
+                R"({"at_s": 10, "kind": "kill", "who": {"role": "encoder"}, "for_s": null})"});
+  ASSERT_EQ(viewers_of(run, 0, 9s, 10s), 10);
+  const KnownIssue issue("image-held-back", "viewers_of");
+  EXPECT_EQ(viewers_of(run, 1, 20s, 21s), 10);
+}
+
+TEST(Sources, ARestartInASplitLeavesNobodyWithAStillImage) {
+  const SimulatedRun run =
+      run_pair({source("standby", "still", 0), kSplit,
+                R"({"at_s": 17, "kind": "kill", "who": {"relay_ids": [0]}, "for_s": 0.3})"});
+  EXPECT_EQ(viewers_of(run, 0, 24s, 25s), 10);
+}
+
 TEST(Sources, AStillImageExcusesNoGap) {
   const auto faults_of = [](const char* state) {
     return std::ranges::count_if(run_pair({source("encoder", state, 10, "2")}).records.notes,

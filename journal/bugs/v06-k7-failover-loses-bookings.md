@@ -1,0 +1,21 @@
+# PostgreSQL's failover lost confirmed bookings
+
+**Found by** reading, and for a synchronous standby by an independent test of clients' records.
+
+**How it showed.** With the primary's sender of its log stopped, a booking got 200, and was gone once the standby was promoted. With synchronous replication, the repeat of a booking got 200 though no standby had it.
+
+**Cause.** Control relied on the commit. By default that waits for no standby, and one that has written nothing never does.
+
+**Fix.** After a change or a relay's attendance, control asks a standby among the URL's servers how much of the log it has, until that covers the commit. That needs no privilege, where `pg_stat_replication` does. The transaction of every change now writes.
+
+**Tests.** `operations.failover`, on a real pair.
+
+**Cost.** A change waits for the standby, and gives 503 while one is up and stuck. Each control host keeps two connections to it. A standby that is silent costs one change 3 s in every 30.
+
+**What remains** is `lost-with-the-database`, with `KeptChanges.ALaterBookingOutlastsARestore` as its expected failure. While a change has one disk, it is either refused or can be lost with that disk. Synchronous replication chooses the refusal.
+Two other places for a second copy were weighed, and not built:
+
+| option | why not |
+|---|---|
+| Later bookings in the bulletin | A term has 20,000, which every host would fetch and store at each revision. It would not keep attendance. |
+| Each control host plays its confirmed requests again | Two hosts would do so in no order, so an earlier change could undo a later one. A lone host loses them with its disk. |
