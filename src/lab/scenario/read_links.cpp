@@ -58,7 +58,7 @@ EncoderLinkSpec read_encoder_link(const Field& field) {
 
 LinkSpec read_link(const Field& field, std::string name) {
   field.allow({"covered", "rtt_ms", "jitter_ms", "down", "up", "reorder", "duplicate_pct", "mtu_bytes",
-               "udp_blocked", "udp_mbps", "breaks"});
+               "udp_blocked", "udp_mbps", "udp_queue_ms", "breaks"});
   LinkSpec link;
   link.name = std::move(name);
   link.covered = field["covered"].flag();
@@ -75,6 +75,7 @@ LinkSpec read_link(const Field& field, std::string name) {
   if (const auto mtu = field.find("mtu_bytes")) link.mtu_bytes = mtu->range({68, 65'536});
   if (const auto blocked = field.find("udp_blocked")) link.udp_blocked = blocked->flag();
   if (const auto policed = field.find("udp_mbps")) link.udp_mbps = policed->number(kMbps);
+  if (const auto queue = field.find("udp_queue_ms")) link.udp_queue_ms = queue->number(kMilliseconds);
   for (const Field& entry : field.optional_items("breaks", kMaxBreaks))
     link.breaks.push_back(read_break(entry));
   return link;

@@ -113,7 +113,8 @@ struct LinkSpec {
   Range duplicate_pct;
   Range mtu_bytes = 1500;
   bool udp_blocked = false;
-  double udp_mbps = 0;  // of a policer on the way down, if there is one
+  double udp_mbps = 0;      // of a policer on the way down, if there is one
+  double udp_queue_ms = 0;  // with which that is a shaper
   std::vector<BreakSpec> breaks;
 };
 

@@ -34,8 +34,12 @@ ViewerLink::ViewerLink(const World& world, std::uint32_t viewer)
   reorder_chance_ = spec.reorder_pct.draw(draws) / 100;
   reorder_delay_ = from_milliseconds(spec.reorder_ms.draw(draws));
   duplicate_chance_ = spec.duplicate_pct.draw(draws) / 100;
-  // As in nftables, a second's bytes may pass at once.
-  if (spec.udp_mbps > 0) udp_policer_.emplace(spec.udp_mbps * 1e6 / 8, spec.udp_mbps * 1e6 / 8);
+  if (spec.udp_mbps > 0 && spec.udp_queue_ms > 0) {
+    udp_shaper_.emplace(from_milliseconds(spec.udp_queue_ms));
+  } else if (spec.udp_mbps > 0) {
+    // As in nftables, a second's bytes may pass at once.
+    udp_policer_.emplace(spec.udp_mbps * 1e6 / 8, spec.udp_mbps * 1e6 / 8);
+  }
 }
 
 // When the packet goes on, or nothing if a break drops it. A break holds as much as the link's queue does,
@@ -61,6 +65,10 @@ Arrivals ViewerLink::pass(HalfLink& half, Direction way, TrueTime now, PacketSha
   if (!packet.tcp && way == Direction::kIn && udp_policer_ &&
       !udp_policer_->try_spend(Instant{now}, static_cast<double>(packet.wire_bytes)))
     return {};
+  std::optional<TrueTime> shaped = now;
+  if (!packet.tcp && way == Direction::kIn && udp_shaper_)
+    shaped = udp_shaper_->pass(now, packet.wire_bytes, world_.scenario().links[plan_.link].udp_mbps);
+  if (!shaped) return {};
   const bool quiet = faults_.quiet(now);
   const double mbps = quiet || way == Direction::kOut ? half.mbps : faults_.rate(now, half.mbps);
   // A packet that is then lost has still used the link.
@@ -75,6 +83,7 @@ Arrivals ViewerLink::pass(HalfLink& half, Direction way, TrueTime now, PacketSha
 
   const Duration bloat = quiet ? Duration{} : faults_.bloat(now, way);
   TrueTime at = half.last_arrival = std::max(half.last_arrival, *leaves + half.jitter.at(*leaves) + bloat);
+  at += *shaped - now;
   if (reorder_chance_ > 0 && half.packets.unit() < reorder_chance_) at += reorder_delay_;
   Arrivals arrivals(at);
   if (duplicate_chance_ > 0 && half.packets.unit() < duplicate_chance_) arrivals.add(at);

@@ -76,6 +76,7 @@ class ViewerLink {
   Duration reorder_delay_{};
   double duplicate_chance_ = 0;
   std::optional<TokenBucket> udp_policer_;
+  std::optional<Bottleneck> udp_shaper_;
   PathFaults faults_;
 };
 
