@@ -27,12 +27,14 @@ class CountedStudentsTest(WithMachines, CourseTest):
         return super().book(stream, start + self.ahead_s, end + self.ahead_s, *more)
 
     def test_a_relay_whose_clock_is_two_hours_ahead_admits_and_counts_by_the_campuss_time(self):
-        self.ahead_s = -7200
+        self.ahead_s, self.kept = -7200, 1_000_000
         self.serve_course(with_picture=True)
         ticket = self.api("/tickets", {"stream": "algebra", "for": "ada", "until": in_seconds(-3600)})["ticket"]
         self.until_door(ticket, "open")
         self.person(1, ticket, 1)
         until("her stay", lambda: "ada" in self.holdfast("attendance", "--lecture", self.lecture))
+        self.holdfast("lecture", "remove", self.lecture)
+        self.assertIn("ada", self.holdfast("attendance", "--stream", "algebra"))
 
     def test_a_relay_that_is_stopped_stores_its_last_seconds(self):
         self.serve_course(with_picture=True)

@@ -211,10 +211,10 @@ std::vector<BookedLecture> Catalogue::list(const Selection& selection) {
       find(selection.after).value_or(BookedLecture{.from = selection.ends_after - kLongestLecture});
   return select(
       "(starts_at, id) > ($1, $2) AND starts_at < $3 AND ends_at > $4 AND ($5 = '' OR stream = $5) AND state "
-      "< 2 "
-      "ORDER BY starts_at, id LIMIT $6",
+      "< $6 ORDER BY starts_at, id LIMIT $7",
       {text_of(after.from), format_lecture_id(after.id), text_of(selection.starts_before),
-       text_of(selection.ends_after), selection.stream, to_string(selection.most)});
+       text_of(selection.ends_after), selection.stream, selection.has_removed ? "3" : "2",
+       to_string(selection.most)});
 }
 
 std::vector<BookedLecture> Catalogue::during(sys_seconds from, sys_seconds until) {

@@ -27,6 +27,7 @@ class Catalogue {
     sys_seconds starts_before = sys_seconds::max();
     LectureId after{};  // the last of the page before
     std::size_t most = INT32_MAX;
+    bool has_removed = false;
   };
 
   // `place` is as for open_database(). It refuses the format of a later release.

@@ -41,8 +41,8 @@ std::vector<std::string> past_lectures(ControlClient& control, const std::string
   std::vector<std::string> ids;
   std::string after;
   do {
-    const json page = control.get(
-        fmt::format("/lectures?stream={}&since=2026-01-01T00:00Z&before={}&after={}", stream, now, after));
+    const json page = control.get(fmt::format(
+        "/lectures?stream={}&removed=yes&since=2026-01-01T00:00Z&before={}&after={}", stream, now, after));
     for (const json& lecture : page.at("lectures")) ids.push_back(lecture.value("lecture", ""));
     after = page.value("after", "");
   } while (!after.empty());

@@ -129,7 +129,8 @@ class Exchange {
   ordered_json list() {
     Catalogue::Selection selection{.stream = request_.query("stream"),
                                    .ends_after = now_ - kListedAfterItsEnd,
-                                   .most = kLecturesOnAPage};
+                                   .most = kLecturesOnAPage,
+                                   .has_removed = request_.query("removed") == "yes"};
     if (!selection.stream.empty()) require_stream_name(selection.stream);
     if (const std::string text = request_.query("since"); !text.empty())
       selection.ends_after = parse_time("since", text);
