@@ -15,3 +15,5 @@ A link with no `--from` that was made after the last lecture may still wait for 
 **A wrong guess.** The lead was that an archive begins before the first picture. A recorder that waited 90 s for a first lecture wrote no frame.
 
 **Cost.** Two optional fields of the plan, and two claims. A lecture that an encoder of 0.6.0 begins has no such time, and a pass of 0.6.0 has no such end.
+
+**A bug of the fix,** found by an independent test of the recorders: one that lacked the lecture before refused such an early student's pass. The relay now leaves the link's end out of it. `TicketVerifierTest.AnEarlyStudentsPassNeedsNoWordOfTheLastLecture` shows it.

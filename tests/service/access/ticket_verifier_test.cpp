@@ -82,6 +82,20 @@ TEST_F(TicketVerifierTest, APassThatWasGivenBetweenLecturesIsForTheOneThatFollow
   EXPECT_EQ(judge(pass, kNow + 2h), kEnded);
 }
 
+TEST_F(TicketVerifierTest, AnEarlyStudentsPassNeedsNoWordOfTheLastLecture) {
+  const CurrentLecture awaited{.id = next_lecture(lecture.id),
+                               .last_end = kNow - 10min,
+                               .began = std::chrono::sys_seconds::max(),
+                               .arrival = kNow - 10min + 1s};
+  const auto pass_of_link_from = [&](std::chrono::sys_seconds made) {
+    const Ticket ticket{.stream = "lecture", .expires = kNow + 5min, .given_at = made};
+    return TicketVerifier(settings).join(kNow, awaited, sign_ticket(ticket, key)).pass;
+  };
+  lecture = {.id = awaited.id, .began = kNow + 15min};
+  EXPECT_EQ(judge(pass_of_link_from(kNow), kNow + 1h), kNone);
+  EXPECT_EQ(judge(pass_of_link_from(kNow - 1h), kNow + 1h), kExpired);
+}
+
 TEST_F(TicketVerifierTest, AStudentWhoComesEarlyFromAPlatformGetsAPassToWaitWith) {
   const std::string secret = make_secret();
   settings.access.platform_secrets = {secret};
