@@ -14,3 +14,4 @@
 **Cost.** While control is down, a restarted relay that reaches no other stays shut. After a power cut that takes all the relays, at their fixed `fleet_listen`, where a lecture's voters were enough.
 
 **What remains.** A running relay that is cut off from control and from every other relay cannot tell that from their being down, in which case it must go on. It admits the student until it hears one of them, and `revoke` does not confirm meanwhile.
+Refusing after some silence would shut out the students of the last relay that lives. `operations.open_holes` shows it, marked `cut-off-relay`.

@@ -6,6 +6,7 @@ import subprocess
 import sys
 import unittest
 
+from known_issue import known_issue
 from rig import OVERLAY, SOURCE, ProcessTest
 
 PACKAGES = {"holdfast": "holdfast-relay", "holdfast-relay": "holdfast"}
@@ -63,19 +64,25 @@ class PurgeTest(ProcessTest):
                                 self.install("holdfast-relay", "9"), "echo files: /etc/holdfast/*")
         self.assertIn(f"files: {CONFIG}\n", output)
 
-    def test_a_move_to_the_other_package_leaves_the_servers_running(self):
+    def move_to_the_other_package(self):
         systemctl = self.folder / "systemctl"
         systemctl.write_text("""#!/bin/sh
             case $1 in
               list-units) sed 's/$/ loaded active running Holdfast/' /run/running ;;
-              stop) : >/run/running ;;
+              stop) : >/run/running; echo stopped ;;
               start) echo "$2" >>/run/running ;;
             esac""")
         show = 'echo "runs: $(cat /run/running)."'
-        output = self.on_a_host(f"mkdir -p /run/systemd/system; install {systemctl} /usr/bin",
-                                self.install("holdfast-relay", "9"), "systemctl start holdfast-relay@1.service",
-                                self.install("holdfast", "9"), show, f"{APT} remove holdfast", show)
-        self.assertRegex(output, r"(?s)runs: holdfast-relay@1.service\..*runs: \.")
+        return self.on_a_host(f"mkdir -p /run/systemd/system; install {systemctl} /usr/bin",
+                              self.install("holdfast-relay", "9"), "systemctl start holdfast-relay@1.service",
+                              self.install("holdfast", "9"), show, f"{APT} remove holdfast", show)
+
+    def test_a_move_to_the_other_package_leaves_the_servers_running(self):
+        self.assertRegex(self.move_to_the_other_package(), r"(?s)runs: holdfast-relay@1.service\..*runs: \.")
+
+    @known_issue("swapped-package", "1 != 0")
+    def test_a_move_to_the_other_package_stops_no_server_meanwhile(self):
+        self.assertEqual(self.move_to_the_other_package().partition("runs:")[0].count("stopped"), 0)
 
     def test_the_hosts_own_larger_buffers_stay(self):
         apply = "sysctl -q -e --system -r net.core.rmem_max; echo has $(head -1 /proc/sys/net/core/rmem_max)"

@@ -4,6 +4,7 @@
 
 #include "core/fleet/timing.h"
 #include "kits/core_kit/frames.h"
+#include "kits/known_kit/known_issue.h"
 
 namespace holdfast {
 namespace {
@@ -94,6 +95,21 @@ TEST_F(Members, AViewerThatMovedStaysAGuestWithoutAKey) {
   const Attendee& moved = seat(ids(1, 9, 17, 25), false);
   review();
   EXPECT_FALSE(moved.is_member());
+}
+
+TEST_F(Members, ACreditThatOneRelayHasTakenPaysAtNoOther) {
+  const KnownIssue issue("credit-shown-twice", "at_the_second");
+  const Attendee& at_the_first = seat(ids(1, 9, 17, 25));
+  review();
+  EXPECT_TRUE(at_the_first.is_member());
+  Membership second{stream, notary, recorder};
+  Attendee at_the_second(now, ViewerId{}, recorder);
+  wire::ViewerReport opening = report_of(ids(1, 9, 17, 25));
+  opening.claim = wire::Claim::kOpen;
+  second.hear(now, at_the_second, opening);
+  second.hear(now, at_the_second, report_of(ids(1, 9, 17, 25)));
+  second.review(now, std::vector{&at_the_second});
+  EXPECT_FALSE(at_the_second.is_member());
 }
 
 TEST_F(Members, OneThatTrailsOrSkipsASpineFrameIsDemotedInTime) {

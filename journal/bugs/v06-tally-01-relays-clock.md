@@ -1,0 +1,13 @@
+# A relay's wrong clock left its students out of the attendance
+
+**Found by** an independent check with wrong clocks, and an independent test of the doors.
+
+**How it showed.** Students watched at a relay that was two hours ahead, and had no row.
+
+**Cause.** The relay dated their stays by its own clock, and only the booked time counts.
+
+**Fix.** It dates them by the campus's time, and judges tickets by that too. A relay that is stopped also stores its last seconds, which the second test had missed by reading.
+
+**Test.** `operations.counted_students`.
+
+**What remains.** A relay that has not heard control since its start has only its own clock.
