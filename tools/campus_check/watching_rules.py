@@ -5,13 +5,18 @@ from math import inf
 
 from hearing import Hearing
 from hosts import ROLES
-from record import Record
+from record import Entry, Record
 
 CARRIERS = ROLES["relay"] + ROLES["agent"] + ROLES["ingest"]
 GAP_S = 0.5
 JOIN_S = 2.5 + 3 * 0.14 + 0.12  # J on the worst of the links
 RETURN_S = JOIN_S + 1.5
 RETRY_S = 4
+BRIEF_S = 1.3
+
+
+def severe(faults: list[Entry]) -> list[Entry]:
+    return [each for each in faults if each["how"] not in ("pause", "cut") or each["at"] - each["sent"] > BRIEF_S]
 
 
 def check_gaps(hearing: Hearing, record: Record, promise: str, who: str, times: list[float]) -> None:
@@ -21,6 +26,9 @@ def check_gaps(hearing: Hearing, record: Record, promise: str, who: str, times: 
         what = f"{who} stands for {end - start:.2f} s"
         if len(faults) <= 1:
             hearing.expect(f"{promise}.masked", end - start <= GAP_S, start, what)
+        elif len(severe(faults)) <= 1:
+            blocked = sum(each["at"] - each["sent"] for each in faults if not severe([each]))
+            hearing.expect(f"{promise}.masked", end - start - blocked <= GAP_S, start, what)
         else:
             hearing.expect(f"{promise}.returns", end <= max(each["at"] for each in faults) + RETURN_S + RETRY_S, start,
                            what)
@@ -40,7 +48,8 @@ def check_viewers(hearing: Hearing, record: Record) -> None:
         hearing.expect("viewers.join", answered <= max([asked[0] + JOIN_S, *due]), asked[0],
                        f"{who} waits {answered - asked[0]:.2f} s")
         for at in refused:
-            hearing.expect("viewers.refused", len(record.faults(CARRIERS, at - RETURN_S - RETRY_S, at)) > 1, at, who)
+            faults = record.faults(ROLES["relay"] + ROLES["agent"], at - RETURN_S - RETRY_S, at)
+            hearing.expect("viewers.refused", len(severe(faults)) > 1, at, who)
         hearing.expect("viewers.told_the_end", end["sent"] <= min(told, default=inf) <= end["at"] + JOIN_S,
                        min(told, default=end["at"]), who)
 
