@@ -13,14 +13,7 @@ from rig import free_port, until
 class FailoverTest(WithPostgresql, ControlTest):
     def setUp(self):
         super().setUp()
-        self.second = self.folder / "second"
-        self.run_to_end("pg_basebackup", "-h", self.data, "-U", "holdfast", "-D", self.second, "-R", "-N", "-c", "fast")
-        (self.second / ".s.PGSQL.5432.lock").unlink()
-        self.run_to_end("chown", "-R", "--reference", self.data, self.second)
-        self.standby = self.start(*(self.second if word == self.data else word for word in self.command), cwd="/")
-        self.addCleanup(self.crash_standby)
-        until("replication", lambda: self.sql(self.data, "SELECT state FROM pg_stat_replication") == "streaming")
-        self.config.write_text(re.sub(r"host=[^&]*", f"host={self.data},{self.second}", self.config.read_text()))
+        self.second, self.standby = self.add_standby("second")
         self.control = self.serve_control()
         self.serve_relay(1)
         self.offer_encoders(4)
@@ -28,9 +21,20 @@ class FailoverTest(WithPostgresql, ControlTest):
         self.times = {"from": in_seconds(90_000), "until": in_seconds(93_600)}
         until("a booking", lambda: self.try_booking("before")[0] == 200)
 
-    def crash_standby(self):
-        self.standby.send_signal(signal.SIGQUIT)
-        self.standby.wait()
+    def add_standby(self, name):
+        data = self.folder / name
+        self.run_to_end("pg_basebackup", "-h", self.data, "-U", "holdfast", "-D", data, "-R", "-N", "-c", "fast")
+        (data / ".s.PGSQL.5432.lock").unlink()
+        self.run_to_end("chown", "-R", "--reference", self.data, data)
+        server = self.start(*(data if word == self.data else word for word in self.command), cwd="/")
+        self.addCleanup(self.crash, server)
+        until("replication", lambda: "started streaming" in server.log.read_text())
+        self.config.write_text(re.sub(r"host=[^&]*", rf"\g<0>,{data}", self.config.read_text()))
+        return data, server
+
+    def crash(self, server):
+        server.send_signal(signal.SIGQUIT)
+        server.wait()
 
     def sql(self, data, statement):
         return self.run_to_end("psql", "-XAtq", "-h", data, "-U", "holdfast", "postgres", "-c", statement).strip()
@@ -55,7 +59,7 @@ class FailoverTest(WithPostgresql, ControlTest):
 
     def test_a_repeat_too_waits_for_a_synchronous_standby(self):
         self.kill(self.control)
-        self.crash_standby()
+        self.crash(self.standby)
         # It hears no host at another port, so it writes nothing by itself.
         self.apis[0] = free_port()
         self.serve_control()
@@ -69,8 +73,18 @@ class FailoverTest(WithPostgresql, ControlTest):
             self.crash_database()
         self.assertEqual(answer.result()[0], 503)
 
+    def test_a_standby_that_is_stuck_shows_and_another_makes_up_for_it(self):
+        sender = int(self.sql(self.data, "SELECT pid FROM pg_stat_replication"))
+        os.kill(sender, signal.SIGSTOP)
+        self.addCleanup(os.kill, sender, signal.SIGCONT)
+        until("the fault", lambda: "standby is behind" in self.call("/status")[1])
+        self.kill(self.control)
+        self.add_standby("third")
+        self.serve_control()
+        until("a booking", lambda: self.try_booking("meanwhile")[0] == 200)
+
     def test_a_standby_that_is_down_holds_no_change_up(self):
-        self.crash_standby()
+        self.crash(self.standby)
         self.assertEqual(self.try_booking("meanwhile")[0], 200)
 
 

@@ -2,10 +2,15 @@
 
 #include <functional>
 #include <memory>
+#include <stdexcept>
 #include <string>
 #include <vector>
 
 namespace holdfast::inline control {
+
+struct StandbysAreBehind : std::runtime_error {
+  using std::runtime_error::runtime_error;
+};
 
 // One connection. Values go in and come out as text, with $1, $2 and so on for their places. Every method
 // throws std::runtime_error with the cause. It belongs to one thread at a time.
@@ -34,6 +39,10 @@ std::unique_ptr<Database> open_postgresql(const std::string& url);
 
 inline bool is_postgresql_url(const std::string& place) {
   return place.starts_with("postgresql://") || place.starts_with("postgres://");
+}
+
+inline bool names_several_servers(const std::string& place) {
+  return is_postgresql_url(place) && place.find(',') != std::string::npos;
 }
 
 // By such a URL, or else a file's path. No error quotes a password.

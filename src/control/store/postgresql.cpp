@@ -1,6 +1,7 @@
 #include <libpq-fe.h>
 #include <poll.h>
 
+#include <algorithm>
 #include <array>
 #include <chrono>
 #include <condition_variable>
@@ -21,6 +22,10 @@ constexpr const char* kSession =
     "SET client_min_messages = error; SELECT set_config('synchronous_commit', 'on', false) "
     "WHERE current_setting('synchronous_commit') = 'off'";
 
+constexpr const char* kHasCommitWaited =
+    "SELECT current_setting('synchronous_standby_names') <> '' AND "
+    "current_setting('synchronous_commit') <> 'local'";
+
 using Clock = std::chrono::steady_clock;
 
 // A server that stands still applies no timeout, and its kernel goes on answering keepalives. Nor does any
@@ -33,13 +38,31 @@ constexpr std::chrono::seconds kLongestCheck{1};
 constexpr std::chrono::seconds kCheckLasts{1};
 constexpr std::chrono::milliseconds kPulsePeriod{250};
 constexpr std::chrono::milliseconds kStandbyPollPeriod{2};
+constexpr std::chrono::milliseconds kNextStandbyAfter{400};
 // So a standby whose host is dead holds up few changes.
 constexpr std::chrono::seconds kSilentStandbyLeftFor{30};
 
+std::unique_ptr<PQconninfoOption, void (*)(PQconninfoOption*)> parts_of(const std::string& url) {
+  return {PQconninfoParse(url.c_str(), nullptr), PQconninfoFree};
+}
+
+// One of the URL's lists of hosts or ports, with its first entry moved to the end so many times.
+std::string turned_list(const std::string& url, std::string_view name, std::size_t turns) {
+  const auto parsed = parts_of(url);
+  std::string list;
+  for (const PQconninfoOption* part = parsed.get(); part->keyword != nullptr; ++part) {
+    if (part->keyword == name && part->val != nullptr) list = part->val;
+  }
+  for (turns %= static_cast<std::size_t>(std::ranges::count(list, ',')) + 1; turns > 0; --turns) {
+    const std::size_t comma = list.find(',');
+    list = list.substr(comma + 1).append(",").append(list, 0, comma);
+  }
+  return list;
+}
+
 // libpq's own messages would quote the password, or the parts of it that it takes for something else.
 void require_readable(const std::string& url) {
-  const std::unique_ptr<PQconninfoOption, void (*)(PQconninfoOption*)> parsed(
-      PQconninfoParse(url.c_str(), nullptr), PQconninfoFree);
+  const auto parsed = parts_of(url);
   bool is_readable = parsed != nullptr;
   for (const PQconninfoOption* part = parsed.get(); is_readable && part->keyword != nullptr; ++part) {
     const std::string_view name = part->keyword;
@@ -57,9 +80,9 @@ void require_readable(const std::string& url) {
 
 class Postgresql final : public Database {
  public:
-  // `role` is libpq's target_session_attrs, by which it chooses among the URL's servers.
-  Postgresql(std::string url, const char* role)
-      : url_(std::move(url)), role_(role), connection_(nullptr, PQfinish) {
+  // `role` is libpq's target_session_attrs, by which it chooses among the URL's servers from `first` on.
+  Postgresql(std::string url, const char* role, std::size_t first = 0)
+      : url_(std::move(url)), role_(role), first_(first), connection_(nullptr, PQfinish) {
     require_readable(url_);
   }
 
@@ -112,27 +135,33 @@ class Postgresql final : public Database {
   }
 
   void await_standby() override {
-    const bool names_several_servers = url_.find(',') != std::string::npos;
-    if (!names_several_servers) return;
-    const std::string stored = position();
+    if (!names_several_servers(url_) || ask(kHasCommitWaited) == "t") return;
+    const std::string stored = ask("SELECT pg_current_wal_flush_lsn()");
     const Clock::time_point deadline = Clock::now() + kLongestChore;
+    Clock::time_point next_at = Clock::now() + kNextStandbyAfter;
+    bool has_one_lacked_it = false;
     while (finds_standby()) {
       const Result result = standby_->execute(
           "SELECT pg_is_in_recovery() AND greatest(pg_last_wal_receive_lsn(), pg_last_wal_replay_lsn()) >= "
           "$1",
           {stored}, kLongestCheck);
       if (is_success(result) && std::string_view(PQgetvalue(result.get(), 0, 0)) == "t") return;
-      if (Clock::now() >= deadline) {
+      has_one_lacked_it = has_one_lacked_it || is_success(result);
+      if (Clock::now() >= deadline) break;
+      if (Clock::now() >= next_at) {
         standby_.reset();
-        throw std::runtime_error(
-            "the change is stored, but PostgreSQL's standby lacks it, so a failover would lose it; mend or "
-            "stop "
-            "that server, and repeat this");
+        ++first_standby_;
+        next_at += kNextStandbyAfter;
       }
       std::this_thread::sleep_for(kStandbyPollPeriod);
     }
+    if (has_one_lacked_it) {
+      throw StandbysAreBehind(
+          "the change is stored, but PostgreSQL's standby lacks it, so a failover would lose it; mend or "
+          "stop that server, and repeat this");
+    }
     // There is none either if it has just taken this server's place.
-    position();
+    ask("SELECT 1");
   }
 
  private:
@@ -151,9 +180,9 @@ class Postgresql final : public Database {
     return connection_ && (!is_connected() || (state != nullptr && std::string_view(state) == "25006"));
   }
 
-  // In the server's log. It makes no new connection, which might be to a server that lacks the last commit.
-  std::string position() {
-    const Result result = execute("SELECT pg_current_wal_flush_lsn()", {}, kLongestChore);
+  // It makes no new connection, which might be to a server that lacks the last commit.
+  std::string ask(const char* question) {
+    const Result result = execute(question, {}, kLongestChore);
     if (!is_success(result)) fail();
     return PQgetvalue(result.get(), 0, 0);
   }
@@ -163,7 +192,7 @@ class Postgresql final : public Database {
     const Clock::time_point began_at = Clock::now();
     if (began_at < seeks_standby_at_) return false;
     try {
-      standby_ = std::make_unique<Postgresql>(url_, "standby");
+      standby_ = std::make_unique<Postgresql>(url_, "standby", first_standby_);
       standby_->connect();
       return true;
     } catch (const std::runtime_error&) {
@@ -236,10 +265,16 @@ class Postgresql final : public Database {
   // The URL overrides what comes before it.
   template <typename Outcome>
   Outcome with_options(Outcome (*call)(const char* const*, const char* const*, int)) const {
-    const std::array<const char*, 8> names{"connect_timeout",     "tcp_user_timeout", "keepalives_idle",
-                                           "keepalives_interval", "dbname",           "target_session_attrs",
-                                           "client_encoding"};
-    const std::array<const char*, 8> values{"3", "5000", "2", "1", url_.c_str(), role_, "UTF8"};
+    const std::array<const char*, 11> names{"connect_timeout", "tcp_user_timeout",
+                                            "keepalives_idle", "keepalives_interval",
+                                            "dbname",          "target_session_attrs",
+                                            "client_encoding", "host",
+                                            "hostaddr",        "port"};
+    const std::string hosts = turned_list(url_, "host", first_);
+    const std::string addresses = turned_list(url_, "hostaddr", first_);
+    const std::string ports = turned_list(url_, "port", first_);
+    const std::array<const char*, 11> values{
+        "3", "5000", "2", "1", url_.c_str(), role_, "UTF8", hosts.c_str(), addresses.c_str(), ports.c_str()};
     return call(names.data(), values.data(), 1);  // `dbname` may be a URL
   }
 
@@ -270,12 +305,14 @@ class Postgresql final : public Database {
 
   std::string url_;
   const char* role_;
+  std::size_t first_;
   std::function<void(Database&)> set_up_;  // until it is done
   std::mutex mutex_;                       // keeps the pulse out of a statement
   std::unique_ptr<PGconn, void (*)(PGconn*)> connection_;
   Clock::time_point checked_at_;  // that the server takes writes
   bool is_in_transaction_ = false;
   std::unique_ptr<Postgresql> standby_;
+  std::size_t first_standby_ = 0;
   Clock::time_point seeks_standby_at_;
 };
 

@@ -45,6 +45,7 @@ void Board::post(CampusView view) {
 CampusView Board::view() const {
   const std::scoped_lock lock(mutex_);
   CampusView view = view_;
+  view.are_standbys_behind = are_standbys_behind_;
   view.hosts = roll_.hosts(monotonic_now(), *view.bulletin);
   view.now =
       campus_time(std::chrono::floor<Duration>(std::chrono::system_clock::now()), view.hosts, machine_);

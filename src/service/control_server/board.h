@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <memory>
 #include <mutex>
 
@@ -15,7 +16,8 @@ struct CampusView {
   std::shared_ptr<const std::vector<BookedLecture>> bookings = std::make_shared<std::vector<BookedLecture>>();
   std::map<LectureId, std::string> faults;  // of open lectures that lack a host
   std::string database_fault;
-  bool steers = false;  // and no other control host does
+  bool are_standbys_behind = false;  // those of its database
+  bool steers = false;               // and no other control host does
   HeardHosts hosts;
   sys_seconds now;  // the campus's time
 };
@@ -41,6 +43,7 @@ class Board {
   void expect_time(sys_seconds time);
   // All of it but the hosts and the time. From one thread only.
   void post(CampusView view);
+  void note_standbys(bool are_behind) { are_standbys_behind_ = are_behind; }
   [[nodiscard]] CampusView view() const;
   [[nodiscard]] const std::string& machine() const { return machine_; }
   // Nothing while it is too soon to act on them.
@@ -49,6 +52,7 @@ class Board {
  private:
   const ControlKey key_;
   const std::string machine_;
+  std::atomic<bool> are_standbys_behind_ = false;
   mutable std::mutex mutex_;
   HostRoll roll_;
   CampusView view_;

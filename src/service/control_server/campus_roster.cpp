@@ -120,6 +120,8 @@ void add_encoders(std::map<LectureId, RosterLecture>& lectures, const CampusView
 Roster roster_of(sys_seconds now, const ControlSettings& settings, const CampusView& view) {
   Roster roster{.revision = view.bulletin->revision,
                 .public_key = ControlKey(settings.signing_keys.at(0)).public_key()};
+  if (view.are_standbys_behind)
+    roster.fault = "Its database's standby is behind, so no change is confirmed. Mend or stop that server.";
   if (!view.database_fault.empty())
     roster.fault = "Its database fails, so no lecture opens or ends: " + view.database_fault;
   for (const std::string& address : settings.server.control) {

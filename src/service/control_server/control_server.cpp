@@ -40,6 +40,17 @@ HttpHandler with_fleet_page(const ControlSettings& settings, const std::shared_p
   return campus_admin(settings.server.admin_token, roster, std::move(api));
 }
 
+bool are_standbys_behind(Database& database) try {
+  database.run("SELECT 1", {});
+  database.await_standby();
+  return false;
+} catch (const StandbysAreBehind&) {
+  return true;
+} catch (const std::runtime_error&) {
+  // The helm tells of any other failure.
+  return false;
+}
+
 }  // namespace
 
 ControlServer::ControlServer(const ControlSettings& settings, ServerClock& clock)
@@ -64,7 +75,15 @@ ControlServer::ControlServer(const ControlSettings& settings, ServerClock& clock
           sign_in_handler(basics_.loop(), settings, database_of(settings), *board_)),
       listener_(listener_config(
           settings, api_,
-          with_fleet_page(settings, board_, guarded(settings.server.admin_token, std::ref(api_))))) {}
+          with_fleet_page(settings, board_, guarded(settings.server.admin_token, std::ref(api_))))) {
+  if (!names_several_servers(settings.database)) return;
+  standby_watch_.emplace(
+      basics_.loop(), 2s,
+      [board = board_, database = std::shared_ptr(open_database(settings.database))](bool /*is_asked*/) {
+        board->note_standbys(are_standbys_behind(*database));
+        return SideThread::Sequel();
+      });
+}
 
 void ControlServer::run() {
   log_event(LogLevel::kInfo, "control started",

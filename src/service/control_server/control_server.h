@@ -22,6 +22,7 @@ class ControlServer {
   std::shared_ptr<Board> board_;
   SideThread clock_note_;
   SideThread helm_;
+  std::optional<SideThread> standby_watch_;
   ControlApi api_;
   HttpServer listener_;
 };
