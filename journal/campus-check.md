@@ -25,11 +25,11 @@ Between them it upgrades every host to the release that `tests/browser/next_rele
 | `timetable` | A confirmed change is read back at both hosts, unless the database has lost its disk since. A booking keeps its id, and no hour is given twice. A host answers while it and the database are well. Through a restore, open lectures stay booked and ended ones ended. | [control](../docs/control.md), [timetable](../docs/timetable.md) |
 | `lecture` | A link opens only its own lecture, which ends no sooner than it should, and stays ended. | [timetable](../docs/timetable.md) |
 | `access` | A good link is never refused. Once `revoke` returns, that student gets no frame and no answer of 200, whatever disk a host starts with, and their page says why. Recorders, and hosts that were paused or cut off, have 3 s. | [access](../docs/access.md) |
-| `viewers`, `page` | No gap is over 500 ms, and nobody is refused, through an upgrade or the fault of one relay, agent or ingest host. Other hosts' faults excuse nothing. After several, all are back within J + 1.5 s + a retry. Joins and the word of the end take at most J. A page never reloads or goes back in time, and the presenter stays live. | [checks 5 to 7, 11 and 12](../docs/promises.md), [pool](../docs/pool.md) |
+| `viewers`, `page` | No gap is over 500 ms, and nobody is refused, through an upgrade or the fault of one relay, agent or ingest host. Other hosts' faults excuse nothing. After several severe ones, all are back within J + 1.5 s + a retry. Joins and the word of the end take at most J. A page never reloads or goes back in time, and the presenter stays live. | [checks 5 to 7, 11 and 12](../docs/promises.md), [pool](../docs/pool.md) |
 | `captions` | A confirmed line is shown once, and in order. | [captions](../docs/captions.md) |
 | `recording` | Each recorder ends with every picture, packet of sound and caption that anyone got while one was up, and serves them. A deleted recording stays deleted. | [recording](../docs/recording.md) |
 | `operator` | `status --wait 60` exits 0 around each step of the upgrade, and at the end. No server exits by itself. | [campus](../docs/campus.md) |
-| the second checker's | Checks 1 to 3, 9 and 10, and that no declaration counts a viewer who trails. These alone trust the servers' own records. | [promises](../docs/promises.md) |
+| the second checker's | Checks 1 to 6 and 8 to 10, and of check 7 the waits and evictions. `fault_notes.py` puts each host's fault as one of a lecture's relay or encoder, so only a fault on a viewer's route excuses it. These alone trust the servers' own records. | [promises](../docs/promises.md) |
 
 **The judge can fail.** `spoil.py` damages a record once for each of its own 38 rules, and each notices. `tools/outside_check/corrupt.py` does that for the borrowed ones.
 
@@ -81,4 +81,4 @@ Seeds 1 to 3 had [viewer ids that clashed](#wrong-guesses), so their checks 1, 3
 ## Not covered
 
 Sign-in and attendance, RTMP and WHIP, real AV1 at full size, Firefox, a full fleet, clock steps, one-way cuts, full or slow disks, writes that a power cut loses, PostgreSQL's own failover, retiring a host, and a change of keys.
-Check 8 is not judged, nor the common frame's age, nor that a healthy viewer is a member and is sent no key. The upgrade is to a release that differs by one field, and not from 0.5.0.
+The runs above did not judge check 8, the common frame's age, or that a healthy viewer is a member and is sent no key. Their upgrade is to a release that differs by one field, and not from 0.5.0.

@@ -8,9 +8,12 @@
 
 **Fix.** After a change or a relay's attendance, control asks a standby among the URL's servers how much of the log it has, until that covers the commit. That needs no privilege, where `pg_stat_replication` does. The transaction of every change now writes.
 
+**What failed.** The first version waited for the URL's first standby alone. A second independent test showed that one lagging replica then failed every change, even beside a synchronous standby, with `status` green.
+Control now skips the wait if the commit was synchronous, turns to the next standby after 0.4 s, and looks every 2 s whether all are behind.
+
 **Tests.** `operations.failover`, on a real pair.
 
-**Cost.** A change waits for the standby, and gives 503 while one is up and stuck. Each control host keeps two connections to it. A standby that is silent costs one change 3 s in every 30.
+**Cost.** A change waits for the standby, and gives 503 while all that are up are stuck. Each control host keeps three connections to a standby, and one more to the primary. A standby that is silent costs one change 3 s in every 30.
 
 **What remains** is `lost-with-the-database`, with `KeptChanges.ALaterBookingOutlastsARestore` as its expected failure. While a change has one disk, it is either refused or can be lost with that disk. Synchronous replication chooses the refusal.
 Two other places for a second copy were weighed, and not built:

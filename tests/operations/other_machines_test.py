@@ -7,24 +7,27 @@ import sqlite3
 import threading
 import time
 import unittest
+from urllib.request import Request, urlopen
 
 from control_rig import READER, SECRET, ControlTest, derive, in_seconds
 from pool_rig import PoolRig
 from rig import until
+
+HOST = READER | {"X-Holdfast-Command": derive(SECRET, "host reports")}
 
 
 class WithMachines:
     ahead_s = kept = 0
 
     def add_machine(self, number):
-        headers, ended = READER | {"X-Holdfast-Command": derive(SECRET, "host reports")}, threading.Event()
+        ended = threading.Event()
 
         def report():
             said = {"offer": {"id": f"ingest-{number}", "machine": f"machine-{number}"}}
             while not ended.wait(0.3):
                 said |= {"clock_ms": int(1000 * (time.time() + self.ahead_s)), "kept": self.kept}
                 with contextlib.suppress(OSError, http.client.HTTPException):
-                    status, text = self.call("/reports", said, headers)
+                    status, text = self.call("/reports", said, HOST)
                     if status == 200:
                         said["revision"] = json.loads(text.partition("\n")[2])["revision"]
         threading.Thread(target=report, daemon=True).start()
@@ -38,6 +41,7 @@ class PoolHostsClockTest(WithMachines, PoolRig):
         for number in (2, 3):
             self.add_machine(number)
         self.until_hosts(9)
+        self.until_pair(self.book("annex", self.ahead_s, 3600, "--input", "test")[0])
         later, _ = self.book("hall", self.ahead_s + 600, 3600, "--input", "test")
         self.until_pair(self.book("lab", self.ahead_s, 3600, "--input", "test")[0])
         self.assertEqual(list(self.states(later).values()), ["waits", "waits"])
@@ -75,6 +79,19 @@ class OtherMachinesTest(WithMachines, ControlTest):
         self.until_door(self.book("lab")[1], "open")
         self.assertEqual(self.door(ticket), "open")
 
+    def test_a_recorder_is_told_only_a_time_that_most_machines_have(self):
+        def is_told():
+            said = json.dumps({"offer": {"id": "recorder-1"}}).encode()
+            with urlopen(Request(f"http://127.0.0.1:{self.apis[0]}/reports", said, HOST)) as answer:
+                return "X-Holdfast-Time" in answer.headers
+        self.ahead_s = -3 * 3600
+        self.add_machine(1)
+        self.until_hosts(3)
+        self.until_door(self.book("lab", self.ahead_s)[1], "open")
+        self.assertFalse(is_told())
+        self.add_machine(2)
+        until("the time", is_told)
+
     def test_an_end_is_not_confirmed_while_only_controls_machine_has_it(self):
         self.add_machine(1)
         self.until_hosts(3)
@@ -82,7 +99,7 @@ class OtherMachinesTest(WithMachines, ControlTest):
         self.until_door(ticket, "open")
         self.assertEqual(self.call(f"/lectures/{lecture}/end", "")[0], 202)
         self.until_door(ticket, "ended")
-        self.kept = self.api("/hosts")["revision"]
+        self.kept = 1_000_000
         until("a confirmation", lambda: self.call(f"/lectures/{lecture}/end", "")[0] == 200)
 
     def test_a_pause_outlasts_a_bulletin_that_the_last_release_has_stored(self):

@@ -16,6 +16,11 @@ Clock lower_median(std::vector<Clock> clocks) {
   return clocks[(clocks.size() - 1) / 2];
 }
 
+std::optional<Clock> clock_of(const HeardHost& host) {
+  if (host.report.clock_ms == 0 || host.silence >= kClockCountsFor) return std::nullopt;
+  return Clock(std::chrono::milliseconds(host.report.clock_ms) + host.silence);
+}
+
 // Each machine has one vote.
 class Ballot {
  public:
@@ -23,10 +28,11 @@ class Ballot {
 
   [[nodiscard]] Clock median() const { return by_machine_.empty() ? Clock::max() : lower_median(votes()); }
 
-  [[nodiscard]] bool is_agreed() const {
-    const auto agrees = [middle = median()](Clock vote) { return abs(vote - middle) <= kClocksAgreeWithin; };
-    return 2 * std::ranges::count_if(votes(), agrees) > std::ssize(by_machine_);
+  [[nodiscard]] std::ptrdiff_t votes_for(Clock time) const {
+    return std::ranges::count_if(votes(),
+                                 [time](Clock vote) { return abs(vote - time) <= kClocksAgreeWithin; });
   }
+  [[nodiscard]] bool is_agreed() const { return 2 * votes_for(median()) > std::ssize(by_machine_); }
 
  private:
   [[nodiscard]] std::vector<Clock> votes() const {
@@ -47,9 +53,10 @@ Clock campus_clock(Clock own, const HeardHosts& hosts, const std::string& own_ma
   told.add(own_machine, own);
   believed.add(own_machine, own);
   for (const auto& [id, host] : hosts) {
-    if (host.report.clock_ms == 0 || host.silence >= kClockCountsFor) continue;
+    const std::optional<Clock> heard = clock_of(host);
+    if (!heard) continue;
     const std::string machine = host.machine().empty() ? format_host_id(id) : host.machine();
-    const Clock clock(std::chrono::milliseconds(host.report.clock_ms) + host.silence);
+    const Clock clock = *heard;
     const bool has_leapt = host.leapt > kClocksAgreeWithin;
     // An address may be a proxy's, so a machine that is only presumed can hold the time back, and no more.
     const bool is_presumed = host.machine() != host.report.offer.machine;
@@ -62,6 +69,18 @@ Clock campus_clock(Clock own, const HeardHosts& hosts, const std::string& own_ma
 
 sys_seconds campus_time(Clock own, const HeardHosts& hosts, const std::string& own_machine) {
   return std::chrono::floor<std::chrono::seconds>(campus_clock(own, hosts, own_machine));
+}
+
+bool do_most_machines_have(Clock time, Clock own, const HeardHosts& hosts, const std::string& own_machine) {
+  std::set<std::string_view> machines{own_machine};
+  Ballot told;
+  told.add(own_machine, own);
+  for (const auto& [id, host] : hosts) {
+    if (host.machine().empty() || host.is_retired) continue;
+    machines.insert(host.machine());
+    if (const std::optional<Clock> clock = clock_of(host)) told.add(host.machine(), *clock);
+  }
+  return 2 * told.votes_for(time) > std::ssize(machines);
 }
 
 }  // namespace holdfast::inline control

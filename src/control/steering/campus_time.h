@@ -13,5 +13,8 @@ std::chrono::sys_time<Duration> campus_clock(std::chrono::sys_time<Duration> own
 // The same in whole seconds.
 sys_seconds campus_time(std::chrono::sys_time<Duration> own, const HeardHosts& hosts,
                         const std::string& own_machine = "");
+// Whether most machines in service have that time, counting those that are not heard.
+bool do_most_machines_have(std::chrono::sys_time<Duration> time, std::chrono::sys_time<Duration> own,
+                           const HeardHosts& hosts, const std::string& own_machine);
 
 }  // namespace holdfast::inline control

@@ -32,10 +32,15 @@ void Board::post(CampusView view) {
   }
   if (view.database_fault.empty()) posted.read_at = monotonic_now();
   const std::scoped_lock lock(mutex_);
-  if (const Instant now = monotonic_now(); roll_.knows_enough(now, *view.bulletin)) {
+  // A bulletin goes out with the time by which it was made, though it may list hosts that are hardly heard
+  // yet.
+  const Instant now = monotonic_now();
+  if (roll_.knows_enough(now, *view_.bulletin) || roll_.knows_enough(now, *view.bulletin)) {
     const auto own = std::chrono::floor<Duration>(std::chrono::system_clock::now());
-    posted.campus_origin =
-        campus_clock(own, roll_.hosts(now, *view.bulletin), machine_) - now.time_since_epoch();
+    const HeardHosts hosts = roll_.hosts(now, *view.bulletin);
+    const auto time = campus_clock(own, hosts, machine_);
+    posted.campus_origin = time - now.time_since_epoch();
+    posted.is_time_agreed = do_most_machines_have(time, own, hosts, machine_);
   }
   posted_ = std::move(posted);
   roll_.note_posted(posted_.revision);

@@ -33,6 +33,7 @@ class Board {
     Instant read_at = kLongAgo;  // when the database last had none newer
     // The campus's time when the monotonic clock began, once enough hosts have been heard to know it.
     std::optional<std::chrono::sys_time<Duration>> campus_origin;
+    bool is_time_agreed = false;  // or else it errs on the early side
   };
 
   explicit Board(const ControlKey& key);

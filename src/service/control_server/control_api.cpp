@@ -101,6 +101,7 @@ HttpResponse ControlApi::hear(const HttpRequest& request) try {
   const std::uint64_t theirs = report.revision;
   const std::uint64_t revoked = report.revoked;
   const std::string signature = report.signature;
+  const bool is_agent = report.offer.id.kind == HostKind::kAgent;
   const bool is_recorder = report.offer.id.kind == HostKind::kRecorder;
   const std::optional<Board::Posted> posted = board_.hear(std::move(report), request.peer);
   if (!posted) return plain(429, "the campus has 1000 hosts already");
@@ -115,7 +116,8 @@ HttpResponse ControlApi::hear(const HttpRequest& request) try {
       posted->revision == theirs && (theirs == 0 || posted->signed_bulletin->starts_with(signature));
   HttpResponse response =
       has_it ? HttpResponse{.status = 204} : HttpResponse{.body = *posted->signed_bulletin};
-  if (posted->campus_origin) {
+  // A time that is too early only makes an agent wait. Others would judge links and date recordings by it.
+  if (posted->campus_origin && (posted->is_time_agreed || is_agent)) {
     const auto time = *posted->campus_origin + monotonic_now().time_since_epoch();
     response.headers.emplace("X-Holdfast-Time", std::to_string(time.time_since_epoch() / 1ms));
   }

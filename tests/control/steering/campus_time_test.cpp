@@ -69,6 +69,20 @@ TEST(CampusTime, TakesNoClocksThatLeaptApartForAgreeing) {
   EXPECT_EQ(time_heard(1h, {{"a", "a", 2h}, {"b", "b", 3h}, {"c", "c", 0s}, {"d", "d", 0s}}, kTrue), kTrue);
 }
 
+TEST(CampusTime, IsAgreedOnlyAmongMostOfAllMachines) {
+  HeardHosts hosts;
+  const auto list = [&](std::uint32_t number, sys_seconds clock) {
+    hosts[{HostKind::kRelay, number}].report = {
+        .offer = {.machine = std::to_string(number)},
+        .clock_ms = static_cast<std::uint64_t>(clock.time_since_epoch() / 1ms)};
+    return do_most_machines_have(kTrue, kTrue, hosts, "own");
+  };
+  EXPECT_FALSE(list(1, {}));
+  EXPECT_TRUE(list(2, kTrue));
+  EXPECT_FALSE(list(3, kTrue + 1h));
+  EXPECT_TRUE(list(1, kTrue));
+}
+
 TEST(AnEnd, IsSafeOnlyOnAnotherMachineIfTheCampusHasOne) {
   HeardHosts hosts{{{HostKind::kIngest, 1}, {{.offer = {.machine = "own"}, .kept = 7}}}};
   EXPECT_TRUE(is_kept_beyond("own", 7, hosts));
