@@ -6,7 +6,7 @@
 
 **Cause.** The relay dated their stays by its own clock, and only the booked time counts.
 
-**Fix.** It dates them by the campus's time, and judges tickets by that too. A relay that is stopped also stores its last seconds, which the second test had missed by reading.
+**Fix.** It dates them by the campus's time, and relays and recorders judge tickets by that too. A relay that is stopped also stores its last seconds, which the second test had missed by reading.
 
 **Test.** `operations.counted_students`.
 

@@ -411,8 +411,8 @@ HttpResponse RecorderServer::answer_student(const HttpRequest& request) const {
   const std::shared_ptr<const Revocations> revoked = revoked_.get();
   if (!revoked)
     return {.status = 503, .body = "starting\n", .headers = {{"Access-Control-Allow-Origin", "*"}}};
-  return desk_.get()->answer(std::chrono::floor<std::chrono::seconds>(basics_.clock().wall()), *revoked,
-                             request);
+  const sys_seconds own = std::chrono::floor<std::chrono::seconds>(basics_.clock().wall());
+  return desk_.get()->answer(control_ ? control_->best_time(monotonic_now()) : own, *revoked, request);
 }
 
 HttpResponse RecorderServer::answer_operator(const HttpRequest& request) const {

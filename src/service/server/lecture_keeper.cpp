@@ -123,10 +123,20 @@ void LectureKeeper::turn_away(const Address& from, LectureId lecture, ByteView d
   send_message(port, from, {}, rejection);
 }
 
+// One that a fast clock has dated would later end the links that were made since.
+void LectureKeeper::mend_count() {
+  const LecturePlan before = plan();
+  LecturePlan mended = before;
+  mended.counted_since = std::min(before.counted_since, static_cast<std::uint64_t>(std::time(nullptr)));
+  plans_.adopt(plans_.revised_at(), mended);
+  spread_if_newer_than(before);
+}
+
 void LectureKeeper::remind(std::span<const Address> servers) {
   const Instant now = monotonic_now();
   if (now - reminded_at_ < kReminderPeriod) return;
   reminded_at_ = now;
+  mend_count();
   for (const Address& server : servers) {
     if (server != Address{}) hooks_.send(server, wire::write(plans_.news(now)).view());
   }

@@ -52,6 +52,7 @@ class LectureKeeper final : public ServerPort {
   struct Disk;
 
   void load();
+  void mend_count();
   void turn_away(const Address& from, LectureId lecture, ByteView datagram);
   void spread_if_newer_than(const LecturePlan& before);
 

@@ -53,6 +53,15 @@ TEST_F(Keeper, GivesTheCoresNothingOfAnEarlierOrLaterLectureOrOfAnotherStream) {
   EXPECT_EQ(questions, 2) << "one of the two servers is behind";
 }
 
+TEST_F(Keeper, KeepsNoCountThatBeginsInTheFuture) {
+  const LecturePlan fast{.id = keeper.plan().id, .stream = "physics", .counted_since = UINT32_MAX};
+  keeper.adopt(fast);
+  keeper.remind({});
+  keeper.adopt(fast);
+  EXPECT_THAT(keeper.plan().counted_since,
+              testing::AllOf(testing::Gt(0U), testing::Le(static_cast<std::uint64_t>(std::time(nullptr)))));
+}
+
 TEST_F(Keeper, TellsARelayOfAnotherStreamWhyItIsNotAttached) {
   const LectureId maths = first_lecture_of("maths");
   EXPECT_FALSE(reaches_the_cores(datagram_of(maths, wire::Attach{.nonce = 7})));
