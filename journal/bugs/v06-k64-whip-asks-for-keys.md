@@ -12,6 +12,14 @@ It asks for a key after a packet is given up, after a silence, and when an encod
 **Tests.** `test_a_browser_that_loses_nothing_is_asked_for_no_keys` and `test_a_browser_presents_by_whip` in `operations.halls`, `operations.ways_in`, whose browser shows its first slide only for 40 pictures, `ingest.AWhip*`, and the fuzzer `gateway`.
 The first version missed a key that came in fragments, and so went on asking. Only the unit test of H.265 showed that, since the test page's keys fit one packet.
 
+**An independent test found three more.**
+
+| how it showed | fix | test |
+|---|---|---|
+| A host that has its own name at 127.0.1.1, as Debian does, told callers to send there. | It then gives the address by which it reaches the caller, and the name itself. An offer that no packet follows is logged. | only the find's script |
+| A slide whose packets were all lost was never shown, since a still screen leaves no gap. | A still call is asked for its next packets each second, and for a key if its reports count some that never came. | `AWhipCall.IsAskedForWhatMayBeLost*` |
+| After a time with no microphone the sound was that far ahead, as with MediaMTX. | The sound is moved to where the sender's next report puts it, which can take 7 s. | `AWhipCallsSound.*` |
+
 **Tried with** Chromium and FFmpeg's WHIP muxer, and not with OBS or Firefox. With 3% of its packets dropped, Chromium was asked for 94 resends and 3 keys in 19 s, and the students' longest gap was 72 ms.
 
 **Cost.** About 1,200 lines and the library libsrtp2, in place of MediaMTX. The key must be a bearer token or `?key=`. MediaMTX also took it as the password of HTTP Basic, and had a page of its own, which the manual never named. A caller whose address changes can go on, but one that restarts ICE must call anew.

@@ -58,6 +58,7 @@ void WhipCall::put(Instant now, const Address& from, ByteView datagram) {
   caller_ = from;
   heard_at_ = now;
   if (!feed_) {
+    has_sent_ = true;
     log_call(called_.lecture, "comes from " + format_ip(from) + ", by WHIP");
     feed_ = std::make_unique<LectureFeed>(reception_, called_.lecture, from, called_.kind);
   }
@@ -75,7 +76,13 @@ std::unique_ptr<LectureFeed> WhipCall::tend(Instant now) {
     if (feed_->take_need_of_key()) remuxer_.want_key();
     for (Bytes& report : remuxer_.take_reports(now)) send(keys_.seal(std::move(report)));
   }
-  if (now - heard_at_ > kLongestOutage) hang_up();
+  if (now - heard_at_ > kLongestOutage) {
+    if (!has_sent_) {
+      log_call(called_.lecture,
+               "was offered by WHIP, but no stream came by UDP to " + format_host_port(own_.places.at(0)));
+    }
+    hang_up();
+  }
   if (caller_) send(keys_.take());
   if (!feed_ || (!is_over() && now - heard_at_ <= kCallersAbsence)) return nullptr;
   remuxer_.want_key();

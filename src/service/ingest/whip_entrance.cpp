@@ -6,6 +6,8 @@
 
 #include "service/access/secrets.h"
 #include "transport/net/clock.h"
+#include "transport/net/descriptor.h"
+#include "transport/net/socket_address.h"
 
 namespace holdfast::inline service {
 namespace {
@@ -30,12 +32,23 @@ HttpResponse plain(int status, const std::string& line) {
   return {.status = status, .body = line + '\n'};
 }
 
+Address own_address_towards(const Address& peer) {
+  const int family = is_ipv4(peer) ? AF_INET : AF_INET6;
+  const Descriptor probe(check_system(socket(family, SOCK_DGRAM | SOCK_CLOEXEC, 0), "cannot open a socket"));
+  SocketAddress address = to_socket_address(peer, family);
+  socklen_t size = socket_address_size(family);
+  check_system(connect(probe.get(), &address.any, size), "no route to the caller");
+  getsockname(probe.get(), &address.any, &size);
+  return from_socket_address(address.any);
+}
+
 }  // namespace
 
 WhipEntrance::WhipEntrance(const Address& listen, std::string own_name, HttpsIdentity identity,
                            Reception& reception)
     : reception_(reception),
       place_{std::move(own_name), listen.port},
+      listen_(listen),
       socket_(listen),
       server_({.listen = listen,
                .handler = [this](const HttpRequest& request) { return to_any_page(answer(request)); },
@@ -77,13 +90,9 @@ HttpResponse WhipEntrance::take_offer(const HttpRequest& request, const std::str
   };
   const auto offer = read_offer(request.body);
   if (!offer) return refuse(400, offer.error());
-  auto addresses = resolve_addresses(place_);
-  if (!addresses) return refuse(503, "ingest.advertise: " + addresses.error());
-  // Some programs try only the first.
-  std::ranges::stable_partition(*addresses, is_ipv4);
   const Certificate certificate = make_self_signed_certificate();
   const WhipEndpoint own{make_secret().substr(0, kUserLetters), make_secret().substr(0, kPasswordLetters),
-                         certificate.hash, *addresses};
+                         certificate.hash, places_for(request.peer)};
   const HttpsIdentity identity = make_https_identity(certificate);
 
   const std::scoped_lock lock(mutex_);
@@ -94,6 +103,20 @@ HttpResponse WhipEntrance::take_offer(const HttpRequest& request, const std::str
           .content_type = "application/sdp",
           .body = write_answer(*offer, own),
           .headers = {{"Location", '/' + name + "/whip/" + own.password}, {"ETag", '"' + own.user + '"'}}};
+}
+
+// This host may know its own name only as one for loopback. A browser then looks it up for itself.
+std::vector<HostPort> WhipEntrance::places_for(const Address& caller) const {
+  std::vector<Address> addresses = resolve_addresses(place_).value_or(std::vector<Address>{});
+  std::erase_if(addresses, [&](const Address& each) { return is_loopback(each) && !is_loopback(caller); });
+  if (addresses.empty())
+    return {{format_ip(is_wildcard(listen_) ? own_address_towards(caller) : listen_), place_.port}, place_};
+  // Some programs try only the first.
+  std::ranges::stable_partition(addresses, is_ipv4);
+  std::vector<HostPort> places;
+  places.reserve(addresses.size());
+  for (const Address& address : addresses) places.push_back({format_ip(address), address.port});
+  return places;
 }
 
 bool WhipEntrance::make_room(LectureId lecture) {
@@ -118,6 +141,16 @@ void WhipEntrance::on_datagram(const Address& from, ByteView datagram) {
   }
 }
 
+void WhipEntrance::say_goodbye() {
+  FeedEndings endings;
+  const std::scoped_lock lock(mutex_);
+  for (WhipCall& call : calls_) {
+    call.hang_up();
+    endings.add(call.tend(monotonic_now()));
+  }
+  socket_.flush();
+}
+
 void WhipEntrance::run(const std::stop_token& stop) {
   FeedEndings endings;
   for (Instant swept_at = monotonic_now(); !stop.stop_requested();) {
@@ -133,6 +166,7 @@ void WhipEntrance::run(const std::stop_token& stop) {
     swept_at = now;
     socket_.forget_silent_peers();
   }
+  say_goodbye();
 }
 
 }  // namespace holdfast::inline service

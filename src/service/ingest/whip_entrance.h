@@ -19,13 +19,16 @@ class WhipEntrance {
  private:
   HttpResponse answer(const HttpRequest& request);
   HttpResponse take_offer(const HttpRequest& request, const std::string& name, const CalledName& called);
+  [[nodiscard]] std::vector<HostPort> places_for(const Address& caller) const;
   // False if there is none.
   bool make_room(LectureId lecture);
   void on_datagram(const Address& from, ByteView datagram);
+  void say_goodbye();
   void run(const std::stop_token& stop);
 
   Reception& reception_;
   HostPort place_;
+  Address listen_;
   std::mutex mutex_;  // for the next two
   UdpSocket socket_;
   std::list<WhipCall> calls_;

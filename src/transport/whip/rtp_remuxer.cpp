@@ -44,9 +44,12 @@ void RtpRemuxer::put(Instant now, ByteView rtp) {
 void RtpRemuxer::put_report(Instant now, ByteView rtcp) {
   if (rtcp.size() < kSendersReportBytes || rtcp[1] != kSendersReport) return;
   const auto word_at = [&](std::size_t at) { return BigEndianReader(rtcp.subspan(at)).number(4); };
-  for (RtpTrack* track : {&pictures_, &sound_}) {
-    if (track->source() == word_at(4)) track->note_senders_time(now, word_at(10));
-  }
+  const RtpTrack::SendersReport report{word_at(10), word_at(16), word_at(20)};
+  if (pictures_.source() == word_at(4) && !pictures_.note_report(now, report)) want_key();
+  if (sound_.source() != word_at(4)) return;
+  // A browser's stamps stand still while it has no microphone.
+  sound_.note_report(now, report);
+  sound_.keep_step_with(pictures_);
 }
 
 Bytes RtpRemuxer::take(Instant now) {
@@ -70,6 +73,7 @@ std::vector<Bytes> RtpRemuxer::take_reports(Instant now) {
     for (RtpTrack* track : {&pictures_, &sound_}) track->report_reception(now, reports[0]);
   }
   for (RtpTrack* track : {&pictures_, &sound_}) track->report_missing(now, reports[0]);
+  pictures_.ask_for_more(now, reports[0]);
   const std::optional<std::uint32_t> source = pictures_.source();
   if (source && joiner_.wants_key() && now >= next_key_request_at_) {
     next_key_request_at_ = now + kKeyRequestPeriod;

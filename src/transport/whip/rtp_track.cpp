@@ -17,6 +17,18 @@ constexpr std::int64_t kNumbersInAnEntry = 17;
 constexpr std::size_t kLongestRequest = 400;
 // So that no run of stamps overflows a time.
 constexpr std::int64_t kMostTicks = std::int64_t{1} << 42;
+constexpr Duration kStillAfter = 250ms;
+constexpr Duration kStillAskingPeriod = 1s;
+constexpr std::int64_t kLongestTail = 8 * kNumbersInAnEntry;
+// Some senders report the stamp of their last packet, and not that of the moment.
+constexpr Duration kOutOfStep = 150ms;
+
+void append_range(Bytes& request, std::int64_t first, std::int64_t end) {
+  for (; first < end; first += kNumbersInAnEntry) {
+    append_big_endian(request, first, 2);
+    append_big_endian(request, (1U << (std::min(end - first, kNumbersInAnEntry) - 1)) - 1, 2);
+  }
+}
 
 }  // namespace
 
@@ -28,6 +40,8 @@ void RtpTrack::put(Instant now, RtpPacket packet) {
     last_stamp_ = packet.stamp;
   }
   if (packet.source != source_) return;
+  heard_at_ = now;
+  asks_for_more_at_ = now + kStillAfter;
   const std::int64_t number = widen_number(packet.number, newest_);
   if (number > newest_) {
     const std::int64_t step = number - std::exchange(newest_, number);
@@ -54,12 +68,36 @@ std::optional<RtpPacket> RtpTrack::take(Instant now) {
 
 Instant RtpTrack::time_of(std::uint32_t stamp) {
   ticks_ = (ticks_ + static_cast<std::int32_t>(stamp - std::exchange(last_stamp_, stamp))) % kMostTicks;
-  return began_at_ + (Duration{1s} * ticks_ / ticks_a_second_);
+  return time_at(stamp);
 }
 
-void RtpTrack::note_senders_time(Instant now, std::uint32_t time) {
-  senders_time_ = time;
-  senders_time_at_ = now;
+Instant RtpTrack::time_at(std::uint32_t stamp) const {
+  return began_at_ +
+         (Duration{1s} * (ticks_ + static_cast<std::int32_t>(stamp - last_stamp_)) / ticks_a_second_);
+}
+
+bool RtpTrack::note_report(Instant now, const SendersReport& report) {
+  const bool are_lost =
+      report_ && report_->packets != report.packets && heard_at_ < report_came_at_ - patience_;
+  report_ = report;
+  report_came_at_ = now;
+  return !are_lost;
+}
+
+void RtpTrack::keep_step_with(const RtpTrack& other) {
+  if (!report_ || !other.report_) return;
+  const Duration between =
+      Duration{1s} * static_cast<std::int32_t>(report_->time - other.report_->time) / 0x1'0000;
+  const Duration error = other.time_at(other.report_->stamp) + between - time_at(report_->stamp);
+  if (std::chrono::abs(error) > kOutOfStep) began_at_ += error;
+}
+
+void RtpTrack::ask_for_more(Instant now, Bytes& to) {
+  if (!source_ || now < asks_for_more_at_) return;
+  asks_for_more_at_ = now + kStillAskingPeriod;
+  Bytes body;
+  append_range(body, newest_ + 1, newest_ + 1 + kLongestTail);
+  append_report(to, RtcpKind::kMissing, *source_, body);
 }
 
 void RtpTrack::report_reception(Instant now, Bytes& to) {
@@ -73,8 +111,8 @@ void RtpTrack::report_reception(Instant now, Bytes& to) {
   append_big_endian(body, std::min<std::int64_t>(lost_, 0x7f'ffff), 3);
   append_big_endian(body, newest_, 4);
   append_big_endian(body, 0, 4);  // no sender acts on the jitter
-  append_big_endian(body, senders_time_, 4);
-  append_big_endian(body, senders_time_ == 0 ? 0 : (now - senders_time_at_) * 0x1'0000 / 1s, 4);
+  append_big_endian(body, report_ ? report_->time : 0, 4);
+  append_big_endian(body, report_ ? (now - report_came_at_) * 0x1'0000 / 1s : 0, 4);
   append_report(to, RtcpKind::kReception, *source_, body);
 }
 
@@ -86,10 +124,7 @@ void RtpTrack::report_missing(Instant now, Bytes& to) {
     if (body.size() >= kLongestRequest) break;
     if (missing < number && number - missing <= kLongestGap && now >= waiting.asked_at + kAskingPeriod) {
       waiting.asked_at = now;
-      for (; missing < number; missing += kNumbersInAnEntry) {
-        append_big_endian(body, missing, 2);
-        append_big_endian(body, (1U << (std::min(number - missing, kNumbersInAnEntry) - 1)) - 1, 2);
-      }
+      append_range(body, missing, number);
     }
     missing = number + 1;
   }

@@ -19,10 +19,19 @@ class RtpTrack {
   Instant time_of(std::uint32_t stamp);
 
   [[nodiscard]] std::optional<std::uint32_t> source() const { return source_; }
-  // From these the sender learns the round trip.
-  void note_senders_time(Instant now, std::uint32_t time);
+  struct SendersReport {
+    std::uint32_t time = 0;   // in 65536ths of a second
+    std::uint32_t stamp = 0;  // of that moment
+    std::uint32_t packets = 0;
+  };
+  // False if it has sent packets since its last, and none has come.
+  bool note_report(Instant now, const SendersReport& report);
+  // Moves its times to where the two tracks' last reports put them, if that is far.
+  void keep_step_with(const RtpTrack& other);
   void report_reception(Instant now, Bytes& to);
   void report_missing(Instant now, Bytes& to);
+  // The last packets before a still screen leave no gap when they are lost.
+  void ask_for_more(Instant now, Bytes& to);
 
  private:
   struct Waiting {
@@ -30,6 +39,8 @@ class RtpTrack {
     Instant came_at;
     Instant asked_at = kLongAgo;  // for those that are missing before it
   };
+
+  [[nodiscard]] Instant time_at(std::uint32_t stamp) const;
 
   int ticks_a_second_;
   Duration patience_;
@@ -46,8 +57,10 @@ class RtpTrack {
   // Since the share of lost packets was last reckoned.
   std::int64_t expected_lately_ = 0;
   std::int64_t lost_lately_ = 0;
-  std::uint32_t senders_time_ = 0;
-  Instant senders_time_at_;
+  std::optional<SendersReport> report_;
+  Instant report_came_at_;
+  Instant heard_at_ = kLongAgo;
+  Instant asks_for_more_at_ = kNever;
 };
 
 }  // namespace holdfast::inline transport

@@ -7,8 +7,6 @@
 #include <charconv>
 #include <ranges>
 
-#include "transport/net/addresses.h"
-
 namespace holdfast::inline transport {
 namespace {
 
@@ -88,9 +86,9 @@ std::string describe_transport(const WhipOffer& offer, const WhipEndpoint& own) 
   std::string text = fmt::format(
       "a=rtcp-mux\r\na=ice-ufrag:{}\r\na=ice-pwd:{}\r\na=fingerprint:sha-256 {:02X}\r\na=setup:{}\r\n",
       own.user, own.password, fmt::join(own.certificate, ":"), offer.awaits_handshake ? "active" : "passive");
-  for (std::size_t index = 0; const Address& address : own.addresses) {
+  for (std::size_t index = 0; const HostPort& place : own.places) {
     text += fmt::format("a=candidate:{} 1 udp {} {} {} typ host\r\n", index, kBestPriority - (index << 8),
-                        format_ip(address), address.port);
+                        place.host, place.port);
     ++index;
   }
   return text + "a=end-of-candidates\r\n";

@@ -6,7 +6,7 @@
 #include <tl/expected.hpp>
 #include <vector>
 
-#include "core/base/address.h"
+#include "transport/net/addresses.h"
 #include "transport/net/certificate.h"
 
 namespace holdfast::inline transport {
@@ -42,7 +42,7 @@ struct WhipEndpoint {
   std::string user;
   std::string password;
   CertificateHash certificate{};
-  std::vector<Address> addresses;
+  std::vector<HostPort> places;
 };
 
 std::string write_answer(const WhipOffer& offer, const WhipEndpoint& own);

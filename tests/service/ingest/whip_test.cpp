@@ -113,6 +113,21 @@ TEST_F(AWhipCall, IsAskedForAKeyFromALossUntilOneComes) {
   EXPECT_FALSE(asks_for_key_after(5s));
 }
 
+TEST_F(AWhipCall, IsAskedForWhatMayBeLostBeforeAStillScreen) {
+  put_key(1);
+  EXPECT_TRUE(holds(reports_after(1s), {0, 0, 0, 7, 0, 2, 0xff, 0xff}));
+}
+
+TEST(AWhipCallsSound, ComesBackInStepAfterItsStampsHaveStoodStill) {
+  RtpTrack pictures(1000, 0s);
+  RtpTrack sound(1000, 0s);
+  for (RtpTrack* track : {&pictures, &sound}) track->put(kStart, {.payload = {1}});
+  pictures.note_report(kStart + 9s, {.time = 9 << 16, .stamp = 9000});
+  sound.note_report(kStart + 10s, {.time = 10 << 16, .stamp = 8500});
+  sound.keep_step_with(pictures);
+  EXPECT_EQ(sound.time_of(8500), kStart + 10s);
+}
+
 TEST_F(AWhipCall, MayBringH265) {
   remuxer = {now, read_offer(offer_of("H265")).value()};
   put(1, {48 << 1, 1, 0, 3, 33 << 1, 1, 9});
