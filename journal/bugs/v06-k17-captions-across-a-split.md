@@ -6,4 +6,6 @@ The project's own check found it.
 
 **Fix.** A viewer puts a line only into its transcript if it has shown one that follows it, or one that was posted over 5 s later. Showing every line in order would stop the captions for the whole split, which [was built and undone](k07-captions-lost-or-out-of-order.md).
 
+**What the first fix broke.** It compared ages, so a line that had waited in a socket made the next one look late. Two readers found that. It now compares times on the source's clock.
+
 **Test.** `Captions.LinesThatWerePostedToTwoSides…`. As an expected failure it had asked for both lines in order, which no viewer can give without stopping. It now asks for the exact lines shown, and for all in the transcript.

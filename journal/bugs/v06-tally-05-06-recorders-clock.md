@@ -8,8 +8,10 @@ The first was a known issue. An independent check of the clients' record found b
 
 **Fix.** It runs steadily from the first entry. Control tells its time with each answer, and the note keeps the clock's lead over that and the date of its epoch's beginning. After a restart, whichever of control and the source is heard first sets it again. In a hall, the next lecture's plan bounds the date of the last picture.
 
+**What the first fix broke.** It took a step forward of control's time for its own machine's sleep. An independent test started control with a slow clock, and a pause's caption was recorded. Only the source's clock now shows a sleep.
+
 **Not built.** Dating entries by control's time itself: a recorder with a wrong clock that restarts while it is cut off would then change clocks in mid-lecture.
 
-**What no recorder can know.** If its clock changes during a restart, and it then hears neither control nor the same epoch, nothing relates its two lives. Its earlier entries are then judged on its later clock, which is off by that change.
+**What stays open.** If its clock changes during a restart, and it then records a new epoch before it hears control, its archive has two clocks. A pause from before that restart is placed on the later one. Covering the pause on both would erase as much of the lecture as they differ by, and was not built. The cure is a lead for each epoch.
 
 **Tests.** `Timekeeper.PlacesAPause…`, `Timekeeper.FindsItsClockAgain…` and `Upkeep.AClockThatIsAhead…`.

@@ -17,13 +17,13 @@ CaptionReader::Outcome CaptionReader::on_captions(Instant now, const wire::Capti
   for (const wire::CaptionLine& line : log_.take_news(now)) {
     transcript_.add(now, line);
     const bool may_follow_expired = line.age >= kCaptionLife - kLongestCaptionGap;
-    held_.push_back({line, may_follow_expired ? now : now + kLongestCaptionHold, now - line.age});
+    held_.push_back({line, may_follow_expired ? now : now + kLongestCaptionHold});
   }
   pass_over_late_lines();
   Outcome outcome;
   for (auto next = next_to_show(now); next != held_.end(); next = next_to_show(now)) {
     if (!shown_.contains(next->line.after) && before(next) == held_.end()) given_up_.insert(next->line.after);
-    newest_shown_ = std::max(newest_shown_, next->posted_at);
+    last_shown_ = {next->line.epoch, next->line.posted};
     if (shown_.insert(next->line.id).second) outcome.lines.push_back(std::move(next->line));
     held_.erase(next);
   }
@@ -40,7 +40,11 @@ std::vector<wire::CaptionLine> CaptionReader::take_transcript(Instant now) {
 // As when a split heals. They have their place in the transcript.
 void CaptionReader::pass_over_late_lines() {
   const auto is_late = [this](const Held& held) {
-    return given_up_.contains(held.line.id) || held.posted_at + kLongestCaptionHold < newest_shown_;
+    const wire::CaptionLine& line = held.line;
+    // An encoder's clock can stand still, so a fresh line is never late by that.
+    return given_up_.contains(line.id) ||
+           (line.epoch == last_shown_.first && line.age > kLongestCaptionHold &&
+            line.posted + kLongestCaptionHold < last_shown_.second);
   };
   for (Place late; (late = std::ranges::find_if(held_, is_late)) != held_.end(); held_.erase(late)) {
     shown_.insert(late->line.id);

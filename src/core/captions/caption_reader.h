@@ -31,7 +31,6 @@ class CaptionReader {
   struct Held {
     wire::CaptionLine line;
     Instant until;  // if the line before it has not come
-    Instant posted_at;
   };
   using Place = std::vector<Held>::iterator;
 
@@ -42,8 +41,8 @@ class CaptionReader {
   CaptionLog log_{0};
   std::vector<Held> held_;  // in the order in which they came
   std::set<std::uint64_t> shown_{0};
-  std::set<std::uint64_t> given_up_;  // lines that one which was shown follows
-  Instant newest_shown_ = kLongAgo;   // when it was posted
+  std::set<std::uint64_t> given_up_;                   // lines that one which was shown follows
+  std::pair<std::uint32_t, SourceTime> last_shown_{};  // its epoch, and when it was posted
   Instant asked_at_ = kLongAgo;
   Transcript transcript_{0};
   std::uint32_t taken_lines_ = 0;

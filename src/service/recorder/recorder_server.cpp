@@ -323,6 +323,10 @@ void RecorderServer::keep_time(Instant now) {
   if (control_) {
     const Instant answered_at = now - control_->silence();
     if (control_->is_current()) current_at_ = answered_at - kControlLag;
+    for (auto& [id, times] : times_) {
+      if (times.awaits_bulletin() && control_->is_current())
+        times.follow(monotonic_now(), archive_wall_now(), current_at_, control_->bulletin(), id);
+    }
   }
   std::erase_if(times_, [this](const auto& each) {
     return !tapes_.contains(each.first) && !(control_ && control_->bulletin().pauses.contains(each.first));

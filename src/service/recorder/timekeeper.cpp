@@ -13,6 +13,7 @@ constexpr Duration kUnmeasuredDelay = 1s;
 constexpr Duration kLeadError = 100ms;
 constexpr Duration kEpochError = 500ms;
 constexpr Duration kSleep = 2s;
+constexpr Duration kSourceAwaited = 3s;
 
 }  // namespace
 
@@ -37,6 +38,11 @@ void Timekeeper::follow_source(Instant now, std::uint32_t epoch, SourceTime sour
       bearings_.lead.reset();
     }
   }
+  // A machine that is suspended counts no time. Only the source shows that, since any date may be set.
+  if (epoch == bearings_.epoch && bearings_.epoch_began + source_now > clock_.at(now) + kSleep) {
+    clock_ = {now, bearings_.epoch_began + source_now};
+    leapt_at_ = now;
+  }
   const ArchiveWallTime began = clock_.at(now) - source_now;
   if (std::exchange(bearings_.epoch, epoch) != epoch || abs(began - bearings_.epoch_began) > kEpochError)
     bearings_.epoch_began = began;
@@ -44,12 +50,8 @@ void Timekeeper::follow_source(Instant now, std::uint32_t epoch, SourceTime sour
 
 void Timekeeper::follow_campus(Instant now, ArchiveWallTime campus) {
   const bool was_set = std::exchange(is_set_, true);
-  if (bearings_.lead) {
-    // A machine that is suspended counts no time.
-    const bool has_slept = campus + *bearings_.lead > clock_.at(now) + kSleep;
-    if (has_slept) woke_at_ = now;
-    if (!was_set || has_slept) clock_ = {now, campus + *bearings_.lead};
-  }
+  if (bearings_.lead && !was_set) clock_ = {now, campus + *bearings_.lead};
+  if (bearings_.lead && campus + *bearings_.lead > clock_.at(now) + kSleep) leapt_at_ = now;
   const Duration lead = clock_.at(now) - campus;
   if (!bearings_.lead || abs(lead - *bearings_.lead) > kLeadError) bearings_.lead = lead;
 }
@@ -57,7 +59,8 @@ void Timekeeper::follow_campus(Instant now, ArchiveWallTime campus) {
 void Timekeeper::follow(Instant now, ArchiveWallTime wall, Instant current_at, const Bulletin& bulletin,
                         LectureId lecture) {
   if (bearings_.lead) wall = clock_.at(now) - *bearings_.lead;
-  if (woke_at_ > current_at) current_at = kLongAgo;
+  if (leapt_at_ && now < *leapt_at_ + kSourceAwaited) return;
+  if (std::exchange(leapt_at_, std::nullopt)) current_at = kLongAgo;
   const auto date = [&](sys_seconds stamp) {
     return clock_.at(std::clamp<Instant>(now - (wall - stamp), std::min(current_at, now), now));
   };

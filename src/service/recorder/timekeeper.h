@@ -22,6 +22,8 @@ class Timekeeper {
   // bounds what a wrong clock can do. `wall` stands in for the campus's time if it has never been told that.
   void follow(Instant now, ArchiveWallTime wall, Instant current_at, const Bulletin& bulletin,
               LectureId lecture);
+  // After a leap of the time it waits a moment for the source, and must then be given the bulletin again.
+  [[nodiscard]] bool awaits_bulletin() const { return leapt_at_.has_value(); }
   // The note may have pauses from another recorder.
   void learn(const RecordingNote& stored) { merge_pauses(pauses_, stored.pauses); }
 
@@ -38,7 +40,8 @@ class Timekeeper {
   Pauses pauses_;
   ClockBearings bearings_;
   bool is_set_ = false;
-  Instant woke_at_ = kLongAgo;
+  std::optional<Instant>
+      leapt_at_;                // the campus's time or the source's, if no bulletin has been followed since
   ArchiveWallTime known_from_;  // before then, control did not list the pauses
   ArchiveWallTime first_entry_ = ArchiveWallTime::max();
 };

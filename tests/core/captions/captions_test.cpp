@@ -437,6 +437,19 @@ TEST(Captions, LinesThatWerePostedToTwoSidesOfASplitKeepTheirOrder) {
   EXPECT_EQ(fleet.transcript(kViewer), (std::set<std::string>{"one", "two", "three"}));
 }
 
+TEST(Captions, AViewerTellsALateLineByTheSourcesClockAndNotByAnAgeThatHasWaited) {
+  CaptionReader reader;
+  std::uint32_t count = 0;
+  const auto shows = [&](const wire::CaptionLine& line) {
+    ++count;
+    return !reader.on_captions(Instant(100s), {.first = count - 1, .end = count, .lines = {line}})
+                .lines.empty();
+  };
+  EXPECT_TRUE(shows({.id = 1, .epoch = 1, .posted = 20s}));
+  EXPECT_TRUE(shows({.id = 2, .after = 1, .epoch = 1, .posted = 21s, .age = 7s}));
+  EXPECT_FALSE(shows({.id = 3, .epoch = 1, .posted = 10s, .age = 18s}));
+}
+
 TEST(Captions, ALineThatHasWaitedInASocketIsDatedAgainByOneThatHasNot) {
   const Instant woke(100s);
   const wire::Captions stale{.end = 1, .lines = {{.id = 1, .epoch = 1, .posted = 10s}}};

@@ -145,11 +145,25 @@ TEST(Timekeeper, FindsItsClockAgainAfterARestartByControlOrByTheSource) {
 }
 
 TEST(Timekeeper, PlacesAPauseThatBeganWhileItsMachineWasSuspended) {
+  const Bulletin bulletin{.pauses = {{kLecture, {{7, kNoon + 10s}}}}};
   Timekeeper times(kStart, kNoon, {});
   times.follow_campus(kStart, kNoon);
-  times.follow_campus(kStart + 1s, kNoon + 60s);
-  times.follow(kStart + 1s, kNoon + 60s, kStart, {.pauses = {{kLecture, {{7, kNoon + 10s}}}}}, kLecture);
+  times.follow_source(kStart, 1, 0s);
+  for (const Duration since : {0s, 3s}) {
+    const Instant now = kStart + 1s + since;
+    times.follow_campus(now, kNoon + 60s + since);
+    times.follow(now, kNoon, now - 1s, bulletin, kLecture);
+    times.follow_source(now, 1, 60s + since);
+  }
   EXPECT_EQ(times.pauses(), (Pauses{{7, {kNoon + 10s}}}));
+}
+
+TEST(Timekeeper, RunsOnThoughTheCampusesTimeStepsAndReturns) {
+  Timekeeper times(kStart, kNoon, {});
+  for (const Duration error : {0h, -1h, 0h, 1h, 0h}) {
+    times.follow_campus(kStart, kNoon + error);
+    EXPECT_EQ(times.clock().at(kStart), kNoon);
+  }
 }
 
 TEST(Timekeeper, TakesNothingFromBeforeAPauseThatRelease060Began) {
