@@ -11,3 +11,5 @@
 **What failed.** The first rule alone. The script's lecture lasts 12 s, and its pass was given as that began.
 
 **Test.** `operations.hall_doors`.
+
+**What remains** (`pass-from-an-outage`). A pass from an outage of the source, within the clock's error of the end, still counts as having waited. To try next: put the plan's revision in the pass, in place of a time.

@@ -57,7 +57,8 @@ class CountedStudentsTest(WithMachines, CourseTest):
                 launched = self.launch()
                 release.join()
                 return launched.status != 503 and launched
-            self.assertEqual(self.door(self.ticket_of(until("a sign-in", launch))), "open")
+            self.assertTrue(launched := launch() or launch() or launch())
+            self.assertEqual(self.door(self.ticket_of(launched)), "open")
 
 
 if __name__ == "__main__":

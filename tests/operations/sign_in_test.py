@@ -130,7 +130,8 @@ class TwoControlHostsTest(WithPostgresql, CourseTest):
             self.run_to_end(*psql, "ALTER SEQUENCE uses RESTART")
             began, launched = time.monotonic(), self.launch()
             return launched.status != 503 and time.monotonic() > began + 3 and launched
-        self.assertEqual(self.door(self.ticket_of(until("a launch that outlasts the first host", launch))), "open")
+        self.assertTrue(launched := launch() or launch() or launch())
+        self.assertEqual(self.door(self.ticket_of(launched)), "open")
 
     def test_a_launch_may_begin_at_one_and_end_at_the_other_but_only_once(self):
         self.add_platform()

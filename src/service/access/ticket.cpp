@@ -264,6 +264,8 @@ tl::expected<VerifiedTicket, TicketFault> Keyring::verify(std::string_view text,
   if (ticket.is_pass && !claims.contains("early")) ticket.lecture = first_lecture_of(stream);
   if (const LectureId named = lecture_in(claims, "lecture"); named != LectureId{}) ticket.lecture = named;
   if (own_key != nullptr) read_own_claims(claims, is_of_control, ticket);
+  if (own_key == nullptr && ticket.lecture != LectureId{} && claims.value("iat", json()).is_number())
+    ticket.made_at = to_time(claims["iat"]);
   // Nobody is let in who could not be shut out.
   const std::string student = student_named_by(ticket.holder);
   if (student.empty() != ticket.holder.empty() || student.size() > kMaxHolderBytes)

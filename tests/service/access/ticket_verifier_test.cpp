@@ -6,6 +6,7 @@
 #include <fstream>
 
 #include "core/wire/lecture_id.h"
+#include "kits/known_kit/known_issue.h"
 #include "platform.h"
 #include "service/access/secrets.h"
 
@@ -94,6 +95,28 @@ TEST_F(TicketVerifierTest, AnEarlyStudentsPassNeedsNoWordOfTheLastLecture) {
   lecture = {.id = awaited.id, .began = kNow + 15min};
   EXPECT_EQ(judge(pass_of_link_from(kNow), kNow + 1h), kNone);
   EXPECT_EQ(judge(pass_of_link_from(kNow - 1h), kNow + 1h), kExpired);
+}
+
+TEST_F(TicketVerifierTest, NoTicketForOneLectureOpensThatOfANewCount) {
+  const KnownIssue issue("undated-link", "undated");
+  settings.access.platform_secrets = {make_secret()};
+  lecture.counted_since = kNow - 1min;
+  claims["lecture"] = format_lecture_id(lecture.id);
+  claims["iat"] = (kNow - 1h).time_since_epoch().count();
+  EXPECT_EQ(judge(platform::sign_hmac(claims, settings.access.platform_secrets[0])), kEnded);
+  const Ticket undated{.stream = "lecture", .expires = kNow + 1h, .lecture = lecture.id};
+  EXPECT_EQ(judge(sign_ticket(undated, key)), kEnded);
+}
+
+TEST_F(TicketVerifierTest, APassFromALastOutageOfTheSourceOpensNoLaterLecture) {
+  const KnownIssue issue("pass-from-an-outage", "by a slow clock");
+  const std::string pass = TicketVerifier(settings).join(kNow, lecture, link()).pass;
+  lecture = {next_lecture(lecture.id), kNow + 10s};
+  EXPECT_EQ(judge(pass, kNow + 1min), kEnded);
+  lecture.last_end -= 25s;
+  EXPECT_EQ(judge(pass, kNow + 1min), kEnded) << "by a slow clock";
+  lecture.began = kNow + 61min;
+  EXPECT_NE(judge(pass, kNow + 2h), kNone);
 }
 
 TEST_F(TicketVerifierTest, AStudentWhoComesEarlyFromAPlatformGetsAPassToWaitWith) {

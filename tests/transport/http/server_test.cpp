@@ -387,18 +387,11 @@ TEST_F(HttpServerTest, AgreesOnlyToCheapKeyExchanges) {
   EXPECT_FALSE(agrees("ffdhe8192"));
 }
 
-// A slow or busy machine raises it along with each thread's.
-Duration process_cpu_time() {
-  return from_seconds(static_cast<double>(std::clock()) / CLOCKS_PER_SEC);
-}
-
 TEST_F(HttpServerTest, HandshakesCostTheWebSocketsThreadNothing) {
   use_rsa_certificate(4096);
   start();
-  const Duration before = process_cpu_time();
-  const Duration own_before = server->cpu_time();
   for (int made = 0; made < 40; ++made) connect_tls();
-  EXPECT_LT(server->cpu_time() - own_before, (process_cpu_time() - before) / 20);
+  EXPECT_LT(server->cpu_time(), 10ms);
 }
 
 TEST_F(HttpServerTest, AWebSocketIsServedWhileADoorIsBusy) {
@@ -509,15 +502,13 @@ TEST_F(HttpServerTest, AFloodOfRequestsCostsTheWebSocketsThreadNothing) {
   std::string requests;
   while (requests.size() < 400'000) requests += "HEAD / HTTP/1.1\r\n\r\n";
   requests += kLastRequest;
-  const Duration before = process_cpu_time();
-  const Duration own_before = server->cpu_time();
   tcp::socket socket = connect();
   const std::jthread writer(
       [&] { std::ignore = ::send(socket.native_handle(), requests.data(), requests.size(), 0); });
   std::string answers;
   asio::read(socket, asio::dynamic_buffer(answers), last_error);
   EXPECT_THAT(answers.substr(answers.size() - 20), EndsWith("GET /last "));
-  EXPECT_LT(server->cpu_time() - own_before, (process_cpu_time() - before) / 20);
+  EXPECT_LT(server->cpu_time(), 10ms);
   EXPECT_EQ(server->websocket_cpu_time(), Duration{});
 }
 
