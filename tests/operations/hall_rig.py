@@ -8,7 +8,7 @@ from rig import free_port
 WHIP_PAGE = """<canvas width=320 height=180></canvas><script type=module>
 const canvas = document.querySelector("canvas"), pen = canvas.getContext("2d");
 let sent = 0;
-setInterval(() => { pen.fillStyle = sent < 40 ? "#101010" : "#202020"; pen.fillRect(0, 0, 320, 180); }, 33);
+setInterval(() => { pen.fillStyle = sent < 50 ? "#101010" : "#202020"; pen.fillRect(0, 0, 320, 180); }, 33);
 const mixer = new AudioContext(), tone = new OscillatorNode(mixer, {frequency: 400});
 const sound = tone.connect(new GainNode(mixer, {gain: 0.125})).connect(mixer.createMediaStreamDestination());
 tone.start();

@@ -93,8 +93,8 @@ class PoolTest(PoolRig):
         self.kill(self.control)
         self.kill(self.ingest)
         self.serve_ingest()
+        presenter.wait(3)  # by itself it gives up after 5 s
         until("its hang-up", lambda: tap.is_hung_up_on)
-        presenter.wait()
         self.present(url)
         until("both copies", lambda: self.ingest.log.read_text().count("is copied to") == 2)
 

@@ -95,8 +95,8 @@ class StandbyInputTest(ProcessTest):
         copier.kill()
         copier.wait()
         self.serve("relay", 4, *copier.args[-2:])
+        self.presenter.wait(3)  # by itself it gives up after 5 s
         until("its hang-up", lambda: self.tap.is_hung_up_on)
-        self.presenter.wait()
 
     def test_an_encoder_that_restarts_is_called_before_its_old_call_times_out(self):
         _, encoders = self.present_through_a_relay()

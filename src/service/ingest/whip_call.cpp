@@ -7,6 +7,7 @@ namespace {
 constexpr Duration kCallersAbsence = 5s;
 // By then a browser has given up too.
 constexpr Duration kLongestOutage = 30s;
+constexpr Duration kLongestHandshake = 10s;
 constexpr std::size_t kMostAddresses = 16;
 
 // By RFC 7983 and RFC 5761.
@@ -38,6 +39,7 @@ bool WhipCall::answer(Instant now, const Address& from, const IceCheck& check) {
       check.user() == own_.user ? check.answer(own_.password, from) : std::nullopt;
   if (!reply) return false;
   socket_.send(from, *reply);
+  handshake_due_ = std::min(handshake_due_, now + kLongestHandshake);
   if (!feed_) caller_ = from;
   if (from == caller_) heard_at_ = now;
   if (is_at(from)) return true;
@@ -76,7 +78,7 @@ std::unique_ptr<LectureFeed> WhipCall::tend(Instant now) {
     if (feed_->take_need_of_key()) remuxer_.want_key();
     for (Bytes& report : remuxer_.take_reports(now)) send(keys_.seal(std::move(report)));
   }
-  if (now - heard_at_ > kLongestOutage) {
+  if (now - heard_at_ > kLongestOutage || (!keys_.has_keys() && now > handshake_due_)) {
     if (!has_sent_) {
       log_call(called_.lecture,
                "was offered by WHIP, but no stream came by UDP to " + format_host_port(own_.places.at(0)));

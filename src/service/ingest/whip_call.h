@@ -44,6 +44,7 @@ class WhipCall {
   std::deque<Address> addresses_;  // from which it has shown its password
   std::optional<Address> caller_;  // the one of those that it uses
   Instant heard_at_;
+  Instant handshake_due_ = kNever;
   bool has_sent_ = false;
   std::unique_ptr<LectureFeed> feed_;
 };

@@ -72,6 +72,7 @@ HttpResponse WhipEntrance::answer(const HttpRequest& request) {
     return plain(200, "the call has ended");
   }
   std::string key(request.credential("Bearer"));
+  key.erase(0, key.find(':') + 1);  // a user's name may come first
   if (key.empty()) key = request.query("key");
   const auto called = reception_.admit(name, key);
   if (called && request.method == "POST" && page == "/whip") return take_offer(request, name, *called);

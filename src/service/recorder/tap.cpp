@@ -14,6 +14,9 @@ constexpr Duration kCall = 1s;
 constexpr Duration kOld = FrameCache::kInnerKept;
 constexpr std::size_t kMarksKept = 4096;
 constexpr Duration kBreak = 500ms;
+constexpr Duration kStallIsSeenAfter = 1s;
+// A longer one breaks the call.
+constexpr Duration kLongestStall = 7s;
 constexpr Duration kCatchingUp = 2s;
 constexpr Duration kBeaconAwaited = 1s;
 
@@ -79,6 +82,7 @@ void Tap::on_beacon(Instant now, Feed& feed, const wire::Beacon& beacon) {
     live_until_ = std::max(live_until_, times_.clock().at(now - (status.source_now - status.live_until)));
   if (beacon.place.starved) return;
   const bool is_live = status.source == SourceState::kLive;
+  note_stall(times_.clock().at(now), is_live);
   live_since_ = is_live ? std::min(live_since_, now) : kNever;
   if (is_live) live_until_ = times_.clock().at(now);
 }
@@ -110,6 +114,25 @@ void Tap::inform(Instant now, Timekeeper& times) const {
   if (clocks_.contains(epoch)) times.follow_source(now, epoch, clocks_.at(epoch).at(now));
 }
 
+void Tap::note_stall(ArchiveWallTime date, bool is_live) {
+  if (is_live == (live_since_ != kNever)) return;
+  // Relays tell of a change at different times, so one stall may seem to be several.
+  if (!is_live && date >= late_until_) {
+    stalled_at_ = date - kStallIsSeenAfter;
+    late_until_ = stalled_at_ + kLongestStall;
+  } else if (is_live && date < stalled_at_ + kLongestStall) {
+    late_until_ = date + (date - stalled_at_);
+  }
+}
+
+ArchiveWallTime Tap::resumption(ArchiveWallTime date) const {
+  ArchiveWallTime resumed;
+  for (const auto& [revision, pause] : times_.pauses()) {
+    if (pause.until <= date) resumed = std::max(resumed, pause.until);
+  }
+  return stalled_at_ < resumed ? std::max(resumed, late_until_) : resumed;
+}
+
 void Tap::give_dated(Instant now) {
   for (Undated& each : std::exchange(undated_, {})) {
     ArchiveEntry& entry = each.entry;
@@ -126,7 +149,8 @@ void Tap::give_dated(Instant now) {
     if (captured_at < now - kOld) old_entry_at_ = now;
     entry.received = times_.clock().at(captured_at);
     if (!each.frame) {
-      if (times_.is_on_the_record(entry.received)) sink_(std::move(entry));
+      if (times_.is_on_the_record(entry.received) && entry.received >= resumption(entry.received))
+        sink_(std::move(entry));
     } else if (const FrameHeader& header = each.frame->header(); admits(header, entry.received)) {
       lines_[header.epoch].add(now, *each.frame);
       sink_(std::move(entry));
@@ -138,11 +162,8 @@ void Tap::give_dated(Instant now) {
 
 // A frame that is coded as a change of a picture from a pause would give that picture away.
 bool Tap::admits(const FrameHeader& header, ArchiveWallTime date) {
-  if (!times_.is_on_the_record(date)) return false;
-  ArchiveWallTime resumed;
-  for (const auto& [revision, pause] : times_.pauses()) {
-    if (pause.until <= date) resumed = std::max(resumed, pause.until);
-  }
+  const ArchiveWallTime resumed = resumption(date);
+  if (!times_.is_on_the_record(date) || date < resumed) return false;
   if (resumed == ArchiveWallTime{}) return true;
   std::uint32_t& first = resumed_at_.try_emplace({header.epoch, resumed}, UINT32_MAX).first->second;
   first = std::min(first, capture_of(header.id));

@@ -96,6 +96,9 @@ class Tap {
   void on_piece(Instant now, Feed& feed, const wire::Piece& piece);
   void on_sound(Instant now, Feed& feed, const wire::Sound& sound);
   void on_captions(Instant now, const Address& from, ByteView message);
+  void note_stall(ArchiveWallTime date, bool is_live);
+  // The end of the last pause that had ended by that date, or of what a stall has brought late from it.
+  [[nodiscard]] ArchiveWallTime resumption(ArchiveWallTime date) const;
   void give_dated(Instant now);
   bool admits(const FrameHeader& header, ArchiveWallTime date);
   void give_captions(Instant now);
@@ -121,6 +124,9 @@ class Tap {
   Instant heard_since_ = kLongAgo;
   Instant live_since_ = kNever;
   ArchiveWallTime live_until_;
+  // The source's last short absence, and until when what it held back may be played.
+  ArchiveWallTime stalled_at_;
+  ArchiveWallTime late_until_;
   std::vector<Undated> undated_;
   // By epoch and a pause's end, the first capture that it has seen from after that.
   std::map<std::pair<Epoch, ArchiveWallTime>, std::uint32_t> resumed_at_;

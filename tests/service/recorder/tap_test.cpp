@@ -163,6 +163,20 @@ TEST_P(Tapped, TakesNothingFromAPauseNorAnyChangeOfItsPicturesThoughItStartsAgai
   EXPECT_THAT(missed_since(resumed + 1s), IsEmpty());
 }
 
+TEST_P(Tapped, KeepsNothingThatAStallMayHaveBroughtLateFromAPause) {
+  constexpr ArchiveWallTime kDate(1000h);
+  start();
+  tap->set_times(Timekeeper(fleet.now(), kDate, {.pauses = {{1, {.until = kDate + 7s}}}}));
+  run(6s);
+  for (const bool is_stalled : {true, false}) {
+    for (const std::size_t encoder : {0, 1}) fleet.end_source(encoder, is_stalled);
+    run(is_stalled ? 2s : 10s);
+  }
+  ASSERT_FALSE(entries.empty());
+  for (const ArchiveEntry& entry : entries) ASSERT_GT(entry.received, kDate + 10s);
+  EXPECT_THAT(missed_since(fleet.now() - 2s), IsEmpty());
+}
+
 TEST_P(Tapped, CanPlayTheLast30SecondsOfAnyAbsence) {
   start();
   run(5s);
