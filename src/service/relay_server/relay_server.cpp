@@ -7,6 +7,7 @@
 
 #include "core/base/usable_cores.h"
 #include "core/wire/lecture_id.h"
+#include "service/relay_server/cpu_quota.h"
 #include "service/relay_server/rehearsal.h"
 #include "service/server/log.h"
 #include "transport/net/contact.h"
@@ -71,6 +72,7 @@ RelayServer::RelayServer(const RelaySettings& settings, ServerClock& clock, Rere
       max_viewers_(settings.max_viewers.value_or(WebTransportLimits().max_sessions)),
       threads_(
           settings.threads.value_or(default_threads(egress_mbps_, settings.max_viewers, usable_cores()))),
+      core_share_(quota_for_each(threads_)),
       basics_(settings.server, clock, {NodeRole::kRelay, id_}, [this](int signal) { on_signal(signal); }),
       certificate_(settings, basics_.loop(), basics_.clock().wall(), [this] { use_new_certificate(); }),
       streams_(settings, {id_, basics_, *this, host_, ports_}),
@@ -289,8 +291,12 @@ void RelayServer::stop_after_drain(Instant now) {
 }
 
 void RelayServer::measure_cpu(Instant now, const RelayStatus& status) {
-  const HostState state{status.own.members + status.own.guests, status.capacity.seats, status.stream_cap_mbps,
-                        ports_->websocket_cpu_time(), meter_.governor().gauge().planned_slowness()};
+  const HostState state{status.own.members + status.own.guests,
+                        status.capacity.seats,
+                        status.stream_cap_mbps,
+                        ports_->websocket_cpu_time(),
+                        meter_.governor().gauge().planned_slowness(),
+                        core_share_};
   meter_.measure(ports_->of(0), host_->load(), state);
   all_threads_ = meter_.figures();
   for (WorkerIndex index = 1; index <= workers_.size(); ++index) {

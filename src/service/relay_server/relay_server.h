@@ -81,6 +81,7 @@ class RelayServer final : private HostDriver, private WorkerPorts::Listener, pri
   double egress_mbps_;
   std::uint32_t max_viewers_;
   std::uint32_t threads_;
+  double core_share_;
   ServerBasics basics_;
   RelayCertificate certificate_;
   ServedStreams streams_;

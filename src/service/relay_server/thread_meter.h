@@ -12,6 +12,7 @@ struct HostState {
   double stream_cap_mbps = 0;
   Duration websocket_cpu{};
   double slowness = 1;  // as the first thread finds it, from which another starts
+  double core_share = 1;
 };
 
 // Of one thread at its last measurement, or of several together.

@@ -9,6 +9,7 @@
 
 #include "core/base/random.h"
 #include "core/relay/admission/capacity.h"
+#include "kits/known_kit/known_issue.h"
 
 namespace holdfast {
 namespace {
@@ -122,6 +123,57 @@ TEST(CpuGauge, AStillScreenWithSoundTakesNoSeatsAway) {
   machine.stream = kStill;
   machine.run(10s);
   EXPECT_GT(machine.gauge.seats(), with_slides * 0.95);
+}
+
+// The costs are those of a real, full relay whose frames leave in batches.
+TEST(CpuGauge, AStillScreenTakesNoSeatsFromAHostWhoseBytesAreCheap) {
+  Machine machine{.waste = 0.02, .viewer_cost = 300e-6, .byte_cost = 0.4e-9, .waiting = 100'000};
+  machine.sample.stream_cap_mbps = 3.2;
+  machine.run(120s);
+  const std::uint32_t with_slides = machine.gauge.seats();
+  for (int change = 0; change < 20; ++change) {
+    machine.stream = change % 2 == 0 ? kStill : kSlides;
+    machine.run(10s);
+    EXPECT_GT(machine.gauge.seats(), with_slides * 0.95) << change;
+  }
+  EXPECT_LT(machine.demand(400e3), 0.9);
+}
+
+TEST(CpuGauge, AStillScreenLetsNoCrowdOntoAHostWhoseBytesAreDear) {
+  Machine machine{.waste = 0.02, .viewer_cost = 340e-6, .byte_cost = 2.6e-9, .waiting = 100'000};
+  machine.sample.stream_cap_mbps = 3.2;
+  machine.run(30s);
+  machine.stream = kStill;
+  machine.run(120s);
+  EXPECT_LT(machine.demand(400e3), 1);
+}
+
+TEST(CpuGauge, KeepsWithinAQuotaThatItsLoadHasYetToReach) {
+  Machine machine{.waste = 0.01, .stream = kStill, .waiting = 100'000};
+  machine.sample.core_share = 0.5;
+  machine.gauge = CpuGauge(machine.sample, 1, 2);
+  machine.viewer_cost = kViewerCost;
+  machine.byte_cost = kByteCost;
+  machine.run(120s);
+  EXPECT_LT(machine.demand(kCap), 0.5);
+  EXPECT_GT(machine.demand(kCap), 0.3);
+}
+
+TEST_P(CpuGaugeWithWaste, HasItsSeatsBackTenSecondsAfterASlowSpell) {
+  Machine machine{.waste = GetParam(), .waiting = 100'000};
+  machine.run(60s);
+  const std::uint32_t before = machine.gauge.seats();
+  machine.viewer_cost *= 1.6;
+  machine.run(20s);
+  ASSERT_LT(machine.gauge.seats(), before * 0.8);
+  machine.viewer_cost /= 1.6;
+  machine.run(10s);
+  const std::uint32_t seats_back = machine.gauge.seats();
+  EXPECT_GT(seats_back, before * 0.78);
+  machine.run(90s);
+  EXPECT_GT(machine.gauge.seats(), before * 0.9);
+  const KnownIssue issue("seats-return-slowly", "seats_back");
+  EXPECT_GT(seats_back, before * 0.95);
 }
 
 TEST(CpuGauge, HasSeatsReadyForItsSparesThoughItOnceSeemedSlower) {

@@ -25,5 +25,20 @@ TEST(CpuQuota, IsTheTightestOnTheWayToItsOwnGroup) {
   EXPECT_EQ(cpu_quota(root.path()), 0.5);
 }
 
+TEST(CpuQuota, IsFoundInACgroupOfVersionOne) {
+  const ScratchFolder root;
+  const std::filesystem::path groups = root.path() / "sys/fs/cgroup/cpu,cpuacct";
+  std::filesystem::create_directories(groups / "relay");
+  std::filesystem::create_directories(root.path() / "proc/self");
+  std::ofstream(root.path() / "proc/self/cgroup") << "4:memory:/relay\n2:cpu,cpuacct:/relay\n0::/\n";
+  for (const std::filesystem::path& group : {groups, groups / "relay"}) {
+    std::ofstream(group / "cpu.cfs_quota_us") << "-1\n";
+    std::ofstream(group / "cpu.cfs_period_us") << "100000\n";
+  }
+  EXPECT_EQ(cpu_quota(root.path()), HUGE_VAL);
+  std::ofstream(groups / "relay/cpu.cfs_quota_us") << "25000\n";
+  EXPECT_EQ(cpu_quota(root.path()), 0.25);
+}
+
 }  // namespace
 }  // namespace holdfast

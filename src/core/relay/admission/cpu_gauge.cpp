@@ -37,6 +37,10 @@ constexpr double kWaver = 1.1;
 constexpr double kPassing = 1.5;
 constexpr double kLastingSeconds = 30;
 constexpr std::uint32_t kLeastStep = 32;
+// From one sample to the next.
+constexpr double kSteadyAudience = 0.02;
+// Of the share of bytes. More than this over the cap is a slide flip, whose bytes are cheaper than a film's.
+constexpr double kAboutTheCap = 0.02;
 
 }  // namespace
 
@@ -55,7 +59,7 @@ void CpuGauge::add(const CpuSample& sample) {
     const auto rate = [&](auto total) { return static_cast<double>(sample.*total - last_.*total) / seconds; };
     const Duration worked =
         std::max(sample.at - last_.at - (sample.idle - last_.idle), sample.http_cpu - last_.http_cpu);
-    busy_ = std::min(to_seconds(worked) / seconds, 1.0);
+    busy_ = std::min(to_seconds(worked) / seconds / sample.core_share, 1.0);
     sent_mbps_ = rate(&CpuSample::sent_bytes) / kBytesPerMegabit;
     const double expected = work((sample.viewers + last_.viewers) / 2.0, rate(&CpuSample::sent_bytes),
                                  rate(&CpuSample::handshakes));
@@ -71,7 +75,16 @@ void CpuGauge::add(const CpuSample& sample) {
                              std::lerp(1.0, 1 / std::max(threads_, 1.0), std::min(busy_ / kTargetBusy, 1.0));
     const double slowness =
         ((busy_ - waste) / (1 - waste) + kLightLoad * usual_slowness_) / (expected + allowance);
-    learn({pressed_ < kSaturated ? slowness : std::max(slowness, slowness_), std::pow(kUpkeep + expected, 2)},
+    const double bytes = byte_share(std::max(sample.viewers, 1U), rate(&CpuSample::sent_bytes));
+    const double below_cap = 1 - viewer_cost(has_sound()) / seat_cost(stream_cap_mbps(), has_sound()) - bytes;
+    const bool is_steady = std::abs(1.0 * sample.viewers - last_.viewers) < kSteadyAudience * sample.viewers;
+    if (!is_steady || sample.viewers < kTellingLoad * seats()) {
+      bias_.interrupt();
+    } else if (below_cap > -kAboutTheCap && busy_ < kSaturated) {
+      bias_.add(bytes, slowness);
+    }
+    learn({pressed_ < kSaturated ? slowness : std::max(slowness, slowness_), std::pow(kUpkeep + expected, 2),
+           pressed_ < kSaturated ? std::max(below_cap, 0.0) : 0},
           seconds);
     plan(sample, expected, seconds);
   }
@@ -84,6 +97,7 @@ void CpuGauge::learn(Reading reading, double seconds) {
   std::shift_left(readings_.begin(), readings_.end(), 1);
   readings_.back() = reading;
   auto sorted = readings_;
+  for (Reading& each : sorted) each.slowness *= bias_.over(each.below_cap);
   std::ranges::sort(sorted, {}, &Reading::slowness);
   double half = 0;
   for (const Reading& each : sorted) half += each.weight / 2;
@@ -123,6 +137,10 @@ double CpuGauge::work(double viewers, double bytes_per_s, double handshakes_per_
   return (viewers * viewer_cost(last_.has_sound) + bytes_per_s * kByteCost +
           handshakes_per_s * kHandshakeCost) /
          threads_;
+}
+
+double CpuGauge::byte_share(double viewers, double bytes_per_s) const {
+  return work(0, bytes_per_s, 0) / work(viewers, bytes_per_s, 0);
 }
 
 double CpuGauge::stream_cap_mbps() const {

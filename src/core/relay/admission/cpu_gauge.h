@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "core/base/time.h"
+#include "core/relay/admission/byte_bias.h"
 
 namespace holdfast::inline core {
 
@@ -19,12 +20,13 @@ struct CpuSample {
   double stream_cap_mbps = 0;  // zero if unknown
   bool has_sound = false;
   std::uint32_t connections = 0;  // with those that only wait, as spares
+  double core_share = 1;  // what a quota leaves the thread, which runs at full speed until that is spent
 };
 
-// How many viewers a relay's CPU can carry with the stream at its cap. The costs of a viewer, a byte and a
-// handshake stand in fixed proportions, and it measures one number: how much slower than that this machine is
-// now. How busy the relay is says little alone, since the screen may be still. With too little load to tell,
-// it goes by what is usual for the host.
+// How many viewers a relay's CPU can carry with the stream at its cap. It knows the usual costs of a viewer,
+// a byte and a handshake, and measures how much slower than that this machine would now be at the cap. How
+// busy the relay is says little alone, since the screen may be still. With too little load to tell, it goes
+// by what is usual for the host.
 class CpuGauge {
  public:
   explicit CpuGauge(const CpuSample& first, double threads = 1, double usual_slowness = 1);
@@ -51,6 +53,7 @@ class CpuGauge {
   struct Reading {
     double slowness = 1;
     double weight = 1e-4;
+    double below_cap = 0;  // by how much the share of bytes in its work was
   };
 
   struct Moment {
@@ -59,6 +62,7 @@ class CpuGauge {
   };
 
   [[nodiscard]] double work(double viewers, double bytes_per_s, double handshakes_per_s) const;
+  [[nodiscard]] double byte_share(double viewers, double bytes_per_s) const;
   void learn(Reading reading, double seconds);
   void plan(const CpuSample& sample, double work, double seconds);
 
@@ -69,6 +73,7 @@ class CpuGauge {
   Moment calmest_;
   double sent_mbps_ = 0;
   std::array<Reading, 5> readings_{};  // oldest first
+  ByteBias bias_;
   double slowness_;
   double usual_slowness_;
   std::optional<double> before_passing_;  // what was usual before a step that may pass
