@@ -26,7 +26,12 @@ TEST(AReservation, OutlastsTheLongestFaultOfItsRelay) {
 }
 
 TEST(AReservation, IsNotKeptAliveByANewcomerWhoKeepsAsking) {
-  EXPECT_LE(held_for(3s), 40100ms);
+  EXPECT_LE(held_for(3s), 9100ms);
+}
+
+TEST(AReservation, OutlastsFaultsWithAMomentBetweenThemButNotForEver) {
+  EXPECT_GT(held_for(6s), Reservations::kLongestFault);
+  EXPECT_LE(held_for(6s), 40100ms);
 }
 
 }  // namespace

@@ -17,6 +17,8 @@ constexpr Duration kReservationLife = 5s;
 constexpr Duration kReloadLife = 15s;
 constexpr std::size_t kMaxReservations = 32'768;
 constexpr Duration kDeafAfter = 1s;
+// The longest silence of a newcomer who has been refused.
+constexpr Duration kAsksAgainWithin = 5s;
 // With a hub on the way, and a report or two lost.
 constexpr Duration kToTheRootAndBack = 1s;
 constexpr Duration kFirstMoments = 2s;
@@ -32,6 +34,7 @@ std::uint32_t viewers_of(const Load& fleet) {
 }  // namespace
 
 void Reservations::add(ViewerId holder, Reservation reservation) {
+  in_earshot_since_ = kNever;
   if (named_.size() < kMaxReservations || named_.contains(holder)) named_[holder] = reservation;
 }
 
@@ -73,12 +76,20 @@ void Reservations::on_told_of_audience(wire::Audience audience) {
 }
 
 void Reservations::on_admitted(Instant now, ViewerId holder, bool was_watching) {
+  in_earshot_since_ = kNever;
   if (was_watching) {
     remove(holder);
   } else {
     ++newcomers_admitted_;
     newest_newcomers_.push_back(now);
   }
+}
+
+// The silences between a newcomer's hellos were no fault, once the missing have had as long to be heard.
+void Reservations::on_viewer_heard(Instant now) {
+  const bool goes_on = now < std::exchange(heard_at_, now) + kAsksAgainWithin;
+  in_earshot_since_ = goes_on ? std::min(in_earshot_since_, now) : now;
+  if (now - in_earshot_since_ > kReservationLife) deaf_at_ = std::min(deaf_at_, in_earshot_since_);
 }
 
 void Reservations::review(Instant now, const wire::StreamStatus* stream_status) {
@@ -97,7 +108,7 @@ void Reservations::review(Instant now, const wire::StreamStatus* stream_status) 
   const auto has_lapsed = [&](const Reservation& reservation) {
     const bool may_be_unheard = !(reservation.is_reloading && have_all_left) &&
                                 now - deaf_at_ <= std::min(reservation.life, kReservationLife);
-    // One newcomer who keeps asking would begin silence after silence.
+    // Silence may follow silence.
     return now - reservation.renewed_at > reservation.life + (may_be_unheard ? kLongestFault : Duration{});
   };
   boost::unordered::erase_if(named_, [&](const auto& reservation) { return has_lapsed(reservation.second); });

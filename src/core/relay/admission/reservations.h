@@ -31,7 +31,7 @@ class Reservations {
   void on_admitted(Instant now, ViewerId holder, bool was_watching);
   // Its viewer has another.
   void on_second_seat_released(Instant now) { newest_releases_.push_back(now); }
-  void on_viewer_heard(Instant now) { heard_at_ = now; }
+  void on_viewer_heard(Instant now);
   // Some seated viewer has answered, or none had anything to answer.
   void on_seats_answered(Instant now) { answered_at_ = now; }
   // Only a stream status that is fresh says who is missing.
@@ -71,6 +71,7 @@ class Reservations {
   std::uint32_t just_left_ = 0;  // likewise
   Instant heard_at_ = kLongAgo;
   Instant deaf_at_ = kLongAgo;
+  Instant in_earshot_since_ = kNever;  // of newcomers who keep asking, with no sign of any watcher
   Instant answered_at_ = kNever;
   std::uint32_t audience_ = 0;  // the fleet's, by then
   bool are_seats_silent_ = false;
