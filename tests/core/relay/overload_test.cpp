@@ -123,6 +123,7 @@ TEST_F(OverloadedRelay, ThatIsShortOfCpuKeepsTheFrameRateOfThoseItHasSeatsFor) {
   fleet.relay(1).set_cpu_budget({.seats = 6, .deepest_level = kDeepestLevel - 2, .busy = 1});
   const double first_viewers_fps = frame_rate();
   EXPECT_NEAR(frame_rate(11), 15, 1);
+  EXPECT_GE(first_viewers_fps, 14);
   const KnownIssue issue("short-of-cpu", "first_viewers_fps");
   EXPECT_GE(first_viewers_fps, 29);
 }

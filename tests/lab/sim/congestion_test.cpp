@@ -110,7 +110,7 @@ TEST(ALoneRelaysSlowLink, KeepsItsViewersAndRefusesNewcomers) {
   EXPECT_EQ(run.failures(), "");
   EXPECT_EQ(admitted_at_relay_0(run, 11s, 30s), 0);
   EXPECT_GE(least_fps(run, 12, 29), 3);
-  const KnownIssue issue("slow-relay-link", "least_fps", KnownIssue::kSometimes);
+  const KnownIssue issue("slow-relay-link", "least_fps");
   EXPECT_GE(least_fps(run, 12, 29), 20);
 }
 

@@ -89,6 +89,29 @@ TEST(Handshake, CostlySignaturesComeOneAtATimeAndTakeAllIdleTime) {
   EXPECT_EQ(network.server.counters().sessions, 100U);
 }
 
+TEST(Handshake, ACrowdTakesAboutASixthOfAThreadThatHasFramesToSend) {
+  Duration used{};
+  VirtualNetwork network({}, {.cpu_time = [&] { return used += 400us; }});
+  std::vector<Bytes> hellos;
+  network.upward = [&](const Bytes& packet) {
+    hellos.push_back(packet);
+    return false;
+  };
+  for (int i = 0; i < 100; ++i) network.connect();
+  network.run_for(1ms);
+  for (const Bytes& packet : hellos) network.server.on_packet(network.now, {.ip = {0xfd}, .port = 1}, packet);
+  Duration shaking{};
+  for (int round = 0; round < 15; ++round) {
+    network.now += 10ms;
+    const Duration before = used += 10ms;
+    network.server.poll(network.now);
+    shaking += used - before;
+  }
+  EXPECT_TRUE(network.server.has_waiting_hellos());
+  EXPECT_GT(shaking, used / 8);
+  EXPECT_LT(shaking, used / 4);
+}
+
 TEST(Handshake, HellosThatAreNeverFollowedUpKeepNobodyOut) {
   VirtualNetwork network({}, {.max_pending = 20});
   network.downward = [](const Bytes&) { return false; };
