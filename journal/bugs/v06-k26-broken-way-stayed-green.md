@@ -14,6 +14,8 @@
 
 **A wrong guess.** The test first blocked the ingest's own port, and nothing happened. It is the ingest host that calls the encoders.
 
+**What failed.** On busy cores the test failed 8 times of 8. Any hiccup of a server, such as half a second with no frame, hid both a deserted relay and a whole class that had fallen silent. Now only a relay's own long pause does, since nothing else can lose a goodbye.
+
 **Test.** `operations.broken_way`, `DesertionTest.*`, `CampusTest.ACallThatReachesNoEncoderIsTheServersFault`, and `DiagnosisTest.ALongerRouteToEveryRelayIsSoonNoFullLink`. Those of 2 and 3 were seen to fail without the fix.
 
 **What no server can know.**

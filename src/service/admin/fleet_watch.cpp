@@ -154,7 +154,9 @@ void FleetWatch::observe_class() {
     silent += sample.relays.silent_visits;
   }
   const bool is_gone = most >= kSmallestClass && 4 * census().viewers <= most && 4 * silent >= 3ULL * most;
-  if (is_gone && is_live && !are_freezes_explained()) lost_class_ = {most, now()};
+  const bool was_deaf = std::ranges::any_of(
+      hosts_.relays(), [&](const auto& each) { return each.second.may_have_missed_goodbyes(now()); });
+  if (is_gone && is_live && !was_deaf) lost_class_ = {most, now()};
 }
 
 bool FleetWatch::are_freezes_explained() const {

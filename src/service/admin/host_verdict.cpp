@@ -200,6 +200,7 @@ std::optional<RelayVerdict> judge_hosts_strain(const HostWatch& hosts, const Wat
         "It is fed, but is heard only through other relays. Check that its UDP reaches this encoder.");
   }
   if (relay.heartbeat.slow_link) return judge_slow_link(hosts, relay);
+  if (relay.was_just_deserted(hosts.watcher().now())) return judge_desertion(hosts, relay);
   for (const auto judge : {judge_recurring_fault, judge_past_fault, judge_jam, judge_desertion}) {
     if (std::optional<RelayVerdict> verdict = judge(hosts, relay)) return verdict;
   }

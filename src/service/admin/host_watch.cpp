@@ -140,8 +140,7 @@ void HostWatch::note_desertion(WatchedRelay& relay) const {
   constexpr std::size_t kSamples = 3 * kRecentSamples;
   if (relay.heartbeat.census.viewers > 0 || !relay.is_present()) return relay.desertion.reset();
   const std::uint64_t silent = relay.timeline.sum(&RelaySample::silent_visits, kSamples);
-  const Instant stopped_at = std::max(relay.pause.ended_at, relay.told_starved.ended_at);
-  if (relay.desertion || silent < kTellingViewers || stopped_at > watcher_.now() - kFaultMemory) return;
+  if (relay.desertion || silent < kTellingViewers || relay.may_have_missed_goodbyes(watcher_.now())) return;
   const auto viewers_in = [](const RelaySample& sample) { return sample.census.viewers; };
   const std::uint32_t most = viewers_in(std::ranges::max(relay.timeline.last(kSamples), {}, viewers_in));
   std::uint32_t moved = 0;

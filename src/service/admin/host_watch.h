@@ -55,6 +55,9 @@ struct WatchedRelay : WatchedServer<wire::RelayHeartbeat> {
   };
   std::optional<Desertion> desertion;
 
+  [[nodiscard]] bool may_have_missed_goodbyes(Instant now) const {
+    return pause.length > kLasting && pause.ended_at > now - kFaultMemory;
+  }
   [[nodiscard]] bool was_just_deserted(Instant now) const {
     return desertion && now - desertion->at < kFaultMemory;
   }

@@ -58,6 +58,19 @@ TEST_F(DiagnosisTest, AQueueThatLosesPacketsNeverPassesForARoute) {
   EXPECT_THAT(blamed(), only("is full"));
 }
 
+TEST_F(DiagnosisTest, AServersHiccupHidesNoClassThatFellSilent) {
+  encoder_runs = false;
+  pass(1s);
+  encoder_runs = true;
+  pass(3s);
+  for (StagedRelay& relay : relays) {
+    relay.status.census = {};
+    for (int viewer = 0; viewer < 50; ++viewer) relay.sender->note_silent_visit();
+  }
+  pass(3s);
+  EXPECT_THAT(card("links"), StartsWith("bad: A class of 200 fell silent"));
+}
+
 class DesertionTest : public DiagnosisTest {
  protected:
   void empty_relay_2(bool is_silent, std::uint32_t moved) {
@@ -78,6 +91,15 @@ TEST_F(DesertionTest, ARelayThatItsViewersCanNoLongerReachIsNamedAndOffersNoSeat
   pass(2s);
   EXPECT_THAT(blamed(), IsEmpty());
   EXPECT_TRUE(is_well());
+}
+
+TEST_F(DesertionTest, AnEarlierHiccupOfTheRelayDoesNotHideIt) {
+  relays[2].runs = false;
+  pass(1s);
+  relays[2].runs = true;
+  pass(50s);
+  empty_relay_2(true, 50);
+  EXPECT_EQ(state_of(2), "unreached");
 }
 
 TEST_F(DesertionTest, WithNoNewsOfItTheRelayBecomesUnknown) {
