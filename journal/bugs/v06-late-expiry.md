@@ -8,4 +8,4 @@
 
 **Test.** `StudentsData.WhatHasExpiredIsNotGivenOutThoughItsDeletionLags`.
 
-**Why the rows still go late.** A start after a year's shutdown and a start with every clock a year ahead are the same to control. Deleting at once in the first loses a term's attendance in the second.
+**Why the rows still go late,** which is `late-deletion`. A start after a year's shutdown and a start with every clock a year ahead are the same to control. Deleting at once in the first loses a term's attendance in the second.

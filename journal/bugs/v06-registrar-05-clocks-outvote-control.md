@@ -12,6 +12,6 @@
 
 **Tests.** Three in `CampusTime`, and `test_clocks_that_leap_while_control_is_down_end_no_lecture` in `operations.other_machines`.
 
-**Cost.** A control host that comes back with a slow clock looks just like one beside hosts that have leapt. Lectures are then late, by at most the time that it was down and 10 s, until its clock is mended.
+**Cost.** A control host that comes back with a slow clock looks just like one beside hosts that have leapt. Lectures are then late, by at most the time that it was down and 10 s, until its clock is mended. That is `slow-clock`.
 
 **What cannot be had.** Of two machines that differ, nothing says which is right, so the slower counts. A control host with no note, such as a new one, believes most machines.

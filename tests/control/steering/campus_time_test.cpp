@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "kits/known_kit/known_issue.h"
+
 namespace holdfast {
 namespace {
 
@@ -63,6 +65,14 @@ TEST(CampusTime, FollowsNoClocksThatLeaptWhileControlWasDown) {
   EXPECT_EQ(time_heard(0s, {{"a", "a", 3h}, {"b", "b", 3h}}, kTrue), kTrue);
   EXPECT_EQ(time_heard(-3h, {{"a", "a", 0s}, {"b", "b", 0s}}, kTrue), kTrue) << "it was behind before";
   EXPECT_EQ(time_heard(3h, {{"a", "a", 0s}, {"b", "b", 0s}}, kTrue + 3h), kTrue) << "its own has leapt";
+}
+
+TEST(CampusTime, IsRightThoughControlComesBackWithASlowClock) {
+  const auto delay = kTrue - time_heard(-1h, {{"a", "a", 0s}, {"b", "b", 0s}}, kTrue - 1h);
+  ASSERT_GE(delay, 0s);
+  ASSERT_LE(delay, 1h);
+  const KnownIssue issue("slow-clock", "delay");
+  EXPECT_EQ(delay, 0s);
 }
 
 TEST(CampusTime, TakesNoClocksThatLeaptApartForAgreeing) {

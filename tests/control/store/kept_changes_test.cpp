@@ -314,6 +314,13 @@ TEST_F(KeptChanges, TheTimeBeforeALectureIsFreeUntilThatHasOpened) {
   EXPECT_THAT(turn().lectures, ElementsAre(Key(later)));
 }
 
+TEST_F(KeptChanges, TheTimeThatDeletesIsRightSoonAfterAShutdown) {
+  minutes lag{};
+  for (now += 9h; catalogue.creep_toward(now + lag, 10min) < now + lag;) ASSERT_LE(++lag, 1h);
+  const KnownIssue issue("late-deletion", "lag");
+  EXPECT_LE(lag, 1min);
+}
+
 TEST_F(KeptChanges, TheTimeThatDeletesFollowsNoLeap) {
   EXPECT_EQ(catalogue.creep_toward(now + 9000h, 10min), now + 10min);
   EXPECT_EQ(catalogue.creep_toward(now - 9000h, 10min), now - 9000h);
