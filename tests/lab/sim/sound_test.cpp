@@ -82,6 +82,15 @@ TEST(Sound, StaysWithAPictureThatIsOver600MillisecondsBehind) {
   EXPECT_EQ(run.report.all.sound.holes_per_min, 0);
 }
 
+TEST(Sound, IsInStepWithAJoinersFirstPicture) {
+  const SimulatedRun run =
+      run_with_sound(R"("cohorts": [{"name": "class", "link": "plain", "count": 30, "relays": [0, 3],
+      "zipf": 0, "joins": [{"from_s": 3, "to_s": 15, "count": 30}]}])");
+  EXPECT_LT(run.report.all.sound.skew_ms.max.value_or(1e9), 3300);
+  const KnownIssue issue("old-first-picture", "skew_ms");
+  EXPECT_LT(run.report.all.sound.skew_ms.max.value_or(0), 200);
+}
+
 class SoundOnALongLink : public testing::TestWithParam<int> {};
 
 TEST_P(SoundOnALongLink, StaysWithAWholePicture) {
@@ -94,6 +103,9 @@ TEST_P(SoundOnALongLink, StaysWithAWholePicture) {
   EXPECT_LT(run.report.all.sound.skew_ms.p99.value_or(1e9), 200);
   EXPECT_GT(run.report.all.fps_min, 28);
   EXPECT_LT(run.report.all.age_ms.p99.value_or(1e9), 9 * GetParam());
+  const KnownIssue issue("late-time-shift", "holes_per_min",
+                         GetParam() < 400 ? KnownIssue::kSometimes : KnownIssue::kAlways);
+  EXPECT_EQ(run.report.all.sound.holes_per_min, 0);
 }
 
 INSTANTIATE_TEST_SUITE_P(RoundTrips, SoundOnALongLink, testing::Values(300, 400, 600));
@@ -113,8 +125,11 @@ TEST(Sound, WaitsForSlidesOnAThinLink) {
   EXPECT_EQ(run.failures(), "");
   // For its first 10 s, the link is not known to be thin.
   EXPECT_LT(run.report.all.sound.skew_ms.p90.value_or(1e9), 80);
-  EXPECT_GT(run.report.all.fps_min, 26);
-  EXPECT_LT(run.report.all.age_ms.p99.value_or(1e9), 6000);
+  EXPECT_LT(run.report.all.sound.skew_ms.p99.value_or(1e9), 3500);
+  EXPECT_GT(run.report.all.fps_min, 28);
+  EXPECT_LT(run.report.all.age_ms.p99.value_or(1e9), 5000);
+  const KnownIssue issue("late-time-shift", "skew_ms");
+  EXPECT_LT(run.report.all.sound.skew_ms.p99.value_or(0), 200);
 }
 
 TEST(Sound, StaysWithThePictureOnALinkThatIsTooThinForTheSpine) {

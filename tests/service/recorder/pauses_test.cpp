@@ -1,3 +1,4 @@
+#include "kits/known_kit/known_issue.h"
 #include "library_rig.h"
 
 namespace holdfast {
@@ -173,6 +174,17 @@ TEST(Timekeeper, TakesNothingFromBeforeAPauseThatRelease060Began) {
   EXPECT_FALSE(times.is_on_the_record(kNoon));
   EXPECT_FALSE(is_off_the_record(times.pauses(), kNoon)) << "what it has from then stays";
   EXPECT_TRUE(times.is_on_the_record(kNoon + 50s));
+}
+
+TEST(Timekeeper, PlacesAPauseFromBeforeARestartThoughItThenHeardNeitherControlNorItsEpoch) {
+  Timekeeper times(kStart + 20s, kNoon + 20s + 2min,
+                   {.bearings = {.lead = 0s, .epoch = 1, .epoch_began = kNoon}});
+  times.follow_source(kStart + 20s, 2, 1s);
+  times.follow_campus(kStart + 60s, kNoon + 60s);
+  times.follow(kStart + 60s, kNoon, kLongAgo, {.pauses = {{kLecture, {{7, kNoon + 10s}}}}}, kLecture);
+  EXPECT_FALSE(times.is_on_the_record(times.clock().at(kStart + 20s)));
+  const KnownIssue issue("pause-across-two-clocks", "before the restart");
+  EXPECT_FALSE(times.is_on_the_record(kNoon + 15s)) << "what it took before the restart";
 }
 
 }  // namespace

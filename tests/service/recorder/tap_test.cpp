@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "kits/core_kit/mini_fleet.h"
+#include "kits/known_kit/known_issue.h"
 #include "media/archive/archive_reader.h"
 #include "media/archive/archive_writer.h"
 
@@ -298,6 +299,8 @@ TEST_P(TappedWithSound, GetsTheLastTwoMinutesOfALongAbsenceFromRelaysThatNoLonge
   run(8s);
   EXPECT_THAT(missed_since(back - 2min), IsEmpty());
   EXPECT_EQ(tap->feeders(), 3U);
+  const KnownIssue issue("lone-recorder", "missed_since");
+  EXPECT_EQ(missed_since(kLongAgo).size(), 0U);
 }
 
 }  // namespace
