@@ -13,3 +13,6 @@
 **Wrong guesses.** [The first attempt](v06-core-04-guess-about-a-link.md) held that a relay cannot tell the two apart, and only sped up the disproof. Forty busy loops in the trial's own session did it no harm at all; they needed sessions of their own.
 
 **Cost.** A host that runs late finds a really slow link only if its queue is that much longer. One that stalls for 55 ms every few seconds finds no policer.
+
+**What stays.** `browser.unknown` then ran eight times, four at once on two cores. No relay kept to fewer seats, but two runs failed that case because viewers had really frozen. In one of them the fleet page said that a relay's own link had been full for 1 s, with a queue of 10 ms.
+That comes from the heartbeats' gauge, which excuses only long pauses. It refuses nobody. The next thing to try is a flag in the heartbeat of a server that runs late.

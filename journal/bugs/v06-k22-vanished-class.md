@@ -8,7 +8,7 @@
 
 **Fix.** Once it has heard somebody at least every 5 s for over 5 s, with no sign of any watcher, those silences no longer count. The missing have then had their usual 5 s to be heard.
 
-**Tests.** `AFullClassThatVanishes.LeavesASeatToANewcomerWhoKeepsAsking`: a newcomer with a lossy uplink waits 15 s at one relay and 19 s at three, and 28 s without the fix. `AReservation.IsNotKeptAliveByANewcomerWhoKeepsAsking` now allows 9 s, and not 40. It was not run on real processes.
+**Tests.** `AFullClassThatVanishes.LeavesASeatToANewcomerWhoKeepsAsking`: a newcomer with a lossy uplink waits 15 s at one relay and 19 s at three, and 28 s without the fix. `AReservation.IsNotKeptAliveByANewcomerWhoKeepsAsking` now allows 9 s, and not 40. On real processes a far newcomer with 8% loss waited 26, 50 and 55 s before, and 20 s in each of three runs after, read in steps of 5 s.
 
 **Wrong guesses.** We first took it for impossible, since a class that has gone looks like one that is cut off. But the long hold is for a fault of the relay, which the newcomer disproves. The first test had no loss, and passed without the fix.
 
