@@ -183,6 +183,16 @@ class HttpServerTest : public testing::Test {
   boost::system::error_code last_error;
 };
 
+TEST_F(HttpServerTest, AnAnswerThatFailsAfterItsWaitEndsNoServer) {
+  config.handler = [](const HttpRequest& request) {
+    return HttpResponse{.later = [request] { return echo(request); }};
+  };
+  start();
+  EXPECT_THAT(ask("GET /throw HTTP/1.0\r\n\r\n"),
+              AllOf(StartsWith("HTTP/1.1 500"), Not(HasSubstr("secret"))));
+  EXPECT_THAT(ask(kLastRequest), StartsWith("HTTP/1.1 200"));
+}
+
 TEST_F(HttpServerTest, AnAnswerThatWaitsHoldsUpNoOther) {
   std::atomic<bool> is_ready = false;
   std::promise<void> asked;
