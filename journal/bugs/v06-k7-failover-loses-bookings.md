@@ -10,6 +10,7 @@
 
 **What failed.** The first version waited for the URL's first standby alone. A second independent test showed that one lagging replica then failed every change, even beside a synchronous standby, with `status` green.
 Control now skips the wait if the commit was synchronous, turns to the next standby after 0.4 s, and looks every 2 s whether all are behind.
+An earlier tester's script then showed that the first command after a failover from a silent primary waited for that one twice, and ran out of time. That command now seeks no standby. Only the script shows this, since a test would rest on timing.
 
 **Tests.** `operations.failover`, on a real pair.
 

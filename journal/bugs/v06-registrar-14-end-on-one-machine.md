@@ -10,4 +10,6 @@
 
 **Tests.** `AnEnd.*`, and one each in `operations.other_machines` and `operations.kept_changes`.
 
+**What failed.** An earlier tester's script showed that `lecture remove` then kept asking a control host whose own view stood still, and exited 1. After a 202 the command now asks the next host, which `operations.failing_database` shows.
+
 **Cost.** `lecture remove` waits for a host's next report, which comes twice a second. While all other machines are down, both commands exit 1, though the end is stored.

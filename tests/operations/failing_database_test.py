@@ -10,6 +10,7 @@ import signal
 import threading
 import time
 import unittest
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
 
 from control_rig import ControlTest, WithPostgresql
@@ -67,6 +68,27 @@ class FailingDatabaseTest(WithPostgresql, ControlTest):
         self.addCleanup(self.signal_database, signal.SIGCONT)
         self.signal_database(signal.SIGSTOP)
         self.assert_in_use(second)
+
+    def test_a_removal_is_confirmed_by_another_host_if_the_first_cannot_tell(self):
+        self.serve_control(1)
+        self.serve_relay(1)
+        self.offer_encoders(1)
+        self.until_hosts(2, 1)
+        lecture, ticket = self.book("hall")
+        self.until_door(ticket, "open")
+
+        class Behind(BaseHTTPRequestHandler):
+            def do_POST(self):
+                self.rfile.read(int(self.headers["Content-Length"]))
+                self.send_response_only(202 if self.path.endswith("/remove") else 503)
+                self.end_headers()
+                self.wfile.write(answer)
+        answer = self.call(f"/lectures/{lecture}", index=1)[1].encode()
+        first = self.enterContext(ThreadingHTTPServer(("127.0.0.1", self.apis[0]), Behind))
+        threading.Thread(target=first.serve_forever, daemon=True).start()
+        self.addCleanup(first.shutdown)
+        self.holdfast("lecture", "remove", lecture)
+        self.until_door(ticket, "ended")
 
     def test_a_host_that_stops_within_a_transaction_holds_the_other_up_only_briefly(self):
         first, _ = self.serve_control(0), self.serve_control(1)

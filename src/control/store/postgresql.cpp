@@ -35,6 +35,8 @@ constexpr std::chrono::seconds kLongestChore{3};
 // With the 3 s of a new connection, this must fit in a command's 5 s. A false alarm costs only that
 // connection.
 constexpr std::chrono::seconds kLongestCheck{1};
+// libpq counts a connection's 3 s in whole seconds.
+constexpr std::chrono::seconds kShortestTimeout{2};
 constexpr std::chrono::seconds kCheckLasts{1};
 constexpr std::chrono::milliseconds kPulsePeriod{250};
 constexpr std::chrono::milliseconds kStandbyPollPeriod{2};
@@ -196,7 +198,8 @@ class Postgresql final : public Database {
       standby_->connect();
       return true;
     } catch (const std::runtime_error&) {
-      if (Clock::now() - began_at > kLongestCheck) seeks_standby_at_ = Clock::now() + kSilentStandbyLeftFor;
+      if (Clock::now() - began_at >= kShortestTimeout)
+        seeks_standby_at_ = Clock::now() + kSilentStandbyLeftFor;
       return false;
     }
   }
@@ -280,7 +283,10 @@ class Postgresql final : public Database {
 
   void connect() {
     standby_.reset();
+    const Clock::time_point began_at = Clock::now();
     connection_.reset(with_options(PQconnectdbParams));
+    // The command that has just waited for a silent server has no time to do so again.
+    if (Clock::now() - began_at >= kShortestTimeout) seeks_standby_at_ = Clock::now() + kLongestCheck;
     if (!is_connected()) fail();
     require_any_text();
     PQsetnonblocking(connection_.get(), 1);

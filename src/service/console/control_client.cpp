@@ -54,6 +54,8 @@ std::string ControlClient::call(const std::string& path, const std::string& body
     } else if (type == kJson ? reply->body.starts_with('{') && json::accept(reply->body)
                              : reply->content_type.starts_with(type)) {
       is_confirmed_ = reply->status == 200;
+      // This host may be the one that is behind.
+      if (!is_confirmed_) std::ranges::rotate(hosts_, hosts_.begin() + 1);
       return reply->body;
     } else {
       trouble += " is not a Holdfast control service";
