@@ -124,5 +124,42 @@ TEST(ACampusThatLosesMostOfItsRelays, RefusesNobodyMeanwhile) {
   run.expect_all_checks();
 }
 
+TEST(ACampusThatLosesHalfOfItsRelays, RefusesNobody) {
+  for (const int lost : {0, 1}) {
+    SmallCampus campus(2, 28, Json::object());
+    campus.add_lecture("algebra");
+    campus.add_students("algebra", 8, 1, 9, 20);
+    campus.json["events"] = {
+        {{"at_s", 8}, {"kind", "kill"}, {"for_s", nullptr}, {"who", {{"relay_ids", {lost}}}}}};
+    const SimulatedRun run = campus.run();
+    run.expect_all_checks();
+    EXPECT_EQ(run.report.viewers.admitted, 8U);
+  }
+}
+
+TEST(ACampusThatSplitsInHalf, MakesKeysOnOneSideOnly) {
+  SmallCampus campus(2, 30, Json::object());
+  campus.add_lecture("algebra");
+  campus.add_students("algebra", 40, 1, 3, 26);
+  campus.json["checks"] = {{"refusals", nullptr}};
+  const auto cut = [&](const Json& who, const Json& peer) {
+    campus.json["events"].push_back({{"at_s", 8},
+                                     {"kind", "partition"},
+                                     {"for_s", 12},
+                                     {"effect", "drop"},
+                                     {"who", who},
+                                     {"peer", peer}});
+  };
+  for (const Json& near : {Json{{"role", "encoder"}, {"lecture", "algebra"}}, Json{{"relay_ids", {0}}}}) {
+    for (const Json& far : {Json{{"role", "standby"}, {"lecture", "algebra"}}, Json{{"relay_ids", {1}}}})
+      cut(near, far);
+  }
+  const SimulatedRun run = campus.run();
+  const auto is_in_split = [](const StampedEvent& each) { return each.at > 8s && each.at < 20s; };
+  EXPECT_GT(std::ranges::count_if(run.events(EventKind::kLed), is_in_split), 0);
+  EXPECT_GT(std::ranges::count_if(run.events(EventKind::kKeyAccepted), is_in_split), 2);
+  EXPECT_EQ(run.report.violations(Check::kKeyFrames), 0) << run.failures();
+}
+
 }  // namespace
 }  // namespace holdfast
