@@ -1,11 +1,13 @@
-# `open-day` has gaps that touch no fault (open)
+# A hub took more relays than its link could feed
 
-**Found by** `played.open-day` (K49).
+**Found by** `played.open-day` (K49, T3).
 
-**How it showed.** Five gaps of over 500 ms. The four that we read were at relays of one hub, which feeds nine.
+**How it showed.** Five gaps of over 500 ms that touched no fault, some 40 late joins, and viewers who were left out. The gaps that we read were at relays of one hub.
 
-**Cause.** That test shrinks each relay's link to 100 Mbit/s, and a hub still gets up to 19 relays. With links of 1,000 Mbit/s and nothing else changed, the same seed holds all twelve checks, so its late joins have that cause too. By reading, a hub takes every counted child that is referred to it, and only its next report says that it is full.
+**Cause.** That test shrinks each relay's link to 100 Mbit/s. A hub took every relay that the encoder referred to it, up to 19, and only its next report said that it was full.
 
-**Not fixed.** The next thing to try is to let a hub pass on the children that its link has no room for.
+**Fix.** A hub knows how many children its link has room for, and refers any more to those children. It takes one beyond that only if none of them can.
 
-**Test.** `played.open-day`, whose allowance for gaps is now 8.
+**Test.** `played.open-day`, which has lost its allowances for gaps, late joins and viewers left out.
+
+**Cost.** On such links the tree is deeper.

@@ -10,4 +10,4 @@
 
 **Test.** `Session.CostsAKeyWheneverADeclarationHasLeftItsRelayOut`.
 
-**Cost.** The common frame waits about a quarter of a second longer for a relay that is lost below a hub. Neither holds back a common frame that is over 3.3 s old, so several breaks in a row can still leave a living session out.
+**Cost.** The common frame waits about a quarter of a second longer for a relay that is lost below a hub. Neither holds back a common frame that is over 3.3 s old, but [ends the session](v06-k18-sick-relay-drops-all-members.md) then.

@@ -59,6 +59,8 @@ bool Children::on_message(Instant now, const Address& from, const Envelope& enve
   wire::dispatch<wire::Report>(message, [&](const wire::Report& report) {
     is_new_report = child.on_report(now, report);
     if (!is_new_report) return;
+    if (now - reported_at_ > kCutOffAfter) hearing_since_ = now;
+    reported_at_ = std::max(reported_at_, now - child.report_age(now));
     recorder_.record({.kind = EventKind::kReportHeard, .session = child.session(), .report = report.number});
   });
   deadline_ = std::min(deadline_, deadline_of(child));
@@ -110,6 +112,9 @@ Placement Children::placement_of(Instant now, const wire::Attach& attach) const 
                          !have_same_encoder(attach.fed_by, welcome_.own_run.value_or(Run{}));
   if (!welcome_.counted || is_rivals || (welcome_.only_referred && !attach.is_referred)) return {};
   if (has_room && std::ranges::count(voters_, attach.relay) > 0) return {.here = true};
+  if (children_.size() >= welcome_.room) {
+    if (Child* other = smallest_subtree(now, children_, attach)) return {.under = other};
+  }
   return place(now, children_, attach, self_ == kRoot);
 }
 
@@ -296,15 +301,22 @@ Tally Children::tally(Instant now, SourceTime source_now, wire::Holdings own, Du
     const bool trails = holdings.slowest != FrameId{} &&
                         cache_.trail(holdings.slowest, source_now) > lag_limit + kReportInterval;
     const bool is_stale = holdings.staleness > lag_limit + kReportInterval;
+    const Duration report_due = 2 * kReportInterval + child->path().least_round_trip();
     // The child's own report, or one that it has merged.
-    const bool is_overdue = holdings.staleness > 2 * kReportInterval + child->path().least_round_trip();
-    // While its session lasts, nothing is declared without it: its members would count again with no key.
-    if ((is_stale || (trails && is_overdue)) && !holdings.abstains && holdings.slowest != FrameId{} &&
-        child->report()->epoch == cache_.epoch() && common_age < kOldestHeldCommon &&
-        cache_.trail(holdings.slowest, source_now) < lag_limit + kLongestHold) {
-      tally.holdings = merge(std::move(tally.holdings), {.abstains = false});
+    const bool is_overdue = holdings.staleness > report_due;
+    const Duration silence = std::min(child->report_age(now), now - hearing_since_);
+    // One that fails again and again reports no new frame in between, and would cost all members their place.
+    const bool holds_all_back = silence > report_due && !holdings.abstains && common_age >= kOldestHeldCommon;
+    if ((is_stale || (trails && is_overdue) || holds_all_back) && !holdings.abstains &&
+        child->report()->epoch == cache_.epoch()) {
+      if (holdings.slowest != FrameId{} && common_age < kOldestHeldCommon &&
+          cache_.trail(holdings.slowest, source_now) < lag_limit + kLongestHold) {
+        tally.holdings = merge(std::move(tally.holdings), {.abstains = false});
+      } else if (silence > kCutOffAfter && holdings.slowest != FrameId{}) {
+        tally.given_up.push_back(child.get());
+      }
     }
-    if (trails || is_stale || child->report()->epoch != cache_.epoch()) {
+    if (trails || is_stale || holds_all_back || child->report()->epoch != cache_.epoch()) {
       tally.skipped_some = tally.skipped_some || !holdings.abstains;
       continue;
     }
@@ -319,6 +331,10 @@ void Children::record_citations(const Tally& tally) const {
     recorder_.record(
         {.kind = EventKind::kCited, .session = child->session(), .report = child->report()->number});
   }
+}
+
+void Children::dismiss_given_up(const Tally& tally) {
+  for (const Child* child : tally.given_up) dismiss(*child);
 }
 
 Load Children::load(Instant now) const {

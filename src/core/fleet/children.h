@@ -15,6 +15,7 @@ namespace holdfast::inline core {
 struct Tally {
   wire::Holdings holdings;
   std::vector<const Child*> cited;
+  std::vector<const Child*> given_up;  // they are silent, and their members are not waited for
   bool skipped_some = false;
 };
 
@@ -40,6 +41,7 @@ class Children {
     bool only_referred = false;  // relays that are not counted themselves could otherwise form a ring
     bool spares = true;
     bool followers = false;
+    std::size_t room = SIZE_MAX;    // for children of all kinds, on its link
     std::optional<Address> leader;  // where to send those who want to be counted
     Address bridge;                 // the same, for those who cannot reach the leader
     std::optional<Run> own_run;     // of an encoder, which counts no relay that the other one feeds
@@ -64,6 +66,8 @@ class Children {
   [[nodiscard]] Tally tally(Instant now, SourceTime source_now, wire::Holdings own, Duration lag_limit,
                             Duration common_age = {}) const;
   void record_citations(const Tally& tally) const;
+  // Once the tally has been acted on. Their members would otherwise count again with no key.
+  void dismiss_given_up(const Tally& tally);
 
   [[nodiscard]] Load load(Instant now) const;
   // Adds the children's requests to `own`, except those for a key that is already on its way to them.
@@ -108,6 +112,8 @@ class Children {
   std::vector<RelayId> voters_;
   TokenBucket follower_grants_{3, 1};  // they count as messages to an encoder
   bool feeding_ = true;
+  Instant reported_at_ = kLongAgo;    // by any child
+  Instant hearing_since_ = kLongAgo;  // a silence of all of them may have been this server's own fault
   Instant deadline_ = kNever;
   Instant next_tidy_at_ = kLongAgo;
   std::uint64_t sent_bytes_ = 0;

@@ -50,19 +50,6 @@ SiteHubs site_hubs(Instant now, const ChildList& children, const wire::Attach& n
   return site;
 }
 
-Child* smallest_subtree(Instant now, const ChildList& children, const wire::Attach& newcomer) {
-  const auto rank = [&](const Child& child) {
-    return std::pair(child.attach().site != newcomer.site, child.subtree_size());
-  };
-  Child* best = nullptr;
-  for (const auto& child : children) {
-    if (can_adopt(now, *child, newcomer.relay) && (best == nullptr || rank(*child) < rank(*best))) {
-      best = child.get();
-    }
-  }
-  return best;
-}
-
 // A restarted relay's old session lingers for a moment, and must not make a flat fleet look too large.
 bool outgrows_flat(Instant now, const ChildList& children, std::size_t more) {
   std::size_t relays = more;
@@ -78,6 +65,19 @@ bool outgrows_flat(Instant now, const ChildList& children, std::size_t more) {
 bool has_room_for_spare(const ChildList& children) {
   const auto recorders = static_cast<std::size_t>(std::ranges::count_if(children, &Child::is_recorder));
   return children.size() - counted(children) - recorders < kMaxSparesOfRelay;
+}
+
+Child* smallest_subtree(Instant now, const ChildList& children, const wire::Attach& newcomer) {
+  const auto rank = [&](const Child& child) {
+    return std::pair(child.attach().site != newcomer.site, child.subtree_size());
+  };
+  Child* best = nullptr;
+  for (const auto& child : children) {
+    if (can_adopt(now, *child, newcomer.relay) && (best == nullptr || rank(*child) < rank(*best))) {
+      best = child.get();
+    }
+  }
+  return best;
 }
 
 Placement place(Instant now, const ChildList& children, const wire::Attach& newcomer, bool is_root) {

@@ -28,6 +28,7 @@ struct Placement {
 bool has_room_for_spare(const ChildList& children);
 
 // These look only at counted children.
+Child* smallest_subtree(Instant now, const ChildList& children, const wire::Attach& newcomer);
 Placement place(Instant now, const ChildList& children, const wire::Attach& newcomer, bool is_root);
 
 // A child of the root that would be better off under a hub and has no members to disturb, if there is one.

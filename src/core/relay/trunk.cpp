@@ -114,6 +114,7 @@ void Trunk::send_report(Instant now) {
                                children.record_citations(tally);
                                sections_.record_citations();
                              });
+  children.dismiss_given_up(tally);
 }
 
 void Trunk::on_attached(Instant now) {

@@ -359,8 +359,8 @@ TEST(PooledLectures, ComeBackFromAPowerCutWithNoControlThoughAVoterStaysAway) {
   EXPECT_TRUE(makes_keys_unaided);
 }
 
-// Voter 3 was told of the change, and has been restored like both encoders. Their successors run on.
-TEST(PooledLectures, KeepKeysApartWhenAllWhoKnewOfAChangeOfVotersAreRestored) {
+// Voter 3 was told of the change, and starts again like both encoders. Their successors run on.
+Duration spacing_after_restarts(bool from_old_disks) {
   PooledLecture lecture(5, {1, 2, 3});
   const wire::VoterRound first_round = lecture.round;
   lecture.cut_off = {1, 2};
@@ -368,13 +368,20 @@ TEST(PooledLectures, KeepKeysApartWhenAllWhoKnewOfAChangeOfVotersAreRestored) {
   lecture.fleet.run(3s);
   lecture.drop_former_voters();
   lecture.cut_off.insert({3, lecture.host(0), lecture.host(1)});
-  lecture.start_from_disk(3, first_round);
-  for (const std::uint32_t slot : {0, 1}) lecture.start_encoder_from_disk(slot, first_round);
+  const wire::VoterRound on_disk = from_old_disks ? first_round : lecture.round;
+  lecture.start_from_disk(3, on_disk);
+  for (const std::uint32_t slot : {0, 1}) lecture.start_encoder_from_disk(slot, on_disk);
   for (const std::uint32_t slot : {0, 1}) lecture.replace(slot);
   lecture.publish();
   run_asking_for_keys(lecture.fleet, 20s);
-  const KnownIssue issue("forgotten-vote", "least_key_spacing");
-  EXPECT_GE(least_key_spacing(lecture.fleet, kLongAgo), 2s);
+  return least_key_spacing(lecture.fleet, kLongAgo);
+}
+
+TEST(PooledLectures, KeepKeysApartWhenAllWhoKnewOfAChangeOfVotersAreRestored) {
+  ASSERT_GE(spacing_after_restarts(false), 2s);
+  const Duration spacing = spacing_after_restarts(true);
+  const KnownIssue issue("forgotten-vote", "spacing");
+  EXPECT_GE(spacing, 2s);
 }
 
 // Each cut-off encoder is replaced on the other side, and runs on.

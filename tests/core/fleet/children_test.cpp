@@ -126,6 +126,30 @@ TEST_F(Root, WaitsForAHubWhoseReportRestsOnAnOldOne) {
       << "nor until the common frame is too old for anyone";
 }
 
+TEST_F(Root, EndsTheSessionOfASilentChildThatItNoLongerWaitsFor) {
+  const SessionId silent = attach(1);
+  report(silent, 1, ids(41));
+  const SessionId well = attach(2);
+  const auto tally_at_age = [&](Duration age) {
+    return children.tally(now, capture_time(60), {}, kRootLagLimit, age);
+  };
+  for (std::uint32_t number = 1; number <= 6; ++number) {
+    now += 100ms;
+    const wire::Report message{.number = number,
+                               .echo = number * 100ms,
+                               .epoch = kEpoch,
+                               .holdings = {.abstains = false, .frames = ids(57), .slowest = FrameId{57}}};
+    children.on_message(now, {}, {well, bytes_of(message)});
+    children.dismiss_given_up(tally_at_age(3200ms));
+    if (number < 5) children.dismiss_given_up(tally_at_age(3300ms));
+  }
+  EXPECT_TRUE(tally_at_age(3200ms).holdings.frames.empty());
+  EXPECT_TRUE(dismissed.empty());
+  EXPECT_EQ(tally_at_age(3300ms).holdings.frames, ids(57));
+  children.dismiss_given_up(tally_at_age(3300ms));
+  EXPECT_EQ(dismissed, std::vector{silent});
+}
+
 TEST_F(Root, DoesNotCountAReportThatWaitedInAQueue) {
   const SessionId session = attach(1);
   now += kRootLagLimit + 1ms;

@@ -152,6 +152,22 @@ TEST_F(Spare, GivesTheFeedBackOnceTheCounterIsWellAndTheCountNeverMoves) {
   EXPECT_EQ(dials(), 0U);
 }
 
+TEST_F(Spare, BecomesTheCounterOfAViewerThatCannotGoBack) {
+  start(3);
+  edit = [](Packet& packet) {
+    if (packet.hop == Hop::kToViewer && packet.from == 1)
+      rewrite<wire::WaitAck>(packet.bytes, [](wire::WaitAck& ack) { ack.ready = false; });
+    return true;
+  };
+  suffer(unreachable, {1}, 600ms);
+  for (Duration time{}; time < 12s; time += 50ms) {
+    if (time == 7s) unreachable = {1};
+    fleet.run(50ms);
+    ASSERT_TRUE(status().member) << time / 1ms;
+  }
+  EXPECT_EQ(status().keys, 1U);
+}
+
 TEST_F(Spare, TakesACountedViewerFromARelayThatIsFedAndNoLongerCounted) {
   start(3);
   const auto others = fleet.tamper;

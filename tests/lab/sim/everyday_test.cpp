@@ -1,4 +1,7 @@
 // The commonest classes of the fault search's failures, each in its plainest form.
+#include <map>
+#include <set>
+
 #include "run.h"
 
 namespace holdfast {
@@ -20,19 +23,36 @@ TEST(ABreakJustUnderTheLease, BetweenServersCostsNoKey) {
   EXPECT_EQ(key_bytes_sent(run, 7s), 0U);
 }
 
+// A relay may let a member go only once another counts it.
+void expect_all_counted_until(TrueTime until, const SimulatedRun& run) {
+  std::vector<StampedEvent> changes = run.events(EventKind::kPromoted);
+  std::ranges::copy(run.events(EventKind::kDemoted), std::back_inserter(changes));
+  std::ranges::stable_sort(changes, {}, &StampedEvent::at);
+  std::map<ViewerId, std::set<SessionId>> counted_in;
+  for (const StampedEvent& change : changes) {
+    std::set<SessionId>& sessions = counted_in[change.event.viewer];
+    if (change.event.kind == EventKind::kPromoted) {
+      sessions.insert(change.event.session);
+    } else {
+      sessions.erase(change.event.session);
+    }
+    EXPECT_TRUE(!sessions.empty() || change.at > until) << to_seconds(change.at);
+  }
+}
+
 TEST(ABreakJustUnderTheLease, FromACounterThatSendsNoFramesLeavesNobodyOut) {
   const SimulatedRun run(small_scenario(R"({"duration_s": 30, "events": [
       {"at_s": 7, "kind": "partition", "who": {"relay_ids": [0]}, "peer": {"role": "its_viewers"},
        "direction": "out", "effect": "drop", "for_s": 1.495, "repeat": {"every_s": 3.013, "until_s": 27}}]})"));
   EXPECT_EQ(run.failures(), "");
-  for (const StampedEvent& demoted : run.events(EventKind::kDemoted)) EXPECT_GT(demoted.at, 29s);
+  expect_all_counted_until(29s, run);
 }
 
 TEST(ABreakJustUnderTheLease, OfARelayThatStandsStillLeavesNobodyOut) {
   const SimulatedRun run(small_scenario(R"({"duration_s": 30, "links": {"plain": {"rtt_ms": 80}}, "events": [
       {"at_s": 7, "kind": "pause", "who": {"relay_ids": [0]}, "for_s": 1.48, "repeat": {"every_s": 3.013, "until_s": 27}}]})"));
   EXPECT_EQ(run.failures(), "");
-  for (const StampedEvent& demoted : run.events(EventKind::kDemoted)) EXPECT_GT(demoted.at, 29s);
+  expect_all_counted_until(29s, run);
 }
 
 // The spare stands still halfway through the key, and joiners cause a newer one meanwhile.

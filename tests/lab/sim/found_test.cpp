@@ -112,12 +112,12 @@ TEST(FoundAgain, AReplayedNoticeOfAnOldEpochCostsNoGap) {
 }
 
 TEST(FoundAgain, AFarViewerOnTcpIsSentNoKey) {
-  const KnownIssue issue("needless-key", "\n  0\n  recovery.key_sent [^\n]*\n$", KnownIssue::kSometimes);
+  const KnownIssue issue("needless-key", "\n  0\n  recovery.key_sent \\([1-4]\\)[^\n]*\n$",
+                         KnownIssue::kSometimes);
   expect_fixed({"far_viewer_is_left_on_tcp", Check::kRecovery});
 }
 
 TEST(FoundAgain, AViewerThatIsPartedFromItsCounterStaysAMember) {
-  const KnownIssue issue("left-out", "  membership.left_out [^\n]*\n(  \"\")?$", KnownIssue::kSometimes);
   expect_fixed({"parted_from_its_primary_under_a_helper", Check::kMembership});
 }
 
@@ -181,12 +181,15 @@ TEST(ALeaderWithNoVoters, IsRelievedThoughTheOthersAreBelowItsOnlyRelay) {
 }
 
 TEST(AWatcher, FindsASeatThoughANewcomerAsksBeforeAnyRelayKnowsOfTheCut) {
+  const SimulatedRun run(load_found("slow_chase_for_seats"), 70021);
+  ASSERT_LE(run.report.violations(Rule::kSeatLost), 2);
   const KnownIssue issue("lost-seat", "kSeatLost", KnownIssue::kSometimes);
-  EXPECT_EQ(SimulatedRun(load_found("slow_chase_for_seats"), 70021).report.violations(Rule::kSeatLost), 0);
+  EXPECT_EQ(run.report.violations(Rule::kSeatLost), 0);
 }
 
 TEST_P(Stranded, GetsAPictureOrARefusal) {
-  const KnownIssue issue("stuck", "Expected: doesn't contain", KnownIssue::kSometimes);
+  const KnownIssue issue("stuck", "Expected: doesn't contain[^\n]*\n[^\n]*return.stuck \\([1-5]\\)",
+                         KnownIssue::kSometimes);
   expect_nobody_stuck(GetParam());
 }
 

@@ -175,7 +175,6 @@ TEST(Seats, ThatAreGoneLeaveNoViewerCountedAtItsFormerRelay) {
                 "direction": "out", "effect": "drop", "for_s": 1},
                {"at_s": 18, "kind": "partition", "who": {"relay_ids": [0]}, "peer": {"role": "its_viewers"},
                 "direction": "both", "effect": "drop", "for_s": 3}]})"));
-  const KnownIssue issue("left-out", "membership.left_out");
   EXPECT_EQ(run.failures(), "");
 }
 

@@ -446,6 +446,7 @@ void Producer::declare_common(Instant now) {
                     .frame = common,
                     .count = static_cast<std::uint32_t>(tally.cited.size())});
   children_.record_citations(tally);
+  children_.dismiss_given_up(tally);
   planner_.pin(common);
   if (common != newest_common_)
     common_captured_ = source_time(now) - cache_.spine_age(common, source_time(now));

@@ -1,9 +1,11 @@
 #include "core/relay/admission/admission.h"
 
 #include <cmath>
+#include <ranges>
 #include <utility>
 
 #include "core/base/saturating.h"
+#include "core/fleet/placement.h"
 #include "core/relay/admission/policy.h"
 
 namespace holdfast::inline core {
@@ -246,8 +248,18 @@ std::uint32_t Admission::free_seats(std::size_t seated) const {
 }
 
 bool Admission::has_room_for_child(std::size_t seated) const {
-  const Capacity then = capacity_with(children_ + 1);
-  return !closed_ && (then.limit != RefusalReason::kEgress || then.seats >= std::max<std::size_t>(seated, 1));
+  return !closed_ && can_feed(children_ + 1, seated);
+}
+
+std::size_t Admission::room_for_children(std::size_t seated) const {
+  const auto counts = std::views::iota(std::size_t{0}, kMaxCountedByRelay + kMaxSparesOfRelay);
+  const auto fits_one_more = [&](std::size_t children) { return can_feed(children + 1, seated); };
+  return static_cast<std::size_t>(std::ranges::partition_point(counts, fits_one_more) - counts.begin());
+}
+
+bool Admission::can_feed(std::size_t children, std::size_t seated) const {
+  const Capacity then = capacity_with(children);
+  return then.limit != RefusalReason::kEgress || then.seats >= std::max<std::size_t>(seated, 1);
 }
 
 std::uint32_t Admission::surplus(std::size_t seated) const {

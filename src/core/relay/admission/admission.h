@@ -59,6 +59,7 @@ class Admission {
   // What it tells the map of its seats.
   [[nodiscard]] wire::MapRow row(std::size_t seated) const;
   [[nodiscard]] bool has_room_for_child(std::size_t seated) const;
+  [[nodiscard]] std::size_t room_for_children(std::size_t seated) const;
   // What that many seats leave of the link, but no less than the children's own streams need.
   [[nodiscard]] double mbps_for_children(std::size_t seated) const;
   // How many of the seated should be moving to other relays.
@@ -71,6 +72,7 @@ class Admission {
   [[nodiscard]] Capacity capacity_with(std::size_t children,
                                        Ledger::Rank yields_to = Ledger::Rank::kTaken) const;
   [[nodiscard]] Capacity capacity_on(double link_mbps, std::size_t children, Ledger::Rank yields_to) const;
+  [[nodiscard]] bool can_feed(std::size_t children, std::size_t seated) const;
   [[nodiscard]] CpuBudget cpu() const { return cpu_.at_cap(stream_cap_mbps()); }
   [[nodiscard]] Ledger::Claim seat_claim() const;
   [[nodiscard]] bool is_rush_ahead_of_gauge(std::size_t seated) const;

@@ -26,7 +26,8 @@ void BoxOffice::update_welcome(Instant now) {
   tree_.children().set_welcome({.counted = !is_draining() && uplink.is_attached() && !uplink.is_failing(now),
                                 .only_referred = stream_.is_cut_off(now),
                                 .spares = !is_draining() && admission_.has_room_for_child(seated()),
-                                .followers = true});
+                                .followers = true,
+                                .room = admission_.room_for_children(seated())});
 }
 
 // A starved relay's viewers need nothing, and wait for the encoder that it may be feeding.

@@ -40,6 +40,8 @@ bool is_only_outrun(const FeedView& view, const RecoveryCase& known) {
 }  // namespace
 
 void CatchUp::plan(const FeedView& view, bool can_replay) {
+  // The viewer gives its seat up on that word, so a key that began now would be wasted.
+  if (wants_.impossible_key && view.stream.stream_status.keys_blocked) return;
   wants_ = {};
   if (std::exchange(position_, view.position) != view.position) stepped_at_ = view.now;
   recover(view, can_replay);

@@ -40,6 +40,7 @@ class Attendee {
   Instant met_at_;  // its stamps count from here
   Instant staged_at_ = kLongAgo;
   Instant heard_at_ = kLongAgo;
+  Instant fed_elsewhere_since_ = kNever;
   Instant progressed_at_ = kLongAgo;
   Instant leased_until_ = kLongAgo;
   wire::Credit paid_;               // for this tenure

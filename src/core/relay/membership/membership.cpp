@@ -15,6 +15,9 @@ constexpr Duration kOldestCommonForJoining = 3s;
 constexpr Duration kSilent = 300ms;
 // A frame's way to a far viewer, and its confirmation's way back.
 constexpr Duration kLiveTrail = 200ms;
+// A viewer goes back to its counter once that has answered well for 1.9 s, or twice that if it has just
+// tried.
+constexpr Duration kReturnTakes = 4300ms;
 
 // The root may be counting it.
 bool is_lost_with_relay(const Attendee& viewer) {
@@ -30,6 +33,7 @@ bool Membership::hear(Instant now, Attendee& viewer, const wire::ViewerReport& r
   const bool has_progressed = report.confirmed.newest != last.confirmed.newest;
   if (!viewer.gate_.hear(report)) return false;
   viewer.heard_at_ = now;
+  viewer.fed_elsewhere_since_ = report.settled ? kNever : std::min(viewer.fed_elsewhere_since_, now);
   if (has_progressed) viewer.progressed_at_ = now;
   if (begins_tenure) {
     // One that it knows nothing of may have counted here before a restart.
@@ -99,11 +103,21 @@ bool Membership::is_on_another_line(const Attendee& viewer) const {
          viewer.progressed_at_ > stream_.resumed_at + kSilent;
 }
 
+// It has not come back, and a break between the two would leave it out while its picture goes on. Each
+// handover holds the common frame back a little, so none begins while that is old.
+bool Membership::has_moved_away(Instant now, const Attendee& viewer) const {
+  // Those who left it in an overload stay counted here, so that they come back when there is room.
+  if (viewer.fed_elsewhere_since_ < shed_at_ + kReturnTakes) return false;
+  if (viewer.fed_elsewhere_since_ > now - kReturnTakes || stream_.is_cut_off(now)) return false;
+  return viewer.gate().report().claim == Claim::kLeaving ||
+         (common_age_ < kRootLagLimit && !stream_.is_starved(now));
+}
+
 wire::Statement Membership::state(Instant now, const Attendee& viewer, bool hands_over) const {
   const wire::ViewerReport& report = viewer.gate().report();
   wire::Statement statement{report.tenure, viewer.stage(), now - viewer.met_at_, viewer.issued_};
-  if ((hands_over || is_on_another_line(viewer)) && viewer.stage() == Stage::kMember &&
-      stream_.reached_root_at != kLongAgo) {
+  if ((hands_over || is_on_another_line(viewer) || has_moved_away(now, viewer)) &&
+      viewer.stage() == Stage::kMember && stream_.reached_root_at != kLongAgo) {
     const SourceTime well_at = std::max<SourceTime>(stream_.clock.at(stream_.reached_root_at), 1us);
     statement.credit = notary_.signed_for(viewer.viewer(), stream_.cache.epoch(),
                                           {.serial = report.number, .well_at = well_at});

@@ -29,6 +29,7 @@ class Membership {
   wire::Holdings review(Instant now, std::span<Attendee* const> viewers, Hearing others = {});
   // For one that has just accepted. From now on it must assume that it counts, so it does at once if it may.
   void promote_if_accepted(Instant now, Attendee& viewer);
+  void on_shedding(Instant now) { shed_at_ = now; }
   // Ends a tenure that has been paid for.
   void let_go(Instant now, Attendee& viewer);
   // The credit goes along with the key, since this relay may die before it hears that the key has arrived.
@@ -60,6 +61,7 @@ class Membership {
   [[nodiscard]] bool may_count(Instant now, const Attendee& viewer, const Spine& live) const;
   void promote(Instant now, Attendee& viewer);
   void settle_claim(Instant now, Attendee& viewer);
+  [[nodiscard]] bool has_moved_away(Instant now, const Attendee& viewer) const;
   [[nodiscard]] bool is_on_another_line(const Attendee& viewer) const;
   [[nodiscard]] bool ends_probation(const Attendee& viewer) const;
   [[nodiscard]] bool takes_credit(const Attendee& viewer) const;
@@ -82,6 +84,7 @@ class Membership {
   Instant reviewed_at_ = kLongAgo;
   Instant ran_at_ = kNever;
   Instant woken_at_ = kLongAgo;
+  Instant shed_at_ = kLongAgo;  // when it last asked viewers to move
   Instant deaf_at_ = kLongAgo;  // when most members were last found silent
   Hearing hearing_;
   std::vector<FrameId> reported_;

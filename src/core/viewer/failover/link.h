@@ -133,6 +133,13 @@ struct Link {
     return std::max(idle_from, seat.woken_at) + (has_picture ? kStall : 2 * kStall);
   }
 
+  // A first key by TCP stands still for this long while a loss is mended.
+  [[nodiscard]] Instant mends_key_until() const {
+    const bool is_in_key = seat.key_piece_at > seat.finished_key_at && seat.begun_count == 1;
+    return carrier == Carrier::kWebSocket && is_in_key ? seat.key_piece_at + 2 * (round_trip + kStall)
+                                                       : kLongAgo;
+  }
+
   // It may still send frames, but the viewer should find another feeder.
   // One that is cut off, but still has frames and the viewer's key, is only changing its parent.
   [[nodiscard]] bool is_giving_up() const {

@@ -67,6 +67,7 @@ void Links::on_closed(Instant now, Link& link) {
   // A drain has run out of time, since no other relay had a seat. The restarted relay will have one.
   const bool had_nowhere_to_go = &link == set_.feeder() && link.seat.notice.leave;
   if (may_be_reset || had_nowhere_to_go) dialer_.on_counter_reset(link.contact);
+  if (link.refused_at != kLongAgo && need_ == Need::kMove) refusals_.expect_room();
   set_.forget(link);
   alarm_.set(now);
 }
@@ -419,6 +420,9 @@ void Links::ask_next(Instant now) {
     Link& link = *next;
     const auto is_in_the_way = [&](const Link& other) {
       const bool is_there = is_same_relay(other.contact, link.contact);
+      // By TCP too, a second relay would only send the same key beside the first.
+      if (other.state == State::kSeated && !is_there && link.carrier == Carrier::kWebSocket)
+        return !alarm_.reached(now, other.mends_key_until());
       if (other.state == State::kSeated)
         return is_there && !choice_.is_silent(now, other) && !other.drops_large_packets();
       if (other.state != State::kAsking) return false;

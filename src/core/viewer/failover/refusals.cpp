@@ -122,7 +122,9 @@ void Refusals::hold(Instant now) {
   Instant final_at = std::max(refused_->final_at, frozen_since + wire::kAlwaysReplayed);
   // Its own relay may still have its seat, and it could not dial that one while it slept.
   final_at = std::max(final_at, woken_at_ + kChanceOfASeat);
-  if (const Link* feeder = set_.feeder()) {
+  const Link* feeder = set_.feeder();
+  // A seat is not worth waiting on if it has long brought no first picture, and its relay is silent again.
+  if (feeder != nullptr && (has_watched() || !is_stranded() || feeder->answers(now))) {
     // It has a seat at a relay that is well, so the others' lack of room is not what it is waiting for.
     // One that has long had the stream only for moments is not well.
     const bool flickers = is_stranded() && now - unsound_at_ < Link::kRefusalMemory;

@@ -30,6 +30,8 @@ class Refusals {
   void on_seated(Instant now);
   // Some relay has answered at once, so the viewer's own link is clear.
   void on_witness(Instant now) { witnessed_at_ = now; }
+  // A relay that had turned it away has stopped, and in a rolling restart comes back empty.
+  void expect_room() { full_until_ = kLongAgo; }
   // At each poll.
   void watch_feeder(Instant now);
   // The fleet is full, and its own relay still serves it, so it asks no other for a while.

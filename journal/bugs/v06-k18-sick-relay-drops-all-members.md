@@ -1,0 +1,15 @@
+# One failing relay cost every relay its members
+
+**Found by** the fault search (seeds 8150044 and 8150093), while we traced viewers who were left out (K18). Its other half was found by reading, as the rest of [T1](v06-t1-left-out-below-a-hub.md).
+
+**How it showed.** One relay paused again and again, or lost 82% of its packets. Healthy viewers of the other relays were then no members for up to 2.1 s.
+
+**Cause.** That relay got a report through often enough never to be stale, but none named a new frame. So no frame became common, and at 3.7 s every relay let its members go. And where a parent did stop waiting for a silent child, at 3.3 s, it left the session alive, so its members counted again with no key.
+
+**Fix.** Once the common frame is 3.3 s old, a parent leaves out any child whose report is overdue. If that child has been silent for 0.5 s while others were heard, the parent also ends its session.
+
+**What failed.** Ending the session of any overdue child cost a whole relay keys for one lost report, in `all_relays_lose_a_deaf_leader`. Leaving out only a child with no recent frame did not cure 8150093.
+
+**Test.** `played.pauses_hold_all_back`, and `Root.EndsTheSessionOfASilentChildThatItNoLongerWaitsFor`.
+
+**Cost.** A relay that holds the common frame back that long may now cost its members a key, though no single break lasted 1.5 s. One that is silent for under 0.5 s is left out of that declaration and keeps its members. It is not lost in the sense of check 4.

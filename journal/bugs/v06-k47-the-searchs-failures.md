@@ -1,0 +1,25 @@
+# What the search still finds (open)
+
+**Found by** the fault search (K10, K11, K47, K50, K51, K72). At 1c25403f it failed 37 of 500 ordinary seeds from 8150000, and 44 of 500 wide ones from 8140000. We read the timelines of about 55 of those 81. The classes are model-labelled.
+
+| class | examples | why it stays |
+|---|---|---|
+| No encoder with a source can be reached, for good | 8140359, 8140085 | [Checks 6 and 7 conflict](k17-no-refusal.md). That covers joiners too. One who asks at T needs a refusal by T + 4.1 s if the cut lasts, and may have none if it ends at T + 6 s. No server knows whether a scenario allows refusals, so `no-route` is no exception. |
+| Every server that has the picture restarts within a few frames | 8150162, 8150260, 8150270, 8150371, 7500919 | The picture in hand outlasts the fault, so check 5 allows 500 ms. But a key is needed, and no survivor knows when the last was made, so check 9 makes it wait 2 s. Only storing each key's time before it is sent would shorten that. |
+| The survivors hold only an older picture | 8150158, 8150193 | The same wait, for those who were ahead. |
+| A relay is lost between its invitation and the viewer's answer | 8150194, 8150324, 8140059, 8140428 | [The viewer cannot know](../conflicts.md) whether it was counted. |
+| A counter lets a stalled viewer go, and is lost before its release arrives | 8150148, 8140410 | The viewer cannot know whether the encoder heard of it. |
+| A joiner meets a restart of the encoder and then a second fault | 8140021, 8140030, 8140114, 8140230, 8140252 | Each restart costs 2 s of its 2.5. |
+| A key is lost with its leader | 8150239 | The next must wait 2 s. |
+| Watchers need a key, and no side has the voters | 8150320, `search-97000122`, `search-97000205` | [No key can be made](refused-with-seats-free.md), so check 6 demands a refusal. The relay keeps their seats by name. The checker calls that an eviction if a picture in hand had outlasted the fault. |
+
+So about half of the failures need a change of the promises, and the aim of halving their share is missed. The curable classes were small: [half of the voters](v06-k70-half-of-the-voters.md), [a failing relay](v06-k18-sick-relay-drops-all-members.md), [an idle counter](v06-k18-counter-that-sends-nothing.md), [a drain](v06-k18-drain-runs-out-beside-an-empty-relay.md) and [a stuck joiner](v06-k38-stuck-at-a-failing-relay.md).
+
+## Two keys at once over TCP
+
+Those cures turned seed 204465 of `far_helper_is_left_on_tcp` red. A far viewer's key stood still while TCP mended a loss, so it asked a second relay, also by WebSocket. Both then sent the same key, and it was back 461 ms late.
+It now waits two round trips longer before it asks a spare that is on TCP too. Waiting for any spare made three other scenarios fail, since one on WebTransport is quicker.
+
+## Tried, and taken out
+
+A viewer keeps its request for a key at a relay that has sent it any key before, and not only while one is on its way. That cost a second key in 8150327. With that mended, the request went to and fro between two relays in `grafting`, which cost one there.
