@@ -14,3 +14,5 @@ The first try noted it as the pause ended, and changed nothing: the catalogue en
 **Cost and limits.** As much of the lecture is not recorded. Three optional fields are new, and hosts of 0.6.0 report no delay. Nobody can measure a delay inside the sender, such as OBS's stream delay, nor that of a playlist which no encoder has opened yet.
 
 **A stall across the switch** is measured too late, and a second independent test found 0.35 s of private sound after one of 2.7 s by RTMP. A recorder now sees that for itself: if the source was away at a pause's end, and is back within 7 s, it keeps nothing for as long again (`Tapped.KeepsNothingThatAStallMayHaveBroughtLateFromAPause`). A sender with no sound counts as away only after 3 s or not at all, so its stall is not covered.
+
+**Open: `stall-across-a-pauses-end`.** A stall of 6 s by RTMP with no sound left 39 private pictures in the copy.

@@ -16,7 +16,7 @@ The first version missed a key that came in fragments, and so went on asking. On
 
 | how it showed | fix | test |
 |---|---|---|
-| A host that has its own name at 127.0.1.1, as Debian does, told callers to send there. | It then gives the address by which it reaches the caller, and the name itself. An offer that no packet follows is logged. | only the find's script |
+| A host that has its own name at 127.0.1.1, as Debian does, told callers to send there. | It then gives the address by which it reaches the caller, and the name itself. An offer that no packet follows is logged. | `test_a_caller_by_whip_is_not_told_to_send_to_loopback` in `operations.own_name` |
 | A slide whose packets were all lost was never shown, since a still screen leaves no gap. | A still call is asked for its next packets each second, and for a key if its reports count some that never came. | `AWhipCall.IsAskedForWhatMayBeLost*` |
 | After a time with no microphone the sound was that far ahead, as with MediaMTX. | The sound is moved to where the sender's next report puts it, which can take 7 s. | `AWhipCallsSound.*` |
 

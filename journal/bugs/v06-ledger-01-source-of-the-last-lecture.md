@@ -17,4 +17,6 @@ At first any step up to that time would do, from any address, and an independent
 
 **Open: `redial-after-the-end`.** A program that starts its timestamps anew sends the very bytes that the next presenter would at the same desk, after the last had pulled the cable or killed the program. No rule can show the one and withhold the other. Going by the address was not built, since it would leave that next class dark.
 
+**Open: `restart-after-the-end`.** An encoder takes any source for new at its start (`plan.Plans.ASourceThatOutlastsAnEndIsLeftOverAfterARestartToo`). For a copy, `is_left_over` could go by the call's age alone. That was not built: the manual gives a restart as a way to begin a lecture, and a direct call breaks with the encoder and comes anew.
+
 **Cost.** A display or a capture card that comes back no longer begins a lecture.

@@ -6,6 +6,17 @@
 
 **Cause.** A pause begins at once, and what is on its way then is dated inside it.
 
-**What to try.** Nothing was built. The pause would have to begin later by a lower bound of the delay, since [the upper bound](v06-doors-03-late-input.md) would let private seconds in. That alone opens two holes. A captioner in the room has no delay, so captions need the old beginning, which takes a second date in the note. And a deletion just after the switch must reach to the new one.
+Control also takes the lecture from its recorders at once, and they stop listening.
+
+**What failed.** The pause would have to begin later by a lower bound of the delay, since [the upper bound](v06-doors-03-late-input.md) would let private seconds in. A trial began it a fixed 6 s later, which is three of the playlist's segments of 2 s. Each figure is of one run.
+
+| trial | kept of 12 s that ended 2 s before the switch | a caption from 1 s after it |
+|---|---|---|
+| the pause begins 6 s later | 6.7 s | not kept |
+| and the recorder listens for 8 s more | 10.5 s | **in the archive** |
+
+So it was undone. A captioner in the room has no delay, and captions need the old beginning. By reading, there are two more holes. A deletion just after the switch would not reach to the new beginning. And a delay that was noted at the switch is no bound afterwards: it falls when `Timeline` undoes a stall, or a standby that is further ahead takes over.
+
+**What to try.** Have the encoder tell, with the stream, when it read what it now plays, and judge pictures and sound by that date. Nothing is read before it is captured, whatever the delay does, and captions keep their own dates. Blanking and the filling from a twin would have to go by that date too, and a recorder listen until it has passed the switch. The segment that was being written at the switch would still be lost.
 
 **Test.** `recorder.Timekeeper.KeepsWhatALateInputBringsFromBeforeAPause`, which is expected to fail.

@@ -3,11 +3,13 @@
 import os
 import re
 import socket
+import ssl
 import subprocess
 import sys
 import tempfile
 import tomllib
 import unittest
+import urllib.request
 from pathlib import Path
 
 from control_rig import ADMIN_TOKEN, FIRST_PORT, SECRET, ControlTest, own_loopback
@@ -54,6 +56,32 @@ class OwnNameTest(ControlTest):
         self.serve("recorder", "--config", config, "--id", 1)
         for host in (NAME, ADDRESS):
             socket.create_connection((host, 7405)).close()
+
+    def test_a_caller_by_whip_is_not_told_to_send_to_loopback(self):
+        name_leads_to("127.0.1.1")
+        self.run_to_end("openssl", "req", "-x509", "-newkey", "rsa:2048", "-nodes", "-subj", f"/CN={NAME}",
+                        "-addext", f"subjectAltName=DNS:{NAME},IP:{ADDRESS}",
+                        "-out", self.folder / "cert.pem", "-keyout", self.folder / "key.pem")
+        with self.hosts_config.open("a") as config:
+            config.write(f"""[ingest]
+                whip_listen = "0.0.0.0:8889"
+                advertise = "{NAME}"
+                certificate = "cert.pem"
+                private_key = "key.pem"
+                """)
+        self.serve_host("ingest", "--listen", "0.0.0.0:9000")
+        self.serve_relay(1)
+        self.offer_encoders(4)
+        self.until_hosts(3)
+        lecture, _ = self.book("physics")
+        key = self.api(f"/lectures/{lecture}/keys", "")["presenter_key"]
+        offer = urllib.request.Request(
+            f"https://{ADDRESS}:8889/{lecture}/whip?key={key}",
+            b"v=0\na=fingerprint:sha-256 00\nm=video 9 UDP/TLS/RTP/SAVPF 96\na=mid:v\na=rtpmap:96 H264/90000\n",
+            {"Content-Type": "application/sdp"})
+        trust = urllib.request.HTTPSHandler(context=ssl.create_default_context(cafile=self.folder / "cert.pem"))
+        with urllib.request.build_opener(urllib.request.ProxyHandler({}), trust).open(offer) as answer:
+            self.assertEqual(re.findall(r"(\S+) 8889 typ host", answer.read().decode()), [ADDRESS, NAME])
 
     def test_a_relay_follows_its_name(self):
         name_leads_to(None)

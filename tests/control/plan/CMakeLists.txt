@@ -1,1 +1,1 @@
-holdfast_test(holdfast_plan)
+holdfast_test(holdfast_known_kit holdfast_plan)

@@ -5,6 +5,7 @@
 #include "control/plan/lecture_life.h"
 #include "control/plan/plan_file.h"
 #include "core/wire/lecture_id.h"
+#include "kits/known_kit/known_issue.h"
 
 namespace holdfast {
 namespace {
@@ -177,6 +178,16 @@ TEST_F(Plans, ASourceThatOutlastsAnEndIsLeftOverUntilItComesAnew) {
   EXPECT_TRUE(life.is_left_over(encoder, SourceState::kLive, kStart));
   EXPECT_TRUE(life.is_left_over(encoder, SourceState::kDisconnected, kNever));
   EXPECT_FALSE(life.is_left_over(encoder, SourceState::kLive, now + 1s));
+}
+
+TEST_F(Plans, ASourceThatOutlastsAnEndIsLeftOverAfterARestartToo) {
+  const KnownIssue issue("restart-after-the-end", "the last presenter is on the air");
+  run(1s, kLive);
+  encoder.adopt(now, successor_of(encoder.plan(), true, {}));
+  now += 5s;
+  EXPECT_TRUE(life.is_left_over(encoder, SourceState::kLive, kStart));
+  life = LectureLife(now, kEndsAfter, wall);
+  EXPECT_TRUE(life.is_left_over(encoder, SourceState::kLive, kStart)) << "the last presenter is on the air";
 }
 
 TEST_F(Plans, AnEncoderThatSleptThroughAnEndWithholdsTheLastPresenter) {

@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include "kits/known_kit/known_issue.h"
+
 namespace holdfast {
 namespace {
 
@@ -41,6 +43,21 @@ TEST(RecordingPauses, EndWithTheDelayOfTheirInput) {
   on.lectures[kLecture].booking.record = true;
   note_pauses(sys_seconds{2s}, off, on);
   EXPECT_EQ(on.pauses.at(kLecture).at(0).input_delay_ms, 5000U);
+}
+
+TEST(RecordingPauses, EndWithADelayThatShowsOnlyOnceAStallIsOver) {
+  const KnownIssue issue("stall-across-a-pauses-end", "what the stall held back");
+  constexpr LectureId kLecture{5};
+  const Bulletin off{.lectures = {{kLecture, {}}}, .pauses = {{kLecture, {{1}}}}};
+  Bulletin on = off;
+  on.lectures[kLecture].booking.record = true;
+  note_pauses(sys_seconds{10s}, off, on);
+  HeardHosts hosts;
+  hosts[{HostKind::kAgent, 1}].report.encoders = {{.lecture = kLecture, .input_delay_ms = 9000}};
+  note_pauses(sys_seconds{14s}, Bulletin(on), on, hosts);
+  const RecordingPause& pause = on.pauses.at(kLecture).at(0);
+  EXPECT_GE(pause.until, sys_seconds{10s});
+  EXPECT_GE(pause.until + pause.input_delay_ms * 1ms, sys_seconds{19s}) << "what the stall held back is kept";
 }
 
 TEST(RecordingPauses, NeverReachBackOverWhatAnEarlierReleaseMayHaveRecorded) {

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "core/wire/lecture_id.h"
+#include "kits/known_kit/known_issue.h"
 #include "service/server/snapshot.h"
 #include "transport/net/clock.h"
 #include "transport/srt/copy_name.h"
@@ -392,6 +393,20 @@ TEST(AnEncoder, TakesABackupOnlyFromItsPresentersAddress) {
   const Presenter own = copy("127.0.0.1:2", {.is_backup = true}, 3);
   ASSERT_TRUE(backups.hears_more());
   EXPECT_EQ(backups.heard().marks, std::set{3U});
+  EXPECT_EQ(inlet.heard().marks, std::set{1U});
+}
+
+TEST(AnEncoder, TakesTheBackupOfAHallThatHasTwoAddresses) {
+  const KnownIssue issue("hall-with-two-addresses", "its backup is turned away");
+  Inlet inlet("");
+  const Inlet backups(inlet.open_for_backup());
+  const Presenter first(inlet.address, draw_copy_name(loopback_address(1), "", {}), "", 1);
+  ASSERT_TRUE(inlet.hears_more());
+  const Presenter second(
+      inlet.address, draw_copy_name(parse_address("127.0.0.2:1").value(), "", {.is_backup = true}), "", 2);
+  ASSERT_TRUE(eventually([&] { return !second.socket.is_connected() || backups.heard().messages > 0; }));
+  EXPECT_GT(backups.heard().messages, 0) << "its backup is turned away";
+  EXPECT_TRUE(inlet.hears_more());
   EXPECT_EQ(inlet.heard().marks, std::set{1U});
 }
 
