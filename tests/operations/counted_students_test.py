@@ -38,10 +38,15 @@ class CountedStudentsTest(WithMachines, CourseTest):
 
     def test_a_relay_that_is_stopped_stores_its_last_seconds(self):
         self.serve_course(with_picture=True)
-        [ada] = self.tickets("ada")
-        self.assertTrue(all(watching([self.person(1, self.link, 1)], 1)))
+        ada, grace = self.tickets("ada", "grace")
+        self.assertTrue(all(watching(people := [self.person(1, self.link, 1)], 1)))
         self.kill(self.controls[0])
-        self.assertTrue(all(watching([self.person(1, ada, 2)], 75)))
+        people.append(self.person(1, grace, 3))
+        until("a write, so that the next is 5 s away", self.disk(1).with_suffix(".attendance").exists)
+        people.append(self.person(1, ada, 2))
+        self.assertTrue(all(watching(people, 90)))
+        for person in people:
+            person.hang_up()
         self.relays[1].terminate()
         self.relays[1].wait()
         self.assertIn(" ada\n", self.disk(1).with_suffix(".attendance").read_text())
