@@ -6,8 +6,8 @@
 
 **Cause.** The relay dated their stays by its own clock, and only the booked time counts.
 
-**Fix.** It dates them by the campus's time, and relays and recorders judge tickets by that too. A relay that is stopped also stores its last seconds, which the second test had missed by reading.
+**Fix.** It dates them by the campus's time, and relays and recorders judge tickets by that too. A relay that is stopped also stores its last seconds; the second test found by reading that it did not.
 
-**Test.** `operations.counted_students`.
+**Tests.** `operations.counted_students` and `AttendanceTaker.StoresItsLastSecondsWhenItIsStopped`.
 
 **What remains.** A relay that has not heard control since its start has only its own clock.
