@@ -13,6 +13,8 @@ The first try noted it as the pause ended, and changed nothing: the catalogue en
 
 **Cost and limits.** As much of the lecture is not recorded. Three optional fields are new, and hosts of 0.6.0 report no delay. Nobody can measure a delay inside the sender, such as OBS's stream delay, nor that of a playlist which no encoder has opened yet.
 
-**A stall across the switch** is measured too late, and a second independent test found 0.35 s of private sound after one of 2.7 s by RTMP. A recorder now sees that for itself: if the source was away at a pause's end, and is back within 7 s, it keeps nothing for as long again (`Tapped.KeepsNothingThatAStallMayHaveBroughtLateFromAPause`). A sender with no sound counts as away only after 3 s or not at all, so its stall is not covered.
+**A stall across the switch** is measured too late, and a second independent test found 0.35 s of private sound after one of 2.7 s by RTMP. A recorder now sees that for itself: if the source was away at a pause's end, and is back within 7 s, it keeps nothing for as long again (`Tapped.KeepsNothingThatAStallMayHaveBroughtLateFromAPause`).
 
-**Open: `stall-across-a-pauses-end`.** A stall of 6 s by RTMP with no sound left 39 private pictures in the copy.
+That missed a sender with no sound, which counts as away only after 3 s or not at all, and any longer stall. By RTMP with no sound, stalls of 6 and 12 s left 39 and 30 private pictures in the copy, and now leave none. When an encoder reports a greater delay that reaches back to within 3 s of a pause's end, control lists a sequel: a pause whose `from` and `until` are both that end. Recorders join it on, and blank what they have taken of it (`steering.RecordingPauses.GetASequel*`, `recorder.Timekeeper.JoinsASequel*`). So a stall that begins just after the switch also costs a few public seconds, with their captions.
+
+**Open: `stall-across-a-pauses-end`.** The rest is by reading. Until the sequel comes, the late seconds are in the archive, and after 2 s in the growing copy. None comes if control is away for as long as the encoder reports that delay, or the lecture ends first. It falls short if the encoder does not get the whole backlog in hand at once. And it reaches only 30 s, so that a wild report cannot erase a lecture. `Tapped.KeepsNothingThatALongStall*` is expected to fail.

@@ -29,6 +29,24 @@ void note_delay(RecordingPause& pause, std::uint32_t measured_ms) {
     pause.input_delay_ms = (measured_ms + kStepMs - 1) / kStepMs * kStepMs;
 }
 
+// A stall across a pause's end shows as a delay only once it is over. Recorders never move an end, so the
+// rest is a pause of its own, with no length but its delay.
+void note_sequel(sys_seconds now, std::uint64_t revision, std::vector<RecordingPause>& pauses,
+                 std::uint32_t measured_ms) {
+  constexpr Duration kReportedWithin = 3s;
+  // Recorders erase what is in it, so a wild report must not reach far.
+  constexpr std::uint32_t kLongestMs = 30'000;
+  measured_ms = std::min(measured_ms, kLongestMs);
+  const RecordingPause ended = pauses.back();
+  if (now - measured_ms * 1ms >= ended.until + kReportedWithin) return;
+  RecordingPause sequel{.revision = revision,
+                        .from = ended.until,
+                        .until = ended.until,
+                        .input_delay_ms = ended.input_delay_ms};
+  note_delay(sequel, measured_ms);
+  if (sequel.input_delay_ms > ended.input_delay_ms) pauses.push_back(sequel);
+}
+
 }  // namespace
 
 void note_pauses(sys_seconds now, const Bulletin& last, Bulletin& next, const HeardHosts& hosts) {
@@ -47,6 +65,7 @@ void note_pauses(sys_seconds now, const Bulletin& last, Bulletin& next, const He
       note_delay(pause, input_delay_ms(hosts, id));
       if (is_on) pause.until = now + 1s;
     }
+    if (is_on && !pauses.empty()) note_sequel(now, last.revision + 1, pauses, input_delay_ms(hosts, id));
     if (pauses.size() > kMostPauses) pauses.erase(pauses.begin());
   }
   std::erase_if(next.pauses, [&](const auto& each) {

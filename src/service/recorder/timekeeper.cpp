@@ -15,6 +15,15 @@ constexpr Duration kEpochError = 500ms;
 constexpr Duration kSleep = 2s;
 constexpr Duration kSourceAwaited = 3s;
 
+Duration delay_of(const RecordingPause& pause) {
+  return std::max(kUsualInputDelay, pause.input_delay_ms * 1ms + kUnmeasuredDelay);
+}
+
+// It only tells that the input was later than control knew when `before` ended.
+bool is_sequel(const RecordingPause& pause, const RecordingPause& before) {
+  return before.until != sys_seconds{} && pause.from == before.until && pause.until == before.until;
+}
+
 }  // namespace
 
 Timekeeper::Timekeeper(Instant now, ArchiveWallTime wall, const RecordingNote& stored)
@@ -67,10 +76,16 @@ void Timekeeper::follow(Instant now, ArchiveWallTime wall, Instant current_at, c
   Pauses listed;
   std::optional<std::uint64_t> first_listed;
   if (const auto found = bulletin.pauses.find(lecture); found != bulletin.pauses.end()) {
-    for (const RecordingPause& pause : found->second) {
+    for (RecordingPause last; const RecordingPause& pause : found->second) {
       if (pause.began_earlier) first_listed = pause.revision;
       Pause& own = listed[pause.revision];
-      const Duration delay = std::max(kUsualInputDelay, pause.input_delay_ms * 1ms + kUnmeasuredDelay);
+      const Duration delay = delay_of(pause);
+      if (const RecordingPause before = std::exchange(last, pause); is_sequel(pause, before)) {
+        merge_pauses(pauses_, {*listed.find(before.revision)});
+        own.from = pauses_.at(before.revision).until;
+        own.until = own.from + delay - delay_of(before);
+        continue;
+      }
       if (pause.until != sys_seconds{}) own.until = date(pause.until) + delay;
       if (pause.from != sys_seconds{}) {
         own.from = date(pause.from);

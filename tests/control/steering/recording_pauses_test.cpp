@@ -2,8 +2,6 @@
 
 #include <gmock/gmock.h>
 
-#include "kits/known_kit/known_issue.h"
-
 namespace holdfast {
 namespace {
 
@@ -45,19 +43,23 @@ TEST(RecordingPauses, EndWithTheDelayOfTheirInput) {
   EXPECT_EQ(on.pauses.at(kLecture).at(0).input_delay_ms, 5000U);
 }
 
-TEST(RecordingPauses, EndWithADelayThatShowsOnlyOnceAStallIsOver) {
-  const KnownIssue issue("stall-across-a-pauses-end", "what the stall held back");
+TEST(RecordingPauses, GetASequelOnlyForAStallAcrossTheirEnd) {
+  using List = std::vector<RecordingPause>;
   constexpr LectureId kLecture{5};
-  const Bulletin off{.lectures = {{kLecture, {}}}, .pauses = {{kLecture, {{1}}}}};
-  Bulletin on = off;
-  on.lectures[kLecture].booking.record = true;
-  note_pauses(sys_seconds{10s}, off, on);
-  HeardHosts hosts;
-  hosts[{HostKind::kAgent, 1}].report.encoders = {{.lecture = kLecture, .input_delay_ms = 9000}};
-  note_pauses(sys_seconds{14s}, Bulletin(on), on, hosts);
-  const RecordingPause& pause = on.pauses.at(kLecture).at(0);
-  EXPECT_GE(pause.until, sys_seconds{10s});
-  EXPECT_GE(pause.until + pause.input_delay_ms * 1ms, sys_seconds{19s}) << "what the stall held back is kept";
+  constexpr sys_seconds kEnd{1'800'000'000s};
+  const RecordingPause pause{1, {}, kEnd};
+  const auto listed = [&](std::chrono::seconds after, std::uint32_t delay_ms) {
+    Bulletin on{.revision = 2, .lectures = {{kLecture, {{.record = true}}}}, .pauses = {{kLecture, {pause}}}};
+    HeardHosts hosts;
+    hosts[{HostKind::kAgent, 1}].report.encoders = {{.lecture = kLecture, .input_delay_ms = delay_ms}};
+    for (; on.revision < 5; ++on.revision) note_pauses(kEnd + after, Bulletin(on), on, hosts);
+    return on.pauses.at(kLecture);
+  };
+  EXPECT_EQ(listed(4s, 8500), (List{pause, {3, kEnd, kEnd, false, 9000}}));
+  EXPECT_EQ(listed(4s, 3'600'000), (List{pause, {3, kEnd, kEnd, false, 30'000}}));
+  EXPECT_EQ(listed(0s, 900), List{pause});
+  EXPECT_EQ(listed(12s, 8500), List{pause});
+  EXPECT_EQ(listed(60s, 3'600'000), List{pause});
 }
 
 TEST(RecordingPauses, NeverReachBackOverWhatAnEarlierReleaseMayHaveRecorded) {

@@ -178,6 +178,21 @@ TEST_P(Tapped, KeepsNothingThatAStallMayHaveBroughtLateFromAPause) {
   EXPECT_THAT(missed_since(fleet.now() - 2s), IsEmpty());
 }
 
+TEST_P(Tapped, KeepsNothingThatALongStallHasBroughtLateThoughControlIsAway) {
+  const KnownIssue issue("stall-across-a-pauses-end", "what the stall held back");
+  constexpr ArchiveWallTime kDate(1000h);
+  start();
+  tap->set_times(Timekeeper(fleet.now(), kDate, {.pauses = {{1, {.until = kDate + 10s}}}}));
+  run(3s);
+  for (const bool is_stalled : {true, false}) {
+    for (const std::size_t encoder : {0, 1}) fleet.end_source(encoder, is_stalled);
+    run(9s);
+  }
+  ASSERT_FALSE(entries.empty());
+  EXPECT_GE(entries.front().received, kDate + 10s);
+  EXPECT_GE(entries.front().received, kDate + 17s) << "what the stall held back is kept";
+}
+
 TEST_P(Tapped, CanPlayTheLast30SecondsOfAnyAbsence) {
   start();
   run(5s);
