@@ -24,6 +24,7 @@ export class Reel {
   /** Where it will be once it has loaded. */
   private startS: number | undefined;
   private openings = 0;
+  private seekWatch: ReturnType<typeof setTimeout> | undefined;
 
   constructor() {
     this.video.onerror = () => (this.hasFailed = true);
@@ -53,6 +54,21 @@ export class Reel {
     const firstS = (this.hls?.latestLevelDetails?.fragmentStart ?? 0) + 0.01;
     if (this.startS === undefined) this.video.currentTime = Math.max(toS, firstS);
     else this.startS = toS;
+    this.watchSeek();
+  }
+
+  /**
+   * Segments that come out of order can leave a hole at a change of the picture's size, which hls.js takes
+   * for loaded. A seek into it never ends, but a copy that is opened at that place has none there.
+   */
+  private watchSeek(wasIdle = false): void {
+    clearTimeout(this.seekWatch);
+    this.seekWatch = setTimeout(() => {
+      if (!this.hls || this.url === undefined || !this.video.seeking) return;
+      const isIdle = ["IDLE", "ENDED"].includes(this.hls.inFlightFragments.main.state);
+      if (isIdle && wasIdle) void this.open(this.url, this.positionS());
+      else this.watchSeek(isIdle);
+    }, 1000);
   }
 
   async open(url: string, atS: number): Promise<void> {
