@@ -6,10 +6,10 @@
 
 **Cause.** That relay got a report through often enough never to be stale, but none named a new frame. So no frame became common, and at 3.7 s every relay let its members go. And where a parent did stop waiting for a silent child, at 3.3 s, it left the session alive, so its members counted again with no key.
 
-**Fix.** Once the common frame is 3.3 s old, a parent leaves out any child whose report is overdue. If that child has been silent for 0.5 s while others were heard, the parent also ends its session.
+**Fix.** Once the common frame is 3.3 s old, a parent leaves out any child whose report is overdue. If that child has been silent for 1.6 s while others were heard, the parent also ends its session.
 
-**What failed.** Ending the session of any overdue child cost a whole relay keys for one lost report, in `all_relays_lose_a_deaf_leader`. Leaving out only a child with no recent frame did not cure 8150093.
+**What failed.** Ending the session of any overdue child cost a whole relay keys for one lost report, in `all_relays_lose_a_deaf_leader`. Ending it after 0.5 s sent keys that check 5 forbids, on 3 of 6 seeds of 8310044, whose breaks last 1.39 s. Leaving out only a child with no recent frame did not cure 8150093.
 
 **Test.** `played.pauses_hold_all_back`, and `Root.EndsTheSessionOfASilentChildThatItNoLongerWaitsFor`.
 
-**Cost.** A relay that holds the common frame back that long may now cost its members a key, though no single break lasted 1.5 s. One that is silent for under 0.5 s is left out of that declaration and keeps its members. It is not lost in the sense of check 4.
+**Cost.** A relay whose breaks are all shorter can be left out of a declaration, and keeps its members. It is not lost in the sense of check 4, so check 5 forbids a key.

@@ -15,6 +15,17 @@
 
 So about half of the failures need a change of the promises, and the aim of halving their share is missed. The curable classes were small: [half of the voters](v06-k70-half-of-the-voters.md), [a failing relay](v06-k18-sick-relay-drops-all-members.md), [an idle counter](v06-k18-counter-that-sends-nothing.md), [a drain](v06-k18-drain-runs-out-beside-an-empty-relay.md) and [a stuck joiner](v06-k38-stuck-at-a-failing-relay.md).
 
+## Fresh seeds after those cures
+
+| search | first seed | failed | stuck | evicted |
+|---|---|---|---|---|
+| ordinary | 8330000 | 18 of 300 | 0 | 0 |
+| `--wide` | 8320000 | 20 of 300 | 1 | 1 |
+| `--lectures` | 8310000 | 36 of 300, and 41 of the same before | 2 | 1 |
+| `--slow` | 8340000 | 13 of 200 | 0 | 0 |
+
+None broke checks 1, 2, 3 or 9. Before the cures, `--one-fault` failed 3 of 2,000 from 8200000, with refusals counted.
+
 ## Two keys at once over TCP
 
 Those cures turned seed 204465 of `far_helper_is_left_on_tcp` red. A far viewer's key stood still while TCP mended a loss, so it asked a second relay, also by WebSocket. Both then sent the same key, and it was back 461 ms late.

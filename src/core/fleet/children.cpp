@@ -312,7 +312,7 @@ Tally Children::tally(Instant now, SourceTime source_now, wire::Holdings own, Du
       if (holdings.slowest != FrameId{} && common_age < kOldestHeldCommon &&
           cache_.trail(holdings.slowest, source_now) < lag_limit + kLongestHold) {
         tally.holdings = merge(std::move(tally.holdings), {.abstains = false});
-      } else if (silence > kCutOffAfter && holdings.slowest != FrameId{}) {
+      } else if (silence > kRootLagLimit + kReportInterval && holdings.slowest != FrameId{}) {
         tally.given_up.push_back(child.get());
       }
     }

@@ -133,15 +133,15 @@ TEST_F(Root, EndsTheSessionOfASilentChildThatItNoLongerWaitsFor) {
   const auto tally_at_age = [&](Duration age) {
     return children.tally(now, capture_time(60), {}, kRootLagLimit, age);
   };
-  for (std::uint32_t number = 1; number <= 6; ++number) {
-    now += 100ms;
+  for (std::uint32_t number = 1; number <= 11; ++number) {
+    now += 150ms;
     const wire::Report message{.number = number,
-                               .echo = number * 100ms,
+                               .echo = number * 150ms,
                                .epoch = kEpoch,
                                .holdings = {.abstains = false, .frames = ids(57), .slowest = FrameId{57}}};
     children.on_message(now, {}, {well, bytes_of(message)});
     children.dismiss_given_up(tally_at_age(3200ms));
-    if (number < 5) children.dismiss_given_up(tally_at_age(3300ms));
+    if (number < 11) children.dismiss_given_up(tally_at_age(3300ms));
   }
   EXPECT_TRUE(tally_at_age(3200ms).holdings.frames.empty());
   EXPECT_TRUE(dismissed.empty());
