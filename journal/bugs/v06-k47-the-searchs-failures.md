@@ -13,7 +13,7 @@
 | A key is lost with its leader | 8150239 | The next must wait 2 s. |
 | Watchers need a key, and no side has the voters | 8150320, `search-97000122`, `search-97000205` | [No key can be made](refused-with-seats-free.md), so check 6 demands a refusal. The relay keeps their seats by name. The checker calls that an eviction if a picture in hand had outlasted the fault. |
 
-So about half of the failures need a change of the promises, and the aim of halving their share is missed. The curable classes were small: [half of the voters](v06-k70-half-of-the-voters.md), [a failing relay](v06-k18-sick-relay-drops-all-members.md), [an idle counter](v06-k18-counter-that-sends-nothing.md), [a drain](v06-k18-drain-runs-out-beside-an-empty-relay.md) and [a stuck joiner](v06-k38-stuck-at-a-failing-relay.md).
+So about half of the failures need a change of the promises, and the aim of halving their share is missed. The curable classes were small: [a failing relay](v06-k18-sick-relay-drops-all-members.md), [an idle counter](v06-k18-counter-that-sends-nothing.md), [a drain](v06-k18-drain-runs-out-beside-an-empty-relay.md) and [a stuck joiner](v06-k38-stuck-at-a-failing-relay.md).
 
 ## Fresh seeds after those cures
 
@@ -24,7 +24,7 @@ So about half of the failures need a change of the promises, and the aim of halv
 | `--lectures` | 8310000 | 36 of 300, and 41 of the same before | 2 | 1 |
 | `--slow` | 8340000 | 13 of 200 | 0 | 0 |
 
-None broke checks 1, 2, 3 or 9. Before the cures, `--one-fault` failed 3 of 2,000 from 8200000, with refusals counted.
+The run of `--lectures` had [a tie-break](v06-k70-half-of-the-voters.md) that has been taken out since, and most of its gain came of that. None broke checks 1, 2, 3 or 9. Before the cures, `--one-fault` failed 3 of 2,000 from 8200000, with refusals counted.
 
 ## Two keys at once over TCP
 

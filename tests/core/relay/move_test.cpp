@@ -542,5 +542,30 @@ TEST(AReplaceableLoneEncoder, MakesKeysOnlyWithMostVoters) {
   EXPECT_EQ(fleet.viewer(0).status(fleet.now()).state, ViewerState::kLive);
 }
 
+// The first host, which has three voters, is cut off with two of them and replaced.
+Duration spacing_after_a_move(const std::vector<RelayId>& new_hosts_voters) {
+  const ScreenModel screen = steady_screen(4000);
+  MiniFleet fleet(screen);
+  fleet.restart_encoder(screen, 0, {.is_replaceable = true, .voters = {RelayId{1}, RelayId{2}, RelayId{3}}});
+  for (int count = 0; count < 5; ++count) fleet.add_viewer(fleet.add_relay());
+  fleet.run(6s);
+  fleet.tamper = [](Packet& packet) {
+    return !is_between_servers(packet) || (packet.from <= 2) == (packet.to <= 2);
+  };
+  fleet.add_encoder_on_new_host(
+      screen, {.seed = 2, .generation = 1, .is_replaceable = true, .voters = new_hosts_voters});
+  for (const std::size_t relay : {3, 4, 5})
+    fleet.relay(relay).set_encoders({MiniFleet::address_of(MiniFleet::kSecondEncoder)});
+  run_asking_for_keys(fleet, 20s);
+  return least_key_spacing(fleet, kLongAgo);
+}
+
+TEST(AReplaceableLoneEncoder, KeepsKeysApartThoughItsSuccessorHasMoreVoters) {
+  ASSERT_GE(spacing_after_a_move({RelayId{1}, RelayId{2}, RelayId{3}}), 2s);
+  const Duration spacing = spacing_after_a_move({RelayId{1}, RelayId{2}, RelayId{3}, RelayId{4}, RelayId{5}});
+  const KnownIssue issue("successors-voters", "spacing");
+  EXPECT_GE(spacing, 2s);
+}
+
 }  // namespace
 }  // namespace holdfast

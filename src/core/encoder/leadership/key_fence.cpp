@@ -153,7 +153,7 @@ bool KeyFence::seek_votes(Instant now) {
 
 bool KeyFence::suffice_alone(std::vector<RelayId> votes) const {
   const bool has_peers_vote = std::erase(votes, kRoot) > 0;
-  return (has_peers_vote || config_.is_replaceable) && !is_peer_declared_dead_ && is_majority(votes, false);
+  return (has_peers_vote || config_.is_replaceable) && !is_peer_declared_dead_ && is_quorum(votes);
 }
 
 void KeyFence::send_vote_request(Instant now, const Address& to, RelayId voter, bool wants_vote) {
@@ -170,19 +170,12 @@ void KeyFence::send_vote_request(Instant now, const Address& to, RelayId voter, 
 }
 
 bool KeyFence::is_quorum(const std::vector<RelayId>& votes) const {
-  // A lecture has only one first encoder, and half of the voters share one with any other's majority.
-  if (config_.is_replaceable) return is_majority(votes, config_.index == 0 && config_.generation == 0);
-  return !config_.peer || is_peer_declared_dead_ || std::ranges::count(votes, kRoot) > 0 ||
-         is_majority(votes, false);
-}
-
-bool KeyFence::is_majority(const std::vector<RelayId>& votes, bool breaks_ties) const {
   const auto has_voted = [&](RelayId voter) { return std::ranges::count(votes, voter) > 0; };
   const auto has_majority = [&](const auto& each) {
-    const auto ayes = std::ranges::count_if(each.first, has_voted);
-    return ayes > 0 && 2 * ayes + (breaks_ties ? 1 : 0) > std::ssize(each.first);
+    return 2 * std::ranges::count_if(each.first, has_voted) > std::ssize(each.first);
   };
-  return std::ranges::all_of(voter_sets_, has_majority);
+  const bool has_peers_leave = !config_.peer || is_peer_declared_dead_ || has_voted(kRoot);
+  return (has_peers_leave && !config_.is_replaceable) || std::ranges::all_of(voter_sets_, has_majority);
 }
 
 std::vector<RelayId> KeyFence::votes_within_reach(Instant now) const {

@@ -65,7 +65,6 @@ class KeyFence {
   void send_vote_request(Instant now, const Address& to, RelayId voter, bool wants_vote);
   [[nodiscard]] bool is_peer_followed(Instant now) const;
   [[nodiscard]] bool is_quorum(const std::vector<RelayId>& votes) const;
-  [[nodiscard]] bool is_majority(const std::vector<RelayId>& votes, bool breaks_ties) const;
   // They share a vote with any other key, even without this encoder's own.
   [[nodiscard]] bool suffice_alone(std::vector<RelayId> votes) const;
   [[nodiscard]] std::vector<RelayId> votes_within_reach(Instant now) const;
