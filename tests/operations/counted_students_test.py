@@ -1,4 +1,4 @@
-"""Sign-ins and attendance beside a wrong clock and a slow database."""
+"""Sign-ins and attendance beside a wrong clock, a slow database and a relay that is stopped."""
 
 import contextlib
 import sqlite3
@@ -8,6 +8,7 @@ import unittest
 from control_rig import in_seconds
 from course_rig import CourseTest
 from other_machines_test import WithMachines
+from person import watching
 from rig import until
 
 
@@ -34,6 +35,21 @@ class CountedStudentsTest(WithMachines, CourseTest):
         until("her stay", lambda: "ada" in self.holdfast("attendance", "--lecture", self.lecture))
         self.holdfast("lecture", "remove", self.lecture)
         self.assertIn("ada", self.holdfast("attendance", "--stream", "algebra"))
+
+    def test_a_relay_that_is_stopped_stores_its_last_seconds(self):
+        self.serve_course(with_picture=True)
+        ada, grace = self.tickets("ada", "grace")
+        self.assertTrue(all(watching(people := [self.person(1, self.link, 1)], 1)))
+        self.kill(self.controls[0])
+        people.append(self.person(1, grace, 3))
+        until("a write, so that the next is 5 s away", self.disk(1).with_suffix(".attendance").exists)
+        people.append(self.person(1, ada, 2))
+        self.assertTrue(all(watching(people, 90)))
+        for person in people:
+            person.hang_up()
+        self.relays[1].terminate()
+        self.relays[1].wait()
+        self.assertIn(" ada\n", self.disk(1).with_suffix(".attendance").read_text())
 
     def test_a_sign_in_waits_for_a_slow_database(self):
         self.serve_course()

@@ -41,7 +41,6 @@ class PoolHostsClockTest(WithMachines, PoolRig):
         for number in (2, 3):
             self.add_machine(number)
         self.until_hosts(9)
-        self.until_pair(self.book("annex", self.ahead_s, 3600, "--input", "test")[0])
         later, _ = self.book("hall", self.ahead_s + 600, 3600, "--input", "test")
         self.until_pair(self.book("lab", self.ahead_s, 3600, "--input", "test")[0])
         self.assertEqual(list(self.states(later).values()), ["waits", "waits"])
@@ -99,8 +98,11 @@ class OtherMachinesTest(WithMachines, ControlTest):
         self.until_door(ticket, "open")
         self.assertEqual(self.call(f"/lectures/{lecture}/end", "")[0], 202)
         self.until_door(ticket, "ended")
-        self.kept = 1_000_000
-        until("a confirmation", lambda: self.call(f"/lectures/{lecture}/end", "")[0] == 200)
+
+        def is_confirmed_once_kept():
+            self.kept = self.api("/hosts")["revision"]
+            return self.call(f"/lectures/{lecture}/end", "")[0] == 200
+        until("a confirmation", is_confirmed_once_kept)
 
     def test_a_pause_outlasts_a_bulletin_that_the_last_release_has_stored(self):
         hall = {"stream": "hall", "from": in_seconds(-60), "until": in_seconds(3600)}

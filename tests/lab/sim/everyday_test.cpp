@@ -38,6 +38,13 @@ void expect_all_counted_until(TrueTime until, const SimulatedRun& run) {
     }
     EXPECT_TRUE(!sessions.empty() || change.at > until) << to_seconds(change.at);
   }
+  std::set<ViewerId> seated;
+  for (const StampedEvent& each : run.events(EventKind::kAdmitted)) seated.insert(each.event.viewer);
+  ASSERT_FALSE(seated.empty());
+  EXPECT_EQ(counted_in.size(), seated.size());
+  const auto is_early = [&](const StampedEvent& each) { return each.at <= until; };
+  EXPECT_LE(std::ranges::count_if(run.events(EventKind::kDemoted), is_early), std::ssize(seated))
+      << "one handover for each viewer is enough";
 }
 
 TEST(ABreakJustUnderTheLease, FromACounterThatSendsNoFramesLeavesNobodyOut) {
