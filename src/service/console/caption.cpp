@@ -18,6 +18,10 @@ namespace {
 constexpr Duration kConfirmationPause = 30ms;
 constexpr Duration kRetryPause = 250ms;
 constexpr std::size_t kMostRelays = 16;
+// A line that is read as soon as it is asked for may have waited for the last one.
+constexpr Duration kShortestWaitForALine = 20ms;
+// An older line may be of the lecture before.
+constexpr Duration kLineIsFreshFor = 4s;
 
 // Posts to one relay for as long as that works, and learns of others from its answers.
 class Captioner {
@@ -29,6 +33,7 @@ class Captioner {
     // A wrong address or token is told at once, and not at the first line.
     if (const auto outcome = post({}, CaptionCaller::kPatienceWithLine); outcome.status != 200)
       throw ServerError(outcome.cause);
+    note_caught_up();
   }
 
   // They finish side by side, so dead relays cost one wait in all.
@@ -38,6 +43,9 @@ class Captioner {
   Captioner(const Captioner&) = delete;
   Captioner& operator=(const Captioner&) = delete;
 
+  // No line that follows was written before now.
+  void note_caught_up() { caught_up_ = {monotonic_now(), lecture_}; }
+
   // Returns once the line has come back from an encoder, and so would outlive the relay. Otherwise it returns
   // the cause.
   std::optional<std::string> deliver(const std::string& text) {
@@ -45,7 +53,7 @@ class Captioner {
     CaptionPost line{.text = text,
                      .key = make_secret(),
                      .after = began_at - last_.posted_at < kLongestCaptionGap ? last_.id : "",
-                     .lecture = lecture_};
+                     .lecture = caught_up_.lecture};
     bool was_taken = false;
     for (Instant turned_at = began_at;;) {
       const CaptionCaller::Outcome outcome = post(line, CaptionCaller::kPatienceWithRelay);
@@ -58,7 +66,11 @@ class Captioner {
       }
       was_taken = was_taken || outcome.status == 202;
       // The first line of another lecture.
-      if (outcome.status == 409 && !was_taken && std::exchange(line.lecture, lecture_) != lecture_) continue;
+      if (outcome.status == 409 && !was_taken && line.lecture != lecture_ &&
+          now - caught_up_.at < kLineIsFreshFor) {
+        line.lecture = caught_up_.lecture = lecture_;
+        continue;
+      }
       if (outcome.is_final() || now - began_at > CaptionCaller::kPatienceWithLine) return outcome.cause;
       if (outcome.status == 429) {
         turned_at = now;
@@ -74,6 +86,11 @@ class Captioner {
   struct Delivered {
     std::string id;
     Instant posted_at = kLongAgo;
+  };
+
+  struct Moment {
+    Instant at;
+    std::string lecture;
   };
 
   CaptionCaller::Outcome post(const CaptionPost& line, Duration timeout) {
@@ -99,6 +116,7 @@ class Captioner {
   std::map<std::string, CaptionCopier> copiers_;
   Delivered last_;
   std::string lecture_;
+  Moment caught_up_;
 };
 
 }  // namespace
@@ -108,7 +126,10 @@ bool post_captions(const Settings& settings, const std::string& ca_file, std::is
   Captioner captioner(settings, ca_file);
   bool is_well = true;
   std::string line;
-  for (int number = 1; std::getline(in, line); ++number) {
+  for (int number = 1;; ++number) {
+    const Instant asked_at = monotonic_now();
+    if (!std::getline(in, line)) break;
+    if (monotonic_now() - asked_at > kShortestWaitForALine) captioner.note_caught_up();
     if (const std::optional<std::string> cause = captioner.deliver(line)) {
       errors << fmt::format("holdfast: line {}: {}\n", number, *cause);
       is_well = false;

@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include "kits/known_kit/known_issue.h"
+
 namespace holdfast {
 namespace {
 
@@ -60,6 +62,8 @@ TEST(RecordingPauses, GetASequelOnlyForAStallAcrossTheirEnd) {
   EXPECT_EQ(listed(0s, 900), List{pause});
   EXPECT_EQ(listed(12s, 8500), List{pause});
   EXPECT_EQ(listed(60s, 3'600'000), List{pause});
+  const KnownIssue issue("stall-near-a-pauses-end", "listed");
+  EXPECT_EQ(listed(24s, 22'000), List{pause}) << "it began after the end";
 }
 
 TEST(RecordingPauses, NeverReachBackOverWhatAnEarlierReleaseMayHaveRecorded) {
