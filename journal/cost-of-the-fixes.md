@@ -12,3 +12,17 @@
 | bytes over a loss-free stream's | 1.70 | 1.70 |
 
 The CPU was higher in one run and lower in two, so three runs show neither a cost nor a gain. The worst gap was longer in two.
+
+## At 933b5072
+
+The same method and seeds, after the changes to the relay's membership and gauges.
+
+| figure | 0.6.0 | with the fixes |
+|---|---|---|
+| checks that hold | 12, 12, 12 | 12, 12, 12 |
+| freezes | 0, 0, 0 | 0, 0, 1 |
+| relay CPU, µs for a viewer's second | 1,056, 1,098, 1,100 | 1,106, 1,072, 1,075 |
+| worst gap, ms | 134, 113, 151 | 108, 107, 244 |
+| delay p99, ms | 418, 434, 423 | 419, 433, 423 |
+
+One viewer of 3,000 froze once, for 244 ms. That was not traced, and three runs cannot tell it from chance.
