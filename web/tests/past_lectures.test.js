@@ -42,8 +42,13 @@ async function pauseUnderACaption(tab, post) {
 }
 
 async function checkPhone(tab) {
+  // The bar fades after 3 s. The audit would then judge half-faded colours, or pass the bar over.
+  await tab.page.hover("#recorded");
+  await tab.page.waitForFunction(() => getComputedStyle(document.getElementById("bar")).opacity === "1");
+  await tab.page.hover("#badge");
   await tab.screenshot("phone-bar");
   await audit(tab, "on a phone");
+  assert.equal(await tab.page.$("#player.idle"), null);
   const widths = await tab.page.$$eval("#bar button:not([hidden]), #time", (all) =>
     all.map((each) => [each.id, each.offsetWidth]),
   );
