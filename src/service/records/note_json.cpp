@@ -164,10 +164,18 @@ Json encode(const Value& value) {
   }
 }
 
+// The library would cast a larger fraction with no check.
+std::int64_t whole_number(const Json& json) {
+  if (json.is_number_float() && std::abs(json.get<double>()) > 1e18) {
+    throw std::runtime_error(fmt::format("the number {} is out of range", json.dump()));
+  }
+  return json.get<std::int64_t>();
+}
+
 template <typename Value>
 void decode(const Json& json, Value& value) {
   if constexpr (std::is_same_v<Value, Duration>) {
-    value = json.is_null() ? kForever : Duration{json.get<std::int64_t>()};
+    value = json.is_null() ? kForever : Duration{whole_number(json)};
     if (!json.is_null() && (value < -kLatestTime || value > kLatestTime)) {
       throw std::runtime_error(fmt::format("the time {} is out of range", json.dump()));
     }
@@ -175,8 +183,11 @@ void decode(const Json& json, Value& value) {
     value = Value{std::stoull(json.get<std::string>(), nullptr, 16)};
   } else if constexpr (requires { names(value); }) {
     value = static_cast<Value>(index_of(names(value), json));
-  } else if constexpr (std::is_scalar_v<Value> || std::is_same_v<Value, std::string>) {
+  } else if constexpr (std::is_floating_point_v<Value> || std::is_same_v<Value, bool> ||
+                       std::is_same_v<Value, std::string>) {
     json.get_to(value);
+  } else if constexpr (std::is_scalar_v<Value>) {
+    value = static_cast<Value>(whole_number(json));
   } else if constexpr (std::ranges::range<Value>) {
     for (const Json& item : json) {
       decode(item, value.emplace_back());
