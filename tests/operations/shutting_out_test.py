@@ -12,6 +12,7 @@ from control_rig import SECRET, in_seconds
 from course_rig import CourseTest
 from doors_rig import platform_token
 from lti_platform import LTI, ROLES
+from person import watching
 from refusals_test import UPGRADE
 from rig import HOLDFAST, PATIENCE_S, free_port, get, until
 
@@ -79,11 +80,19 @@ class ShuttingOutTest(CourseTest):
         command = (HOLDFAST, "ticket", "--bare", "--from", in_seconds(0), "--valid", "120d", *hall)
         self.assertNotEqual(self.run_to_end(*command), self.run_to_end(*command))
 
-    def test_revoke_fails_while_a_relay_that_may_still_serve_has_not_heard(self):
-        self.serve_course()
+    def test_revoke_fails_while_a_relay_has_not_heard_and_the_lectures_encoder_tells_that_relay(self):
+        self.serve_course(with_picture=True)
+        ada, grace = self.tickets("ada", "grace")
+        watcher = self.person(1, ada, 1)
+        self.assertEqual(watching([watcher], frames=5), [True])
         self.relays[1].send_signal(signal.SIGSTOP)
         until("its loss", lambda: any(host["state"] == "lost" for host in self.api("/hosts")["hosts"]))
-        self.assertIn("does not hear relay-1", self.holdfast("revoke", "--student", "ada", code=1))
+        self.assertIn("does not hear relay-1", self.holdfast("revoke", "--student", *range(100), "ada", code=1))
+        for server in (*self.controls, self.relays[2]):
+            self.kill(server)
+        self.relays[1].send_signal(signal.SIGCONT)
+        self.until_door(ada, "revoked")
+        self.assertEqual((watching([watcher]), self.door(grace)), ([False], "open"))
 
     def test_a_recorder_takes_a_revocation_though_its_certificate_does_not_load(self):
         self.config, port = self.folder / "hall.toml", free_port()

@@ -78,8 +78,8 @@ struct Ticket {
     return starts != std::chrono::sys_seconds{} ? starts : given_at;
   }
   // It does not open that lecture if that begins later. A link that has had none yet may wait for its first.
-  [[nodiscard]] std::chrono::sys_seconds latest_start(const CurrentLecture& lecture) const {
-    return link_ends == std::chrono::sys_seconds{} || made_at > lecture.last_end
+  [[nodiscard]] std::chrono::sys_seconds latest_start(const CurrentLecture& current) const {
+    return link_ends == std::chrono::sys_seconds{} || made_at > current.last_end
                ? std::chrono::sys_seconds::max()
                : link_ends;
   }

@@ -44,7 +44,8 @@ AgentServer::AgentServer(AgentSettings settings, ServerClock& clock, const std::
                 basics_.loop().stop();
               }),
       host_{settings_, basics_.loop(), program,
-            SocketFolder(settings_.server.state_dir + '/' + format_host_id(offer_.id) + ".encoders")},
+            SocketFolder(settings_.server.state_dir + '/' + format_host_id(offer_.id) + ".encoders"),
+            control_},
       control_(basics_.loop(), settings_.server, offer_.id, [] {}) {
   for (const std::string& name : host_.sockets.names()) post(name).adopt();
 }

@@ -58,6 +58,10 @@ struct LastWords {
   static void fields(auto& io, auto& self) { io.text(self.cause, kMaxBytes); }
 };
 
+inline ByteView bytes_of(std::string_view text) {
+  return {reinterpret_cast<const std::uint8_t*>(text.data()), text.size()};
+}
+
 // One connection of that socket, which keeps messages whole.
 class DutyLine {
  public:

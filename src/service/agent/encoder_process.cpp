@@ -7,14 +7,11 @@
 
 #include <csignal>
 
+#include "service/control_link/revocation_keeper.h"
 #include "service/server/spawn.h"
 
 namespace holdfast::inline service {
 namespace {
-
-ByteView bytes_of(std::string_view text) {
-  return {reinterpret_cast<const std::uint8_t*>(text.data()), text.size()};
-}
 
 int open_private_folder(const std::filesystem::path& path) {
   std::filesystem::create_directories(path);
@@ -107,6 +104,10 @@ void EncoderProcess::hear() {
     pulse_ = pulse;
     silence_ = {};
   });
+  if (control_ == nullptr) return;
+  if (const auto answer = RevocationKeeper::agents_answer(bytes_of(message), control_->bulletin().revocations,
+                                                          control_->is_current()))
+    line_.send(answer->view());
 }
 
 }  // namespace holdfast::inline service

@@ -3,6 +3,7 @@
 #include <filesystem>
 
 #include "service/agent/duty.h"
+#include "service/control_link/control_link.h"
 #include "transport/net/event_loop.h"
 
 namespace holdfast::inline service {
@@ -40,6 +41,8 @@ class EncoderProcess {
   [[nodiscard]] const LecturePlan& told_plan() const { return told_plan_; }
 
   void tell(const Duty& duty);
+  // The encoder is told from this what is revoked, for its relays that cannot reach control.
+  void answer_from(const ControlLink& control) { control_ = &control; }
   void signal(int number) const;
   // Adds `round` to its silence, and gives that. So time for which the whole host stood still does not count.
   Duration count_silence(Duration round) { return silence_ += round; }
@@ -52,6 +55,7 @@ class EncoderProcess {
   EventLoop& loop_;
   std::string socket_;
   DutyLine line_;
+  const ControlLink* control_ = nullptr;
   pid_t pid_ = 0;
   bool has_ended_ = false;
   std::optional<Pulse> pulse_;

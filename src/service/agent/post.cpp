@@ -33,7 +33,9 @@ std::string Post::name_of(const OpenLecture& lecture, std::uint32_t slot) {
 void Post::adopt() {
   process_ = EncoderProcess::adopt(host_.loop, host_.sockets.path_of(name_));
   is_wanted_ = process_ != nullptr;
-  if (process_) log(LogLevel::kInfo, "encoder adopted");
+  if (!process_) return;
+  process_->answer_from(host_.control);
+  log(LogLevel::kInfo, "encoder adopted");
 }
 
 void Post::keep(Instant now, sys_seconds wall, const Bulletin& bulletin, LectureId lecture,
@@ -97,6 +99,7 @@ void Post::start(Instant now) try {
   close_doorbell();
   if (host_.idle_port && planned_ && host_.idle_port->port() == planned_->port) host_.idle_port.reset();
   process_ = EncoderProcess::start(host_.loop, host_.program, host_.sockets.path_of(name_));
+  process_->answer_from(host_.control);
   started_at_ = now;
   log(LogLevel::kInfo, "encoder launched");
 } catch (const std::system_error& error) {

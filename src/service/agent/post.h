@@ -21,6 +21,7 @@ class Post {
     EventLoop& loop;
     std::filesystem::path program;
     SocketFolder sockets;
+    const ControlLink& control;
     Instant failed_at = kLongAgo;  // when an encoder last failed to start
     // It answers `holdfast doctor` at the first port, while no encoder needs that.
     std::optional<FleetSocket> idle_port;

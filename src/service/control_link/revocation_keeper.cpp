@@ -1,5 +1,7 @@
 #include "service/control_link/revocation_keeper.h"
 
+#include <utility>
+
 #include "core/wire/lecture_id.h"
 #include "core/wire/server_messages.h"
 
@@ -32,6 +34,10 @@ struct RevocationNews {
     });
     io.tagged(1, self.is_behind);
   }
+
+  [[nodiscard]] bool goes_beyond(std::uint64_t stamp) const {
+    return !words.empty() && words.back().stamp > stamp;
+  }
 };
 
 RevocationNews news_after(std::uint64_t stamp, const Revocations& known) {
@@ -58,12 +64,14 @@ void RevocationKeeper::take(const Bulletin& bulletin) {
   has_bulletin_ = bulletin.revision > 0;
   peers_ = relays_beside(id_, bulletin);
   of_campus_.forget_lapsed(bulletin.made_at);
+  newest_stamp_ = of_campus_.newest_stamp();
   learn(bulletin.revocations);
 }
 
 void RevocationKeeper::learn(const Revocations& more) {
   if (more.words().empty() || more == of_campus_) return;
   of_campus_.merge(more);
+  newest_stamp_ = of_campus_.newest_stamp();
   publish();
 }
 
@@ -73,23 +81,45 @@ void RevocationKeeper::publish() {
   all_ = std::make_shared<Revocations>(std::move(all));
 }
 
-void RevocationKeeper::ask(const Address& relay) {
-  fleet_.send_to_server(relay, wire::write(RevocationQuestion{of_campus_.newest_stamp()}).view(), {});
+wire::Writer RevocationKeeper::question() const {
+  return wire::write(RevocationQuestion{newest_stamp_});
+}
+
+std::optional<wire::Writer> RevocationKeeper::agents_answer(ByteView question, const Revocations& known,
+                                                            bool is_current) {
+  std::optional<wire::Writer> answer;
+  wire::dispatch<RevocationQuestion>(question, [&](const RevocationQuestion& asked) {
+    RevocationNews news = news_after(asked.after, known);
+    news.is_behind = !is_current;
+    answer = wire::write(news);
+  });
+  return answer;
+}
+
+std::optional<bool> RevocationKeeper::take_agents_answer(ByteView answer) {
+  RevocationNews news{.is_behind = true};
+  wire::dispatch<RevocationNews>(answer, [&](const RevocationNews& read) { news = read; });
+  if (!news.goes_beyond(newest_stamp_)) return !news.is_behind;
+  learn(Revocations(news.words));
+  return std::nullopt;
 }
 
 void RevocationKeeper::keep_house(Instant now, bool is_current) {
   const auto is_heard_out = [this](const Address& relay) { return heard_out_.contains(relay); };
   if (is_current || (has_bulletin_ && std::ranges::all_of(peers_, is_heard_out)))
     behind_until_ = std::min(behind_until_, now);
-  if (is_current || (now < ask_at_ && !is_behind(now))) return;
+  is_current_ = is_current;
+  if (is_current || (now < ask_at_ && !(has_bulletin_ && is_behind(now)))) return;
   ask_at_ = now + kAskPeriod;
   for (std::size_t count = std::min(kAskedAtOnce, peers_.size()); count > 0; --count)
-    ask(peers_[(id_.number + asked_++) % peers_.size()]);
+    neighbours_.insert(peers_[(id_.number + asked_++) % peers_.size()]);
+  for (const Address& server : std::exchange(neighbours_, {})) ask(server);
 }
 
 void RevocationKeeper::on_message(Instant now, const Address& from, ByteView message) {
   wire::dispatch<RevocationQuestion>(message, [&](const RevocationQuestion& question) {
-    RevocationNews news = news_after(question.after, of_campus_);
+    RevocationNews news =
+        question.after < newest_stamp_ ? news_after(question.after, of_campus_) : RevocationNews{};
     news.is_behind = is_behind(now) || !has_bulletin_;
     fleet_.send_to_server(from, wire::write(news).view(), {});
   });
@@ -98,7 +128,7 @@ void RevocationKeeper::on_message(Instant now, const Address& from, ByteView mes
       heard_out_.insert(from);
       if (!news.is_behind) behind_until_ = now;
     }
-    if (news.words.empty() || news.words.back().stamp <= of_campus_.newest_stamp()) return;
+    if (!news.goes_beyond(newest_stamp_)) return;
     learn(Revocations(news.words));
     ask(from);
   });

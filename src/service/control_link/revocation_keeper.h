@@ -9,9 +9,9 @@
 
 namespace holdfast::inline service {
 
-// All the revocations that a relay or a recorder knows of: from its file, from the bulletin, and while
-// control is out of reach from the relays. So neither an old disk nor a cut line to control lets anyone back
-// in.
+// All the revocations that a server knows of: from its file, from the bulletin, and while control is out of
+// reach from the relays and from every server that it hears. So they go wherever a stream can, and neither an
+// old disk nor a cut line to control lets anyone back in.
 class RevocationKeeper {
  public:
   RevocationKeeper(HostId id, ServerPort& fleet) : id_(id), fleet_(fleet, LectureId{}) {}
@@ -21,6 +21,17 @@ class RevocationKeeper {
   // Call it a few times a second. `is_current` is as ControlLink's.
   void keep_house(Instant now, bool is_current);
   void on_message(Instant now, const Address& from, ByteView message);
+  // For each datagram of a lecture.
+  void hear(const Address& server) {
+    if (!is_current_) neighbours_.insert(server);
+  }
+
+  // An encoder has no bulletin, so it asks its agent.
+  [[nodiscard]] wire::Writer question() const;
+  static std::optional<wire::Writer> agents_answer(ByteView question, const Revocations& known,
+                                                   bool is_current);
+  // Gives the `is_current` of an agent that has told all, and nothing if it must be asked again.
+  std::optional<bool> take_agents_answer(ByteView answer);
 
   // Another object after each change.
   [[nodiscard]] const std::shared_ptr<const Revocations>& all() const { return all_; }
@@ -30,14 +41,17 @@ class RevocationKeeper {
  private:
   void learn(const Revocations& more);
   void publish();
-  void ask(const Address& relay);
+  void ask(const Address& server) { fleet_.send_to_server(server, question().view(), {}); }
 
   HostId id_;
   LecturePort fleet_;
   Revocations of_file_;
   Revocations of_campus_;
+  std::uint64_t newest_stamp_ = 0;  // of those
   std::shared_ptr<const Revocations> all_ = std::make_shared<Revocations>();
   std::vector<Address> peers_;
+  std::set<Address> neighbours_;  // heard since it last asked
+  bool is_current_ = true;
   std::size_t asked_ = 0;
   Instant ask_at_ = kLongAgo;
   Instant behind_until_ = kNever;

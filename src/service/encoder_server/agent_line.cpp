@@ -11,6 +11,7 @@ namespace holdfast::inline service {
 namespace {
 
 constexpr Duration kLongestAlone = 1min;
+constexpr Duration kAnswerLasts = 1s;
 
 int accept_agent() {
   return check_system(accept4(STDIN_FILENO, nullptr, nullptr, SOCK_CLOEXEC), "cannot answer the agent");
@@ -73,7 +74,7 @@ AgentLine::~AgentLine() {
 }
 
 void AgentLine::run(EncoderServer& server) {
-  needed_at_ = monotonic_now();
+  needed_at_ = current_at_ = monotonic_now();
   server.follow(duty_.lecture().plan, duty_.slot);
   server.loop().watch(STDIN_FILENO, [&] { answer(server); });
   watch(server);
@@ -98,6 +99,7 @@ void AgentLine::watch(EncoderServer& server) {
 void AgentLine::hear(EncoderServer& server) try {
   const std::string message = agent_->receive();
   if (message.empty()) return hang_up(server.loop());
+  if (!message.starts_with('{')) return take_revocations(server, bytes_of(message));
   Duty duty = read_duty(message);
   if (needs_restart(duty_, duty)) {
     say_last_words(LastWords::kHasNewSettings);
@@ -109,6 +111,12 @@ void AgentLine::hear(EncoderServer& server) try {
 } catch (const std::invalid_argument& error) {
   log_event(LogLevel::kError, "duty not read",
             {{"cause", error.what()}, {"effect", "it keeps its last plan"}});
+}
+
+void AgentLine::take_revocations(EncoderServer& server, ByteView answer) {
+  const std::optional<bool> is_current = server.revocations().take_agents_answer(answer);
+  if (!is_current && agent_) agent_->send(server.revocations().question().view());
+  if (is_current == true) current_at_ = monotonic_now();
 }
 
 void AgentLine::hang_up(EventLoop& loop) {
@@ -133,6 +141,8 @@ void AgentLine::beat(EncoderServer& server) {
   pulse.report.leads = status.leads;
   pulse.report.has_source = status.source == SourceState::kLive;
   if (agent_) agent_->send(wire::write(pulse).view());
+  if (agent_) agent_->send(server.revocations().question().view());
+  server.revocations().keep_house(monotonic_now(), current_at_ > monotonic_now() - kAnswerLasts);
   if (agent_ || pulse.serves) needed_at_ = monotonic_now();
   if (monotonic_now() - needed_at_ > kLongestAlone) server.stop();
 }

@@ -26,11 +26,13 @@ class AgentLine {
   void answer(EncoderServer& server);
   void watch(EncoderServer& server);
   void hear(EncoderServer& server);
+  void take_revocations(EncoderServer& server, ByteView answer);
   void hang_up(EventLoop& loop);
   void beat(EncoderServer& server);
 
   std::optional<DutyLine> agent_;
   Duty duty_;
+  Instant current_at_ = kLongAgo;  // when an agent that hears control last had no more revocations
   Instant needed_at_ = kLongAgo;
 };
 

@@ -107,6 +107,8 @@ EncoderServer::EncoderServer(const EncoderSettings& settings, ServerClock& clock
 }
 
 void EncoderServer::on_datagram(const Address& from, ByteView datagram) {
+  const auto [lecture, rest] = LectureDatagram::open(datagram).value_or(LectureDatagram{});
+  lecture == LectureId{} ? revocations_.on_message(monotonic_now(), from, rest) : revocations_.hear(from);
   const bool is_in_doubt =
       lecture_.plans().confirmed_at() == kLongAgo || life_.seems_over(monotonic_now(), lecture_.plans());
   const auto [message, is_foreign] = lecture_.sort(from, datagram, is_in_doubt);

@@ -8,6 +8,7 @@
 #include "media/input/sound_meter.h"
 #include "service/access/holder_seats.h"
 #include "service/admin/admin.h"
+#include "service/control_link/revocation_keeper.h"
 #include "service/encoder_server/kept_flag.h"
 #include "service/encoder_server/lecture_routes.h"
 #include "service/encoder_server/open_source.h"
@@ -41,6 +42,8 @@ class EncoderServer {
   [[nodiscard]] EncoderStatus status() const { return published_.get().status; }
   [[nodiscard]] bool has_relays() const { return !encoder_.children().empty(); }
   [[nodiscard]] Duration input_delay() const { return source_->input_delay(); }
+  // It only passes them on.
+  [[nodiscard]] RevocationKeeper& revocations() { return revocations_; }
   // Takes the voters and the other encoder from a plan, in which it has `slot`.
   void follow(const LecturePlan& plan, std::uint32_t slot);
 
@@ -67,6 +70,7 @@ class EncoderServer {
 
   ServerBasics basics_;
   FleetSocket fleet_;
+  RevocationKeeper revocations_{{}, fleet_};
   LectureKeeper lecture_;
   LectureLife life_;
   bool is_core_stale_ = false;

@@ -149,6 +149,7 @@ void ServedStreams::keep_transcripts(Instant now) {
 
 void ServedStreams::on_datagram(const Address& from, ByteView datagram) {
   const auto [lecture, rest] = LectureDatagram::open(datagram).value_or(LectureDatagram{});
+  if (lecture != LectureId{}) revocations_.hear(from);
   if (epilogues_.contains(lecture))
     epilogues_.at(lecture)->on_message(server_.basics.clock().now(), from, rest);
   if (ServedStream* stream = find(lecture)) return stream->on_datagram(from, datagram);
