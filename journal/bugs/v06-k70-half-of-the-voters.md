@@ -10,4 +10,4 @@ Confining it to a campus is not proved safe either, since a restored control ser
 
 With two of three voters lost, as in seed 7650012, no rule can help. The leader cannot tell that from a split, beyond which control has started another encoder with those two voters. That is [the known conflict](refused-with-seats-free.md).
 
-**Test.** `ACampusThatLosesHalfOfItsRelays.RefusesNobody`, marked `false-full`.
+**Test.** `ACampusThatLosesHalfOfItsRelays.RefusesNobody`, marked `false-full`. Two tests of `relay.ReplacedInASplit` fail if half of the voters suffice again.

@@ -1,4 +1,4 @@
-# A far voter that restarts forgets a long consent (open)
+# A far voter that restarts forgets a long consent
 
 **Found by** reading (K93).
 
@@ -8,8 +8,12 @@
 
 **What was tried.** A started voter or encoder sat out the whole 2.69 s, unless the other encoder had told it since that its last key was old. Of 802 tests of the cores and the simulator, one failed:
 with the standby dead, the first key after a restart of all came at 2.70 s, where `Leadership.AFirstKeyIsReadyWhenVotersThatStartedLaterAreFree` allows 2.39 s and a joiner is promised 2.5 s. So it was undone.
-A voter with no memory cannot keep both promises. A note on its disk before its first long consent would, unless that disk is lost too. That was not built.
+A voter with no memory cannot keep both promises.
 
-**Many old disks.** If all who knew of a change of voters are restored, their side is in the very state of a power cut before that change, after which it must make keys.
+**Fix.** Before its first long consent a relay or an encoder leaves a file, `NAME.far`, in `fleet.state_dir`. A process that finds it sits out 2.69 s. It needs no sync and no care for old disks, since a reboot or a restore takes longer than the 0.33 s at stake.
 
-**Tests,** expected to fail: `KeyVote.OutlastsARestartThoughTheConsentWasALongOne`, and `PooledLectures.KeepKeysApartWhenAllWhoKnewOfAChangeOfVotersAreRestored`, whose keys come 0.33 s apart.
+**Cost.** A far voter's first consent comes one request later, which is 60 ms, and it sits out 0.33 s more after a restart. A disk that refuses even an empty file leaves the old risk.
+
+**Open: many old disks (`forgotten-voters`).** If all who knew of a change of voters are restored, their side is in the very state of a power cut before that change, after which it must make keys.
+
+**Tests.** `server.AVoter.OutlastsARestartThoughItsConsentWasALongOne`. Expected to fail: `PooledLectures.KeepKeysApartWhenAllWhoKnewOfAChangeOfVotersAreRestored`, whose keys come 0.33 s apart.

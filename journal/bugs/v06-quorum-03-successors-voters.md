@@ -1,4 +1,4 @@
-# A moved encoder has other voters than the one that it replaces (open)
+# A moved encoder has other voters than the one that it replaces
 
 **Found by** an independent test of the voters.
 
@@ -6,6 +6,9 @@
 
 **Cause.** The default voters follow the file's relays at each start, and two of three miss three of five.
 
-**Not yet tried.** A voter could tell a new generation of its predecessor's voters, as it tells of the other slot's. Or that setting could demand `fleet.voters`.
+**Fix.** That setting demands `fleet.voters`, so adding a relay changes none. An operator can still edit that list and not restart the old host. So a relay also tells a new generation of its predecessor's voters, and the first key needs most of both sets. Those then refuse the old host, and the old set is dropped.
+The relays' word alone would not do, since a power cut on the new host's side erases it.
 
-**Test.** `AReplaceableLoneEncoder.KeepsKeysApartThoughItsSuccessorHasMoreVoters`, marked `successors-voters`.
+**Cost.** A file of 0.6.0 with that setting and no list needs one more line. A move that also changes the voters needs most of the old ones once.
+
+**Tests.** `relay.ReplacedInASplit.*` and `ConfigTest.AMoveNeedsBothItsKeysAndVotersNeedRelays`. The find's script now names the voters in both files, as the defaults were.

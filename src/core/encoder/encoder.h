@@ -14,6 +14,8 @@
 
 namespace holdfast::inline core {
 
+class VoteNote;
+
 struct EncoderConfig {
   std::uint64_t seed = 0;  // must differ at each start: the epoch and the sessions are drawn from it
   std::string stream = "lecture";
@@ -29,6 +31,7 @@ struct EncoderConfig {
   Duration playout = kDefaultPlayout;  // the delay from capture to display that the operator asks for
   bool has_only_test_picture = false;  // the operator gave it no input
   bool peer_may_have_lecture = false;  // as the status of its last process said
+  VoteNote* vote_note = nullptr;
 };
 
 enum class Withholding : std::uint8_t {

@@ -22,6 +22,7 @@ struct LastFrames;
 class Ledger;
 class LinkGauge;
 class TokenBucket;
+class VoteNote;
 class WorkerPort;
 struct ToTrunk;
 
@@ -59,6 +60,7 @@ struct RelayConfig {
   std::uint32_t booked_in_fleet = 0;  // of which those are this relay's even part
   std::uint32_t planned_kbps = 0;     // the stream's cap, if a plan gives it
   std::uint32_t most_seats = UINT32_MAX;
+  VoteNote* vote_note = nullptr;
 };
 
 struct CpuBudget {

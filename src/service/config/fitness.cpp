@@ -1,6 +1,7 @@
 #include "service/config/fitness.h"
 
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include <algorithm>
 
@@ -89,6 +90,12 @@ void require_fit(const EncoderSettings& settings) {
     throw std::invalid_argument(R"(fleet.key_consent must be "either" or "voters")");
   if (settings.needs_most_voters() && settings.relays.empty())
     throw std::invalid_argument(R"(fleet.key_consent = "voters" needs the relays listed as [relays.N])");
+  // The default follows the list of relays, so a replacement could have a majority of its own.
+  if (settings.needs_most_voters() && settings.has_default_voters) {
+    throw std::invalid_argument(
+        fmt::format(R"(fleet.key_consent = "voters" needs them named; set fleet.voters = [{}])",
+                    fmt::join(settings.voters, ", ")));
+  }
   // A retired voter is one that never answers, which is no reason to stay down while the rest can decide.
   if (2 * unlisted_voters(settings).size() >= settings.voters.size()) require_listed_voters(settings);
   require_credential("encoder.admin_listen", server.admin_listen, "fleet.admin_token",

@@ -394,7 +394,8 @@ Settings load_settings(const Sources& sources) {
   }
   settings.relay.neighbours = neighbours_of(settings.relay, relays);
   settings.encoder.witnesses = neighbours_of({}, relays);
-  if (settings.encoder.voters.empty()) settings.encoder.voters = spread_voters(settings.encoder.relays);
+  settings.encoder.has_default_voters = settings.encoder.voters.empty();
+  if (settings.encoder.has_default_voters) settings.encoder.voters = spread_voters(settings.encoder.relays);
   return settings;
 }
 

@@ -43,7 +43,7 @@ std::filesystem::path file_about_peer(const EncoderSettings& settings) {
 }
 
 EncoderConfig core_config(const EncoderSettings& settings, const AddressBook& peer,
-                          const AddressBook& replaced, bool peer_may_have_lecture) {
+                          const AddressBook& replaced, bool peer_may_have_lecture, VoteNote& vote_note) {
   EncoderConfig config{.seed = draw_seed(),
                        .stream = settings.server.stream,
                        .max_mbps = settings.max_mbps,
@@ -53,7 +53,9 @@ EncoderConfig core_config(const EncoderSettings& settings, const AddressBook& pe
                        .is_replaceable = settings.needs_most_voters(),
                        .peer = only_address(peer),
                        .has_only_test_picture = settings.input.empty(),
-                       .peer_may_have_lecture = peer_may_have_lecture};
+                       .peer_may_have_lecture = peer_may_have_lecture,
+                       // Where only voters count, its own vote is not worth a file.
+                       .vote_note = settings.needs_most_voters() ? nullptr : &vote_note};
   if (settings.playout_ms) config.playout = *settings.playout_ms * 1ms;
   if (!config.peer && !config.is_replaceable) return config;
   for (const std::uint32_t voter : settings.voters) config.voters.push_back(RelayId{voter});
@@ -87,9 +89,11 @@ EncoderServer::EncoderServer(const EncoderSettings& settings, ServerClock& clock
       witnesses_(basics_.loop(), settings.witnesses, AddressBook::Start::kOnlyOnce,
                  [this] { encoder_.set_witnesses(witnesses_.addresses()); }),
       peer_may_have_lecture_(basics_.loop(), file_about_peer(settings)),
+      vote_file_(basics_.loop(), basics_.clock().now(), settings.server.state_dir,
+                 "encoder-" + std::to_string(settings.index() + 1) + '.' + settings.server.stream),
       encoder_(basics_.clock().now(),
-               core_config(settings, peer_, replaced_, peer_may_have_lecture_.is_set()), *source_, lecture_,
-               basics_.recorder_following([this] { return lecture_.plan().id; })),
+               core_config(settings, peer_, replaced_, peer_may_have_lecture_.is_set(), vote_file_), *source_,
+               lecture_, basics_.recorder_following([this] { return lecture_.plan().id; })),
       heartbeats_(monotonic_now(), draw_seed(), settings.server.stream, settings.encoders.size() > 1,
                   lecture_),
       captions_(std::in_place, draw_seed(), lecture_),

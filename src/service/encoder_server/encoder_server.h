@@ -17,6 +17,7 @@
 #include "service/server/lecture_keeper.h"
 #include "service/server/server_basics.h"
 #include "service/server/snapshot.h"
+#include "service/server/vote_file.h"
 #include "service/settings/settings.h"
 
 namespace holdfast::inline service {
@@ -81,6 +82,7 @@ class EncoderServer {
   AddressBook own_name_;
   AddressBook witnesses_;
   KeptFlag peer_may_have_lecture_;
+  VoteFile vote_file_;
   Encoder encoder_;
   HeartbeatCollector heartbeats_;
   std::optional<EncoderCaptions> captions_;

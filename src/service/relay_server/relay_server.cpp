@@ -80,6 +80,7 @@ RelayServer::RelayServer(const RelaySettings& settings, ServerClock& clock, Rere
                   [this] { host_->set_listed_relays(neighbours_.addresses()); }),
       fleet_(basics_.loop(), fleet_address(settings, streams_.farthest_peer()), settings.server.fleet_secret,
              [this](const Address& from, ByteView datagram) { streams_.on_datagram(from, datagram); }),
+      vote_file_(basics_.loop(), basics_.clock().now(), settings.server.state_dir, name_on_disk(settings)),
       ports_(std::in_place, hire_workers(), basics_.clock(), settings, certificate_.current(),
              streams_.switchboard()),
       advertised_(advertised_place(settings, viewer_port())),
@@ -107,7 +108,8 @@ RelayServer::RelayServer(const RelaySettings& settings, ServerClock& clock, Rere
                            .fleet_secret = settings.server.fleet_secret,
                            .unix_time = unix_time,
                            .ledger = streams_.ledger(),
-                           .link_gauge = figures_.link_gauge()};
+                           .link_gauge = figures_.link_gauge(),
+                           .vote_note = &vote_file_};
   host_.emplace(HostConfig{config, drain_timeout_, ports_->dispatcher()}, static_cast<HostDriver&>(*this));
   host_->set_cpu_budget(meter_.governor().budget());
   host_->set_listed_relays(neighbours_.addresses());

@@ -12,6 +12,7 @@
 #include "service/server/address_book.h"
 #include "service/server/fleet_socket.h"
 #include "service/server/server_basics.h"
+#include "service/server/vote_file.h"
 #include "transport/net/addresses.h"
 
 namespace holdfast::inline service {
@@ -87,6 +88,7 @@ class RelayServer final : private HostDriver, private WorkerPorts::Listener, pri
   ServedStreams streams_;
   AddressBook neighbours_;
   FleetSocket fleet_;
+  VoteFile vote_file_;
   std::optional<Host> host_;                            // made last, once the contact is known
   std::vector<std::unique_ptr<WorkerThread>> workers_;  // from the second on
   std::optional<ViewerPorts> ports_;

@@ -34,7 +34,8 @@ struct EncoderSettings {
   // journal/generations.md.
   std::string key_consent = "either";
   std::string site;
-  std::vector<std::uint32_t> voters;   // sorted; among `relays`
+  std::vector<std::uint32_t> voters;  // sorted; among `relays`
+  bool has_default_voters = false;
   std::vector<ListedRelay> relays;     // those that the fleet should have
   std::vector<std::string> witnesses;  // the fleet ports of a few of those, as HOST:PORT
 };

@@ -380,7 +380,7 @@ Duration spacing_after_restarts(bool from_old_disks) {
 TEST(PooledLectures, KeepKeysApartWhenAllWhoKnewOfAChangeOfVotersAreRestored) {
   ASSERT_GE(spacing_after_restarts(false), 2s);
   const Duration spacing = spacing_after_restarts(true);
-  const KnownIssue issue("forgotten-vote", "spacing");
+  const KnownIssue issue("forgotten-voters", "spacing");
   EXPECT_GE(spacing, 2s);
 }
 

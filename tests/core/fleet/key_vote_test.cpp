@@ -3,7 +3,6 @@
 #include <gtest/gtest.h>
 
 #include "core/fleet/voters.h"
-#include "kits/known_kit/known_issue.h"
 
 namespace holdfast {
 namespace {
@@ -21,16 +20,6 @@ TEST(KeyVote, ConsentsToAnotherRunOnlyOnceTheLastKeyItAllowedIsTwoSecondsOld) {
   EXPECT_FALSE(vote.consent(Instant{13s} + kConsentLife, 2));
   EXPECT_TRUE(vote.consent(Instant{13'100ms} + kConsentLife, 2));
   EXPECT_FALSE(vote.consent(Instant{14s}, 1));
-}
-
-TEST(KeyVote, OutlastsARestartThoughTheConsentWasALongOne) {
-  const Instant consented_at{10s};
-  KeyVote vote(Instant{});
-  ASSERT_TRUE(vote.consent(consented_at, 1, 2 * kConsentLife));
-  const Duration early = vote.free_at(2) - KeyVote(consented_at).free_at(2);
-  ASSERT_LE(early, 330ms);
-  const KnownIssue issue("forgotten-vote", "early");
-  EXPECT_LE(early, 0ms);
 }
 
 TEST(Voters, AreTakenFromTheSitesInTurn) {

@@ -542,29 +542,80 @@ TEST(AReplaceableLoneEncoder, MakesKeysOnlyWithMostVoters) {
   EXPECT_EQ(fleet.viewer(0).status(fleet.now()).state, ViewerState::kLive);
 }
 
-// The first host, which has three voters, is cut off with two of them and replaced.
-Duration spacing_after_a_move(const std::vector<RelayId>& new_hosts_voters) {
-  const ScreenModel screen = steady_screen(4000);
-  MiniFleet fleet(screen);
-  fleet.restart_encoder(screen, 0, {.is_replaceable = true, .voters = {RelayId{1}, RelayId{2}, RelayId{3}}});
-  for (int count = 0; count < 5; ++count) fleet.add_viewer(fleet.add_relay());
-  fleet.run(6s);
-  fleet.tamper = [](Packet& packet) {
-    return !is_between_servers(packet) || (packet.from <= 2) == (packet.to <= 2);
-  };
-  fleet.add_encoder_on_new_host(
-      screen, {.seed = 2, .generation = 1, .is_replaceable = true, .voters = new_hosts_voters});
-  for (const std::size_t relay : {3, 4, 5})
-    fleet.relay(relay).set_encoders({MiniFleet::address_of(MiniFleet::kSecondEncoder)});
-  run_asking_for_keys(fleet, 20s);
-  return least_key_spacing(fleet, kLongAgo);
+// Five relays, and a lone encoder that is cut off with the first few and replaced.
+class ReplacedInASplit : public testing::Test {
+ protected:
+  static EncoderConfig config_of(std::uint32_t generation, std::uint32_t voters) {
+    EncoderConfig config{.seed = generation + 2U, .generation = generation, .is_replaceable = true};
+    for (std::uint32_t id = 1; id <= voters; ++id) config.voters.push_back(RelayId{id});
+    return config;
+  }
+  void start(std::uint32_t voters) {
+    EncoderConfig config = config_of(0, voters);
+    config.seed = 0;
+    fleet.restart_encoder(screen, 0, config);
+    for (int count = 0; count < 5; ++count) fleet.add_viewer(fleet.add_relay());
+    fleet.run(6s);
+  }
+  void cut_off(std::size_t relays) {
+    fleet.tamper = [=](Packet& packet) {
+      return !is_between_servers(packet) || (packet.from <= relays) == (packet.to <= relays);
+    };
+  }
+  void replace(std::size_t cut_off_relays, const EncoderConfig& successor) {
+    cut_off(cut_off_relays);
+    fleet.add_encoder_on_new_host(screen, successor);
+    for (std::size_t relay = cut_off_relays + 1; relay <= 5; ++relay)
+      fleet.relay(relay).set_encoders({MiniFleet::address_of(kSecond)});
+    run_asking_for_keys(fleet, 20s);
+  }
+  EncoderStatus status(std::size_t index) { return fleet.encoder(index).status(fleet.now()); }
+
+  ScreenModel screen = steady_screen(4000);
+  MiniFleet fleet{screen};
+};
+
+TEST_F(ReplacedInASplit, KeepsKeysApart) {
+  start(3);
+  replace(2, config_of(1, 3));
+  EXPECT_GE(least_key_spacing(fleet, kLongAgo), 2s);
 }
 
-TEST(AReplaceableLoneEncoder, KeepsKeysApartThoughItsSuccessorHasMoreVoters) {
-  ASSERT_GE(spacing_after_a_move({RelayId{1}, RelayId{2}, RelayId{3}}), 2s);
-  const Duration spacing = spacing_after_a_move({RelayId{1}, RelayId{2}, RelayId{3}, RelayId{4}, RelayId{5}});
-  const KnownIssue issue("successors-voters", "spacing");
-  EXPECT_GE(spacing, 2s);
+TEST_F(ReplacedInASplit, KeepsKeysApartThoughItsSuccessorHasMoreVoters) {
+  start(3);
+  replace(2, config_of(1, 5));
+  EXPECT_GE(least_key_spacing(fleet, kLongAgo), 2s);
+  EXPECT_TRUE(status(1).keys_blocked);
+  EXPECT_TRUE(status(1).voters_differ);
+}
+
+TEST_F(ReplacedInASplit, LeavesItsVotersNoSayAfterItsSuccessorsFirstKey) {
+  start(3);
+  replace(1, config_of(1, 5));
+  EXPECT_GT(status(1).keys, 0U);
+  EXPECT_FALSE(status(1).voters_differ);
+  cut_off(2);
+  EncoderConfig again = config_of(1, 5);
+  again.seed = 9;
+  fleet.restart_encoder(screen, 1, again);
+  run_asking_for_keys(fleet, 10s);
+  EXPECT_GT(status(1).keys, 0U);
+  EXPECT_GE(least_key_spacing(fleet, kLongAgo), 2s);
+}
+
+// Half of two voters would miss a majority of three.
+TEST_F(ReplacedInASplit, MakesNoKeyWithHalfOfItsVoters) {
+  start(2);
+  const std::uint64_t keys = status(0).keys;
+  replace(1, config_of(1, 3));
+  EXPECT_EQ(status(0).keys, keys);
+}
+
+TEST_F(ReplacedInASplit, ByAHostOfItsOwnGenerationLeavesTheTieUnbroken) {
+  start(2);
+  const std::uint64_t keys = status(0).keys;
+  replace(1, config_of(0, 2));
+  EXPECT_EQ(status(0).keys + status(1).keys, keys);
 }
 
 }  // namespace

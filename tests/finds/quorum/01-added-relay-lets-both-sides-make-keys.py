@@ -9,9 +9,8 @@ from rig import Hall, judge, keys_of_joiners, kit, split
 def body(folder):
     hall = Hall(folder, encoder=1, relay=3)
     three = hall.file.read_text()
-    assert not re.search(r"^voters", three, re.M)
     if not kit.CONTROL:
-        hall.file.write_text(re.sub(r"\n\[relays\.3\]\n(\w.*\n)*", "\n", three))
+        hall.file.write_text(re.sub(r"\n\[relays\.3\]\n(\w.*\n)*", "\n", three).replace("1, 2, 3]", "1, 2]"))
     hall.start("encoder-1", "relay-1", "relay-2")
     assert keys_of_joiners(hall, ["relay-1", "relay-2"], 9, hall.ticket)
     hall.file.write_text(three)

@@ -9,9 +9,8 @@ from rig import Hall, judge, keys_of_joiners, kit, split
 def body(folder):
     hall = Hall(folder, encoder=1, relay=5)
     five = hall.file.read_text()
-    assert not re.search(r"^voters", five, re.M)
     if not kit.CONTROL:
-        hall.file.write_text(re.sub(r"\n\[relays\.[45]\]\n(\w.*\n)*", "\n", five))
+        hall.file.write_text(re.sub(r"\n\[relays\.[45]\]\n(\w.*\n)*", "\n", five).replace("3, 4, 5]", "3]"))
     hall.start("encoder-1", "relay-1", "relay-2", "relay-3")
     assert keys_of_joiners(hall, ["relay-1", "relay-2"], 9, hall.ticket)
     hall.file.write_text(five)

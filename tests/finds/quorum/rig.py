@@ -21,7 +21,8 @@ class Hall(kit.Site):
             return f"--{'standby' if name == 'encoder-2' else kit.role_of(name)}={kit.dns(name)}"
 
         counts = {"encoder": encoder, "relay": relay}
-        settings = {"fleet": 'key_consent = "voters"', "encoder": 'input = "lavfi:testsrc2=s=320x180:r=30"'}
+        settings = {"fleet": f'key_consent = "voters"\nvoters = {list(range(1, relay + 1))}',
+                    "encoder": 'input = "lavfi:testsrc2=s=320x180:r=30"'}
         super().__init__(folder, counts, flags, settings,
                          later=[f"{role}-{n + 1}" for role, count in counts.items() for n in range(count)])
         self.names.append("spare-1")

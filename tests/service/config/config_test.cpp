@@ -440,7 +440,9 @@ TEST_F(ConfigTest, AMoveNeedsBothItsKeysAndVotersNeedRelays) {
   EXPECT_EQ(verdict("encoder.generation = 1\nencoder.replaces = '127.0.0.1:7401'\n"), "accepted");
   EXPECT_THAT(verdict("encoder.generation = 1\n"), HasSubstr("encoder.replaces"));
   EXPECT_THAT(verdict("encoder.replaces = '127.0.0.1:7401'\n"), HasSubstr("encoder.generation"));
-  EXPECT_EQ(verdict("fleet.key_consent = 'voters'\nrelays.1.site = 'a'\n"), "accepted");
+  EXPECT_EQ(verdict("fleet.key_consent = 'voters'\nfleet.voters = [1]\nrelays.1.site = 'a'\n"), "accepted");
+  EXPECT_THAT(verdict("fleet.key_consent = 'voters'\nrelays.1.site = 'a'\n"),
+              HasSubstr("fleet.voters = [1]"));
   EXPECT_THAT(verdict("fleet.key_consent = 'voters'\n"), HasSubstr("[relays.N]"));
   EXPECT_THAT(verdict("fleet.key_consent = 'voter'\n"), HasSubstr("must be"));
 }

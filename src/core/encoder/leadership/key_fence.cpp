@@ -22,7 +22,7 @@ KeyFence::KeyFence(Instant now, std::uint64_t life, const EncoderConfig& config,
       peer_(peer),
       port_(port),
       limiter_(now),
-      own_vote_(now),
+      own_vote_(now, config.vote_note),
       electorate_(config.voters),
       had_quorum_at_(now),
       reviewed_at_(now) {
@@ -37,12 +37,13 @@ void KeyFence::on_message(Instant now, const Address& from, ByteView message) {
     const Instant asked_at = began_at_ + consent.stamp;
     if (consent.life != life_ || asked_at > now) return;
     if (consent.wait != Duration{}) {
-      bound_until_[consent.voter] = now + std::min(consent.wait, 2 * kConsentLife + kKeySpacing);
+      bound_until_[consent.voter] = now + std::min(consent.wait, kLongestConsent + kKeySpacing);
       return;
     }
     Instant& newest = consents_.try_emplace(consent.voter, kLongAgo).first->second;
     newest = std::max(newest, began_at_ + consent.stamp + consent.lasts);
     if (consent.voter != kRoot) note_others_voters(now, consent.others);
+    note_predecessors_voters(consent.predecessors);
   });
   wire::dispatch<wire::VoterNews>(message, [&](const wire::VoterNews& news) {
     if (news.life != life_ || news.stamp > now - began_at_) return;
@@ -54,6 +55,12 @@ void KeyFence::on_message(Instant now, const Address& from, ByteView message) {
 // Only config files can differ. Plans are put in order by their rounds.
 void KeyFence::note_others_voters(Instant now, const wire::Voters& voters) {
   if (electorate_.round().number == 0 && voters != config_.voters) voter_sets_[voters] = now;
+}
+
+void KeyFence::note_predecessors_voters(const wire::Voters& voters) {
+  if (has_made_key_ || voters.empty() || voters == config_.voters) return;
+  voter_sets_[voters] = kNever;
+  if (std::ranges::count(predecessors_, voters) == 0) predecessors_.push_back(voters);
 }
 
 void KeyFence::on_peer_vote_request(Instant now, const Address& from, const wire::VoteRequest& vote_request) {
@@ -110,6 +117,10 @@ void KeyFence::review(Instant now) {
   had_quorum_at_ = std::min(now, had_quorum_at_ + late);
   if (late > kHelloInterval) woken_at_ = now;
   if (is_peer_followed(now)) is_peer_declared_dead_ = false;
+  if (limiter_.own_wait(now) > Duration{}) {
+    has_made_key_ = true;
+    for (const wire::Voters& voters : std::exchange(predecessors_, {})) voter_sets_.erase(voters);
+  }
   if (!lacks_quorum(now)) had_quorum_at_ = now;
   others_free_at_ = kNever;
   if (now < began_at_ + kConsentLife + kKeySpacing && suffice_alone(votes_within_reach(now))) {
@@ -157,6 +168,7 @@ bool KeyFence::suffice_alone(std::vector<RelayId> votes) const {
 }
 
 void KeyFence::send_vote_request(Instant now, const Address& to, RelayId voter, bool wants_vote) {
+  const bool may_have_other_voters = config_.is_replaceable && electorate_.round().number == 0;
   const wire::VoteRequest vote_request{.life = life_,
                                        .stamp = now - began_at_,
                                        .lasts = wants_vote ? consent_life(now) : kConsentLife,
@@ -165,7 +177,9 @@ void KeyFence::send_vote_request(Instant now, const Address& to, RelayId voter, 
                                        .key_wait = limiter_.own_wait(now),
                                        .wants_vote = wants_vote,
                                        .round = electorate_.round(),
-                                       .wants_news = !wants_vote && electorate_.wants_news_of(now, voter)};
+                                       .wants_news = !wants_vote && electorate_.wants_news_of(now, voter),
+                                       .generation = may_have_other_voters ? config_.generation : 0,
+                                       .has_made_key = may_have_other_voters && has_made_key_};
   send_message(port_, to, {}, vote_request);
 }
 
@@ -204,7 +218,7 @@ Duration KeyFence::consent_life(Instant now) const {
   std::ranges::sort(votes, {}, round_trip);
   Duration farthest{};
   for (; !votes.empty() && is_quorum(votes); votes.pop_back()) farthest = round_trip(votes.back());
-  return std::clamp(farthest + kVoteRequestInterval * 5 / 3, kConsentLife, 2 * kConsentLife);
+  return std::clamp(farthest + kVoteRequestInterval * 5 / 3, kConsentLife, kLongestConsent);
 }
 
 Instant KeyFence::likely_opens_at(Instant now) const {

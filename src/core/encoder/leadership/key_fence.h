@@ -61,6 +61,7 @@ class KeyFence {
  private:
   void on_peer_vote_request(Instant now, const Address& from, const wire::VoteRequest& vote_request);
   void note_others_voters(Instant now, const wire::Voters& voters);
+  void note_predecessors_voters(const wire::Voters& voters);
   void begin_round();
   void send_vote_request(Instant now, const Address& to, RelayId voter, bool wants_vote);
   [[nodiscard]] bool is_peer_followed(Instant now) const;
@@ -81,7 +82,9 @@ class KeyFence {
   Run led_;
   Electorate electorate_;
   std::map<wire::Voters, Instant>
-      voter_sets_;                       // its own voters and the other's, with when each set was last named
+      voter_sets_;  // its own voters and the other's, with when each set was last named
+  std::vector<wire::Voters> predecessors_;  // of those sets, the ones that count until its first key
+  bool has_made_key_ = false;
   std::map<RelayId, Instant> consents_;  // until when each is good
   std::map<RelayId, Instant> bound_until_;
   Instant others_free_at_ = kNever;  // while its own vote sits out after a start, if they suffice alone

@@ -9,11 +9,11 @@
 
 namespace holdfast::inline core {
 
-// A relay's part in the key fence. It tells each encoder of the other's voters, since their files may differ,
-// and of a later round, since control may have stopped before it had told everyone.
+// A relay's part in the key fence. It tells each encoder of the other's voters and its predecessor's, since
+// their files may differ, and of a later round, since control may have stopped before it had told everyone.
 class Voter {
  public:
-  Voter(Instant now, RelayId self) : self_(self), vote_(now) {}
+  Voter(Instant now, RelayId self, VoteNote* note) : self_(self), vote_(now, note) {}
 
   void follow(const wire::VoterRound& planned) {
     round_.is_recalled &= planned.is_recalled;
@@ -33,7 +33,8 @@ class Voter {
                                                   const Run& followed) {
     if (vote_request.round.number != round_.number) return std::nullopt;
     const wire::Voters& voters = vote_request.round.voters;
-    voters_of_.at(vote_request.index) = voters;
+    Slot& slot = slots_.at(vote_request.index);
+    slot.hear(vote_request);
     if (!have_same_encoder(vote_request.run, followed)) return std::nullopt;
     const Duration wait = std::max(vote_.free_at(vote_request.life), now) - now;
     const bool answers = vote_request.wants_vote ? vote_.consent(now, vote_request.life, vote_request.lasts)
@@ -44,19 +45,38 @@ class Voter {
                             vote_request.stamp,
                             vote_request.lasts,
                             self_,
-                            voters_of_.at(1 - vote_request.index).value_or(voters),
-                            wait};
+                            slots_.at(1 - vote_request.index).voters.value_or(voters),
+                            wait,
+                            slot.predecessors};
   }
 
  private:
+  struct Slot {
+    // A new generation's first key has had most of the old voters, who refuse the old host from then on.
+    void hear(const wire::VoteRequest& vote_request) {
+      if (vote_request.has_made_key) {
+        predecessors.clear();
+      } else if (vote_request.generation > generation && predecessors.empty() && voters &&
+                 voters != vote_request.round.voters) {
+        predecessors = *voters;
+      }
+      generation = vote_request.generation;
+      voters = vote_request.round.voters;
+    }
+
+    std::uint32_t generation = 0;
+    std::optional<wire::Voters> voters;
+    wire::Voters predecessors;
+  };
+
   void advance_to(const wire::VoterRound& round) {
-    if (round_.advance_to(round)) voters_of_ = {};
+    if (round_.advance_to(round)) slots_ = {};
   }
 
   RelayId self_;
   wire::VoterRound round_{.is_recalled = true};
   KeyVote vote_;
-  std::array<std::optional<wire::Voters>, 2> voters_of_;
+  std::array<Slot, 2> slots_;
 };
 
 }  // namespace holdfast::inline core
