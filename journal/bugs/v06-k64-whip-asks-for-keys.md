@@ -20,7 +20,7 @@ The first version missed a key that came in fragments, and so went on asking. On
 | A slide whose packets were all lost was never shown, since a still screen leaves no gap. | A still call is asked for its next packets each second, and for a key if its reports count some that never came. | `AWhipCall.IsAskedForWhatMayBeLost*` |
 | After a time with no microphone the sound was that far ahead, as with MediaMTX. | The sound is moved to where the sender's next report puts it, which can take 7 s. | `AWhipCallsSound.*` |
 
-FFmpeg 9 is never shown if the last datagram of its handshake is lost, as with MediaMTX. That is now logged after 10 s, and its checks go unanswered from then on.
+A handshake that does not finish is logged after 10 s, and its checks go unanswered from then on. FFmpeg's [needs no last flight](v06-whip-02-last-flight.md).
 
 **Tried with** Chromium and FFmpeg's WHIP muxer, and not with OBS or Firefox. With 3% of its packets dropped, Chromium was asked for 94 resends and 3 keys in 19 s, and the students' longest gap was 72 ms.
 

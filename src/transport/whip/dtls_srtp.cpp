@@ -63,12 +63,18 @@ void DtlsSrtp::advance() {
   ERR_clear_error();
   const int result = SSL_read(tls_.get(), unused.data(), unused.size());
   is_over_ = result <= 0 && SSL_get_error(tls_.get(), result) != SSL_ERROR_WANT_READ;
-  if (!is_over_ && !inward_ && SSL_is_init_finished(tls_.get()) != 0)
-    is_over_ = !has_right_certificate() || !derive_keys();
+  // FFmpeg never repeats a handshake's last flight. A packet that opens shows as well that it has the keys.
+  const bool has_said_all =
+      SSL_is_init_finished(tls_.get()) != 0 || SSL_get_state(tls_.get()) == TLS_ST_CW_FINISHED;
+  if (!is_over_ && !inward_ && has_said_all) is_over_ = !has_right_certificate() || !derive_keys();
+}
+
+bool DtlsSrtp::has_keys() const {
+  return inward_ && (SSL_is_init_finished(tls_.get()) != 0 || !sources_.empty());
 }
 
 Bytes DtlsSrtp::take() {
-  if (!is_over_ && !inward_) advance();
+  if (!is_over_ && !has_keys()) advance();
   BIO* written = SSL_get_wbio(tls_.get());
   Bytes datagram(BIO_ctrl_pending(written));
   if (!datagram.empty()) BIO_read(written, datagram.data(), static_cast<int>(datagram.size()));

@@ -24,7 +24,8 @@ class DtlsSrtp {
   Bytes take();
   // Its goodbye is then to be taken.
   void close();
-  [[nodiscard]] bool has_keys() const { return inward_ != nullptr; }
+  // So has the caller.
+  [[nodiscard]] bool has_keys() const;
   [[nodiscard]] bool is_over() const { return is_over_; }
 
   // A packet of RTP or RTCP. Nothing unless it is the caller's, and new.

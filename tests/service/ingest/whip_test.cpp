@@ -46,24 +46,35 @@ TEST(AnIceCheck, IsNotAnsweredWithoutThePassword) {
   EXPECT_FALSE(check.answer("password", {}));
 }
 
-TEST(AWhipCallsKeys, ComeOnlyOfTheCertificateThatWasOffered) {
+// The side that begins the handshake does not have its last word.
+void expect_keys_only_of_the_offered_certificate(bool host_begins, int rounds) {
   const Certificate certificate = make_self_signed_certificate();
   const HttpsIdentity identity = make_https_identity(certificate);
   const WhipOffer offer = read_offer(offer_of("H264")).value();
   const std::string answer = write_answer(offer, {.certificate = certificate.hash});
   const std::string right = answer.substr(answer.find("sha-256"), 7 + (3 * certificate.hash.size()));
   for (const std::string& offered : {right, offer.fingerprint}) {
-    DtlsSrtp caller(identity.get(), right, /*begins_handshake=*/true);
-    DtlsSrtp host(identity.get(), offered, /*begins_handshake=*/false);
-    for (int flight = 0; flight < 3; ++flight) {
+    DtlsSrtp caller(identity.get(), right, !host_begins);
+    DtlsSrtp host(identity.get(), offered, host_begins);
+    for (int flight = 0; flight < rounds; ++flight) {
       host.put(caller.take());
       caller.put(host.take());
     }
+    EXPECT_EQ(host.has_keys(), offered == right && !host_begins);
     const Bytes report{0x80, 201, 0, 1, 0, 0, 0, 7};
     const Bytes sealed = caller.seal(report);
     EXPECT_EQ(host.open(sealed, /*is_report=*/true) == report, offered == right);
     EXPECT_FALSE(host.open(sealed, /*is_report=*/true)) << "it is taken twice";
+    EXPECT_EQ(host.has_keys(), offered == right);
   }
+}
+
+TEST(AWhipCallsKeys, ComeOnlyOfTheCertificateThatWasOffered) {
+  expect_keys_only_of_the_offered_certificate(/*host_begins=*/false, 3);
+}
+
+TEST(AWhipCallsKeys, ComeThoughTheCallersLastFlightIsLost) {
+  expect_keys_only_of_the_offered_certificate(/*host_begins=*/true, 2);
 }
 
 class AWhipCall : public testing::Test {
