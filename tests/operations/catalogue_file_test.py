@@ -21,11 +21,8 @@ class CatalogueFileTest(CourseTest):
         return str(self.folder / "state/catalogue.sqlite")
 
     def serve_control(self, index=0):
-        control = self.start(SOURCE / "tests/operations/stand_ins/sandbox",
-                             SOURCE / "packaging/holdfast-control.service", self.folder / "state",
-                             HOLDFAST, "control", "--config", self.config)
-        self.assertTrue(control.stdout.readline(), control.log.read_text())
-        return control
+        (self.folder / "state").mkdir(0o750, exist_ok=True)
+        return self.serve("control", "--config", self.config, "--state-dir", self.folder / "state")
 
     def test_it_takes_the_longest_list_of_revocations(self):
         self.serve_control()

@@ -156,6 +156,7 @@ class WithPostgresql:
             shutil.chown(self.data, "postgres")
         self.run_to_end(*user, programs / "initdb", "--no-sync", "-A", "trust", "-U", "holdfast", "-E", "UTF8",
                         self.data, cwd="/")
+        self.data.chmod(0o750)  # for control, which has no right to override that
         self.command = [*user, programs / "postgres", "-D", self.data, "-k", self.data, "-h", ""]
         self.start_database()
         return f"postgresql:///postgres?host={self.data}&user=holdfast"

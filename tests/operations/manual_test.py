@@ -14,7 +14,7 @@ import tempfile
 import unittest
 from pathlib import Path
 
-from rig import HOLDFAST, OVERLAY, SOURCE, ProcessTest, until
+from rig import HOLDFAST, OVERLAY, SOURCE, UNDER_UNIT, ProcessTest, until
 
 ADDRESSES = {name: f"192.0.2.{number}" for number, name in enumerate(
     ("encoder", "relay1", "relay2", "relay3", "control", "pool1", "pool2", "student"), 10)}
@@ -73,7 +73,7 @@ class ManualTest(ProcessTest):
         """Runs `script` as an operator's shell on that host would."""
         path = f"{SOURCE}/tests/operations/stand_ins:/usr/sbin:/usr/bin:/sbin:/bin"
         return self.run_to_end(*self.enter(name), "bash", "-eo", "pipefail", "-c", script, code=code,
-                               env={"PATH": path, "HOME": str(self.folder)})
+                               env={"PATH": path, "HOME": str(self.folder), "UNDER_UNIT": str(UNDER_UNIT)})
 
     def drop(self, name, packets):
         self.on(name, "nft 'add table inet f; add chain inet f in { type filter hook input priority 0; };"

@@ -16,6 +16,8 @@ from pathlib import Path
 
 SOURCE = Path(__file__).resolve().parents[2]
 HOLDFAST = Path(os.environ.get("HOLDFAST", SOURCE / "build/holdfast")).resolve()
+UNDER_UNIT = HOLDFAST.with_name("under-unit")
+UNITS = {file.stem.removeprefix("holdfast-").rstrip("@"): file for file in (SOURCE / "packaging").glob("*.service")}
 PATIENCE_S = 90
 SWARM_SIZE = 5
 # In a mount namespace, this keeps all changes to the system in the folder $1.
@@ -83,13 +85,20 @@ class ProcessTest(unittest.TestCase):
     def setUp(self):
         self.folder = Path(self.enterContext(tempfile.TemporaryDirectory(prefix="holdfast-")))
 
+    def as_packaged(self, command):
+        """A server gets its unit's restrictions, if the program was built with its tests."""
+        words = ["setpriv", "--pdeathsig", "KILL", *map(str, command)]
+        for at, (program, role) in enumerate(zip(words, words[1:])):
+            if program == str(HOLDFAST) and role in UNITS and UNDER_UNIT.exists():
+                return [*words[:at], UNDER_UNIT, UNITS[role], self.folder, *words[at:]]
+        return words
+
     def start(self, *command, **options):
         """The process has `log`, a file with its standard error."""
         log = self.folder / f"{secrets.token_hex(4)}.log"
         with log.open("w") as errors:
-            process = subprocess.Popen(
-                ["setpriv", "--pdeathsig", "KILL", *map(str, command)],
-                stdin=subprocess.DEVNULL, stdout=subprocess.PIPE, stderr=errors, text=True, **options)
+            process = subprocess.Popen(self.as_packaged(command), stdin=subprocess.DEVNULL, stdout=subprocess.PIPE,
+                                       stderr=errors, text=True, **options)
         process.log = log
         self.enterContext(process)
         self.addCleanup(process.kill)

@@ -51,8 +51,7 @@ class StallsTest(ProcessTest):
             while os.write(writer, b"x"):
                 pass
         os.set_blocking(writer, True)
-        relay = self.enterContext(subprocess.Popen(["setpriv", "--pdeathsig", "KILL", *map(str, self.relay)],
-                                                   stdout=writer, stderr=writer))
+        relay = self.enterContext(subprocess.Popen(self.as_packaged(self.relay), stdout=writer, stderr=writer))
         self.addCleanup(relay.kill)
         self.expect_to_attach_and_stop(relay)
 

@@ -44,9 +44,13 @@ class Host:
         if role == "agent":
             flags += ["--max-leaders", "16"]  # the default follows the machine's cores
 
+        under_unit = self.program.with_name("under-unit")
+        unit = next((Path(__file__).parents[2] / "packaging").glob(f"holdfast-{role}*.service"))
+        restrictions = [under_unit, unit, self.folder] if under_unit.exists() else []
+
         def starts() -> bool:
             # That of 0.6.0 exits while its database is down, and systemd would start it again.
-            if self.launch(self.program, role, "--state-dir", self.disk, *flags).readline():
+            if self.launch(*restrictions, self.program, role, "--state-dir", self.disk, *flags).readline():
                 return True
             self.process.wait()
             last_line = (self.folder / f"{self.name}.log").read_text().rstrip().rpartition("\n")[2]

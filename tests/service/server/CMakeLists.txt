@@ -4,4 +4,4 @@ holdfast_test(holdfast_console holdfast_encoder_server holdfast_known_kit holdfa
               nlohmann_json::nlohmann_json)
 add_dependencies(server_test holdfast)
 target_compile_definitions(server_test PRIVATE HOLDFAST_PROGRAM="$<TARGET_FILE:holdfast>"
-                           OPENSSL_PROGRAM="${OPENSSL_PROGRAM}")
+                           UNDER_UNIT_PROGRAM="$<TARGET_FILE:under-unit>" OPENSSL_PROGRAM="${OPENSSL_PROGRAM}")

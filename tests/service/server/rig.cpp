@@ -23,6 +23,13 @@ Scenario clean_links(std::uint32_t count, std::uint32_t relays, double join_s) {
   return scenario;
 }
 
+Texts under_unit(const std::filesystem::path& folder, Texts arguments) {
+  const std::string unit = arguments.at(0) == "relay" ? "relay@" : arguments[0];
+  arguments.insert(arguments.begin(), {HOLDFAST_SOURCE_DIR "/packaging/holdfast-" + unit + ".service",
+                                       folder.parent_path(), HOLDFAST_PROGRAM});
+  return arguments;
+}
+
 }  // namespace
 
 bool eventually(const std::function<bool()>& condition) {
@@ -44,7 +51,8 @@ std::string get(const std::string& url, const std::string& ca_file) {
 }
 
 Server::Server(const Texts& arguments, const Texts& environment)
-    : process_({HOLDFAST_PROGRAM, arguments, environment, folder_.path() / "log"}) {
+    : process_(
+          {UNDER_UNIT_PROGRAM, under_unit(folder_.path(), arguments), environment, folder_.path() / "log"}) {
   const std::optional<std::string> line = process_.read_line(kPatience);
   if (!line) throw std::runtime_error(log());
   ready_ = json::parse(*line);

@@ -2,10 +2,10 @@
 import { spawn } from "node:child_process";
 import { createSocket } from "node:dgram";
 import { once } from "node:events";
-import { mkdtempSync, rmSync } from "node:fs";
+import { existsSync, mkdtempSync, rmSync } from "node:fs";
 import { createServer } from "node:net";
 import { tmpdir } from "node:os";
-import { join } from "node:path";
+import { basename, dirname, join } from "node:path";
 import { createInterface } from "node:readline";
 import { setTimeout as sleep } from "node:timers/promises";
 import { fileURLToPath } from "node:url";
@@ -17,7 +17,13 @@ export const holdfast =
 const patienceMs = 45_000;
 const maxLogLength = 1 << 20;
 const children = new Set();
-process.on("exit", () => children.forEach((child) => child.kill("SIGKILL")));
+const underUnit = join(dirname(holdfast), "under-unit");
+// All that a server may write in.
+const folders = mkdtempSync(join(tmpdir(), "holdfast-browser-"));
+process.on("exit", () => {
+  children.forEach((child) => child.kill("SIGKILL"));
+  rmSync(folders, { recursive: true, force: true, maxRetries: 5 });
+});
 for (const signal of ["SIGINT", "SIGTERM"]) process.on(signal, () => process.exit(1));
 
 /** Runs `body`, then undoes what it started, newest first. */
@@ -35,7 +41,7 @@ export async function withScope(body) {
 }
 
 export function makeFolder(scope) {
-  const folder = mkdtempSync(join(tmpdir(), "holdfast-browser-"));
+  const folder = mkdtempSync(`${folders}/`);
   scope.defer(() => rmSync(folder, { recursive: true, force: true, maxRetries: 5 }));
   return folder;
 }
@@ -55,11 +61,21 @@ function endGroupWith(scope, leader) {
   scope.defer(() => group.kill("SIGKILL"));
 }
 
+/** A server gets its unit's restrictions, if the program was built with its tests. */
+function asPackaged(program, args) {
+  const unit = ["", "@"]
+    .map((mark) => join(fileURLToPath(import.meta.url), `../../../../packaging/holdfast-${args[0]}${mark}.service`))
+    .find(existsSync);
+  const isServer = basename(program) === "holdfast" && unit && existsSync(underUnit);
+  return [...(isServer ? [underUnit, unit, folders] : []), program, ...args.map(String)];
+}
+
 /** The result has `log`, `firstLine`, `exited`, `stdin` and `stop(signal)`. */
 export function start(scope, program, args, { env = {}, stopSignal = "SIGKILL" } = {}) {
   // Its encoders outlive it, and keep its pipes open.
   const isAgent = args[0] === "agent";
-  const child = spawn(program, args.map(String), { env: { ...process.env, ...env }, detached: isAgent });
+  const [first, ...rest] = asPackaged(program, args);
+  const child = spawn(first, rest, { env: { ...process.env, ...env }, detached: isAgent });
   children.add(child);
   const exited = once(child, isAgent ? "exit" : "close").finally(() => children.delete(child));
   if (isAgent) endGroupWith(scope, child);
