@@ -88,6 +88,8 @@ class ShuttingOutTest(CourseTest):
         self.relays[1].send_signal(signal.SIGSTOP)
         until("its loss", lambda: any(host["state"] == "lost" for host in self.api("/hosts")["hosts"]))
         self.assertIn("does not hear relay-1", self.holdfast("revoke", "--student", *range(100), "ada", code=1))
+        revocation = re.search(r"(?m)^(\w+) .* ada\b", self.holdfast("revoke", "--list"))[1].lstrip("0")
+        until("the agent to hear", lambda: revocation in self.disk(1).with_name("agent-1.bulletin").read_text())
         for server in (*self.controls, self.relays[2]):
             self.kill(server)
         self.relays[1].send_signal(signal.SIGCONT)
