@@ -6,10 +6,10 @@
 
 **Cause.** The package that gives way is removed, and its `prerm` stops the servers.
 
-**Fix.** `prerm` stops nothing if dpkg says that another package takes its place. Otherwise it notes the running units, and `postinst` starts them. To make one package depend on the other would have broken the manual's install from one file.
+**Fix.** apt removes the package in a step of its own, and does not say that the other follows. So `prerm` leaves a job with `systemd-run`, which waits until dpkg's locks are free, and then stops the servers whose program is gone. If that job cannot be left, it stops them at once, and `postinst` starts them again. To make one package depend on the other would have broken the manual's install from one file.
 
 **Test.** `operations.purge`.
 
-**What remains.** When apt removes the package in a step of its own, the servers stop until the other is installed. The scripts of 0.6.0 note nothing, so upgrade before changing packages. `operations.purge` shows the stop, marked `swapped-package`.
+**Cost.** A removal now stops the servers just after apt has returned. The scripts of 0.6.0 do none of this, so upgrade before changing packages. The test has the real apt, and stand-ins for systemd.
 
 **What failed.** With `Replaces` and no `Conflicts`, a package whose every file is replaced disappears with no `prerm`, which apt did with two small packages. But `holdfast-relay` has only a part of `holdfast`'s files, so the other way round both would stay, and removing one would break the other. A `Conflicts` on either side brings the removal back.

@@ -6,7 +6,6 @@ import subprocess
 import sys
 import unittest
 
-from known_issue import known_issue
 from rig import OVERLAY, SOURCE, ProcessTest
 
 PACKAGES = {"holdfast": "holdfast-relay", "holdfast-relay": "holdfast"}
@@ -64,25 +63,26 @@ class PurgeTest(ProcessTest):
                                 self.install("holdfast-relay", "9"), "echo files: /etc/holdfast/*")
         self.assertIn(f"files: {CONFIG}\n", output)
 
-    def move_to_the_other_package(self):
-        systemctl = self.folder / "systemctl"
-        systemctl.write_text("""#!/bin/sh
-            case $1 in
-              list-units) sed 's/$/ loaded active running Holdfast/' /run/running ;;
-              stop) : >/run/running; echo stopped ;;
-              start) echo "$2" >>/run/running ;;
+    def move_to_the_other_package(self, systemd_run='shift 2; touch /run/later; ("$@"; rm /run/later) &'):
+        (self.folder / "systemctl").write_text("""#!/bin/sh
+            case $* in
+              list-units*) sed 's/$/ loaded active running Holdfast/' /run/running ;;
+              stop*relay*) : >/run/running; echo stopped >>/run/stops ;;
+              start*) echo "$2" >>/run/running ;;
             esac""")
-        show = 'echo "runs: $(cat /run/running)."'
-        return self.on_a_host(f"mkdir -p /run/systemd/system; install {systemctl} /usr/bin",
+        (self.folder / "systemd-run").write_text(f"#!/bin/sh\ntrap '' HUP; exec >/dev/null 2>&1; {systemd_run}")
+        show = 'while [ -e /run/later ]; do sleep 0.1; done; cat /run/stops; echo "runs: $(cat /run/running)."'
+        return self.on_a_host(f"mkdir -p /run/systemd/system; touch /run/stops; install {self.folder}/system* /usr/bin",
                               self.install("holdfast-relay", "9"), "systemctl start holdfast-relay@1.service",
                               self.install("holdfast", "9"), show, f"{APT} remove holdfast", show)
 
-    def test_a_move_to_the_other_package_leaves_the_servers_running(self):
-        self.assertRegex(self.move_to_the_other_package(), r"(?s)runs: holdfast-relay@1.service\..*runs: \.")
+    def test_a_move_to_the_other_package_stops_no_server_and_a_removal_does(self):
+        output = self.move_to_the_other_package()
+        self.assertRegex(output, r"(?s)runs: holdfast-relay@1.service\..*runs: \.")
+        self.assertNotIn("stopped", output.partition("runs:")[0])
 
-    @known_issue("swapped-package", "1 != 0")
-    def test_a_move_to_the_other_package_stops_no_server_meanwhile(self):
-        self.assertEqual(self.move_to_the_other_package().partition("runs:")[0].count("stopped"), 0)
+    def test_servers_whose_stop_cannot_be_put_off_are_started_again(self):
+        self.assertRegex(self.move_to_the_other_package("false"), r"(?s)runs: holdfast-relay@1.service\..*runs: \.")
 
     def test_the_hosts_own_larger_buffers_stay(self):
         apply = "sysctl -q -e --system -r net.core.rmem_max; echo has $(head -1 /proc/sys/net/core/rmem_max)"
