@@ -6,7 +6,7 @@
 
 **Cause.** A pause was lengthened by a fixed 2 s for what is still on its way.
 
-**Fix.** Each encoder reports how late its input has been in the last 20 to 40 s: what it has in hand, SRT's latency, and a playlist's longest segment. An ingest host reports its calls' latency. Control notes the sum in the open pause, and recorders end the pause that much and 1 s later.
+**The first fix.** Each encoder reports how late its input has been in the last 20 to 40 s: what it has in hand, SRT's latency, and a playlist's longest segment. An ingest host reports its calls' latency. Control notes the sum in the open pause, and recorders end the pause that much and 1 s later.
 The first try noted it as the pause ended, and changed nothing: the catalogue ends a pause by itself, and hears no hosts.
 
 **Tests.** `steering.RecordingPauses.EndWithTheDelayOfTheirInput` and `recorder.Timekeeper.EndsAPauseOnlyOnceALateInputHasBroughtAllOfIt`. Only the find's script covers the measuring.
@@ -17,4 +17,6 @@ The first try noted it as the pause ended, and changed nothing: the catalogue en
 
 That missed a sender with no sound, which counts as away only after 3 s or not at all, and any longer stall. By RTMP with no sound, stalls of 6 and 12 s left 39 and 30 private pictures in the copy, and now leave none. When an encoder reports a greater delay that reaches back to within 3 s of a pause's end, control lists a sequel: a pause whose `from` and `until` are both that end. Recorders join it on, and blank what they have taken of it (`steering.RecordingPauses.GetASequel*`, `recorder.Timekeeper.JoinsASequel*`). So a stall that begins just after the switch also costs a few public seconds, with their captions.
 
-**Open: `stall-across-a-pauses-end`.** The rest is by reading. Until the sequel comes, the late seconds are in the archive, and after 2 s in the growing copy. None comes if control is away for as long as the encoder reports that delay, or the lecture ends first. It falls short if the encoder does not get the whole backlog in hand at once. And it reaches only 30 s, so that a wild report cannot erase a lecture. `Tapped.KeepsNothingThatALongStall*` is expected to fail.
+That left [four more holes](v06-hush-01-stalls-near-a-pauses-end.md).
+
+**The fix that stands.** All of the above is deleted, with its tests and its three fields. [Each picture and packet says when it was made](../dating-late-inputs.md). An ingest host tells the encoder its call's latency in the copy's name. `TappedLate.*` and `SenderClock.*` test it.

@@ -1,4 +1,4 @@
-# Stalls near the end of a recording's pause (open)
+# Stalls near the end of a recording's pause
 
 **Found by** an independent test of the fix for [late inputs](v06-doors-03-late-input.md). `tests/finds/hush` has a script for each, all by RTMP with no sound.
 
@@ -9,7 +9,8 @@
 | 03 | A stall of 15 s that was over 9 s before the switch cost the first 17 s. | The encoder reports its worst delay with no date. |
 | 04 | With control down for 5.5 s as the stall ended, private pictures stayed. | Control dates the stall by when it hears of it. |
 
-**Not fixed,** and nothing was tried. We kept the fix that caused 02, since the private pictures that it removes are worse.
-All four come from guessing a picture's time of capture from one figure of delay. The thing to try is for the encoder to date each picture by its source's stamps, and for the recorder to judge by that.
+All four came from guessing a picture's time from one figure of delay.
 
-**Test.** `RecordingPauses.GetASequelOnlyForAStallAcrossTheirEnd` is expected to fail for 02. The others have only their scripts.
+**Fix.** [Each picture and packet says when it was made](../dating-late-inputs.md), and control no longer takes part. That also ends two leads: a recorder forgot a stall at its restart, and took a clean hang-up for one.
+
+**Tests.** `SenderClock.Bounds…` draws 200 senders with stalls, stills, drift, freezes and new calls. `TappedLate.*` draws delays, pauses, restarts and a takeover on the real cores: nothing private is kept, public sound is whole to 0.2 s, and the picture is back with the next checkpoint. `OffTheRecord.ALateEntry…` covers blanking and twins, and `Av1Source.MarksALatePicture…` the encoder. All four scripts are right.

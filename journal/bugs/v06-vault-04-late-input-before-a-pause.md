@@ -1,6 +1,6 @@
 # A late input loses the public seconds before a pause
 
-**Found by** an independent test of the recorders. It is open, and 0.6.0 has it too.
+**Found by** an independent test of the recorders. 0.6.0 has it too.
 
 **How it shows.** With a live playlist, 6 to 20 s from before `--no-record` are missing.
 
@@ -17,6 +17,6 @@ Control also takes the lecture from its recorders at once, and they stop listeni
 
 So it was undone. A captioner in the room has no delay, and captions need the old beginning. By reading, there are two more holes. A deletion just after the switch would not reach to the new beginning. And a delay that was noted at the switch is no bound afterwards: it falls when `Timeline` undoes a stall, or a standby that is further ahead takes over.
 
-**What to try.** Have the encoder tell, with the stream, when it read what it now plays, and judge pictures and sound by that date. Nothing is read before it is captured, whatever the delay does, and captions keep their own dates. Blanking and the filling from a twin would have to go by that date too, and a recorder listen until it has passed the switch. The segment that was being written at the switch would still be lost.
+**Fix.** [Each picture and packet says when it was made](../dating-late-inputs.md). A recorder listens until a picture from after the switch comes, and one that starts during a pause listens again. The script's copy now has all 12.0 s.
 
-**Test.** `recorder.Timekeeper.KeepsWhatALateInputBringsFromBeforeAPause`, which is expected to fail.
+**Test.** `TappedLate.*`.

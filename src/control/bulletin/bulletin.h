@@ -41,11 +41,10 @@ struct OpenLecture {
 
 // A time for which a lecture's recording was turned off.
 struct RecordingPause {
-  std::uint64_t revision = 0;        // of the bulletin that first had it
-  sys_seconds from;                  // zero if the lecture opened so
-  sys_seconds until;                 // zero while it is off
-  bool began_earlier = false;        // at some time before `from`, under release 0.6.0
-  std::uint32_t input_delay_ms = 0;  // how late the lecture's input was at its end, if over 1 s
+  std::uint64_t revision = 0;  // of the bulletin that first had it
+  sys_seconds from;            // zero if the lecture opened so
+  sys_seconds until;           // zero while it is off
+  bool began_earlier = false;  // at some time before `from`, under release 0.6.0
 
   friend bool operator==(const RecordingPause&, const RecordingPause&) = default;
 };

@@ -83,7 +83,6 @@ struct EncoderReport {
   std::string fault;             // why it last stopped, if it does not run
   std::uint64_t revision = 0;    // of the plan that it follows
   bool keeps_its_input = false;  // it is of release 0.6.0, which takes no other
-  std::uint32_t input_delay_ms = 0;
 
   friend bool operator==(const EncoderReport&, const EncoderReport&) = default;
 };
@@ -99,10 +98,8 @@ struct HostReport {
   std::vector<LectureId> carried;       // by a relay, an ingest host or a recorder
   std::vector<EncoderReport> encoders;  // of an agent
   std::vector<LectureId> unwritten;     // by a recorder: no picture has reached its disk for kUnwrittenAfter
-  std::map<LectureId, std::uint32_t>
-      latencies_ms;                   // at an ingest host: the longest of a lecture's calls by SRT
-  std::uint32_t lone_recordings = 0;  // of a recorder: those that no other has whole, but for retired ones
-  bool has_handed_over = false;       // a recorder is retired, and others have all that it has
+  std::uint32_t lone_recordings = 0;    // of a recorder: those that no other has whole, but for retired ones
+  bool has_handed_over = false;         // a recorder is retired, and others have all that it has
   // Of the certificate that an ingest host or a recorder serves, if it has one.
   std::chrono::sys_seconds certificate_starts;
   std::chrono::sys_seconds certificate_expires;

@@ -53,7 +53,6 @@ void fields(auto io, Is<EncoderReport> auto& self) {
   io("revision", self.revision);
   io("fault", self.fault);
   io("keeps_input", self.keeps_its_input);
-  io("input_delay_ms", self.input_delay_ms);
 }
 
 void fields(auto io, Is<HostReport> auto& self) {
@@ -66,7 +65,6 @@ void fields(auto io, Is<HostReport> auto& self) {
   io("carried", self.carried);
   io("encoders", self.encoders);
   io("unwritten", self.unwritten);
-  io("latencies_ms", self.latencies_ms);
   io("lone_recordings", self.lone_recordings);
   io("handed_over", self.has_handed_over);
   io("certificate_starts", self.certificate_starts);
@@ -129,7 +127,6 @@ void fields(auto io, Is<RecordingPause> auto& self) {
   io("from", self.from);
   io("until", self.until);
   io("began_earlier", self.began_earlier);
-  io("input_delay_ms", self.input_delay_ms);
 }
 
 void fields(auto io, Is<ListedHost> auto& self) {

@@ -117,7 +117,7 @@ Steered steer(sys_seconds now, const Bulletin& last, const HeardHosts& hosts,
   list_closed(now, next, bookings);
   open_lectures(now, next, hosts, bookings);
   steer_relays(revision, hosts, next.lectures);
-  note_pauses(now, last, next, hosts);
+  note_pauses(now, last, next);
   steer_recorders(hosts, next.lectures);
   note_new_inputs(revision, last, next);
   steered.faults = place_encoders(now, pool_of(hosts), next.lectures);

@@ -83,8 +83,6 @@ class Source {
   virtual void await_nobody() {}
   // Its sender could still be reached at this time. A buffer goes on giving pictures after it is cut off.
   [[nodiscard]] virtual Instant heard_until() const { return kNever; }
-  // How old its pictures and sound have lately been when they were captured, as far as it can tell.
-  [[nodiscard]] virtual Duration input_delay() const { return {}; }
   // How far its recording has been played, or zero for any other input.
   [[nodiscard]] virtual Duration played(Instant /*now*/) const { return {}; }
   // The leader had played its own so far at that time.

@@ -3,6 +3,7 @@
 #define XXH_INLINE_ALL
 #include <xxhash.h>
 
+#include "core/base/age_mark.h"
 #include "core/wire/serial.h"
 
 namespace holdfast::inline media {
@@ -25,6 +26,15 @@ bool is_time(std::uint64_t microseconds) {
 std::uint64_t ArchiveEntry::identity() const {
   if (kind == EntryKind::kCaption) return checksum(body, 0);
   return checksum(body, (std::uint64_t{epoch} << 32) + static_cast<std::uint64_t>(captured.count()));
+}
+
+DateSpan ArchiveEntry::made() const {
+  Age age;
+  if (kind == EntryKind::kSound) age = age_of_sound(body);
+  if (const auto frame = kind == EntryKind::kFrame ? Frame::verify(body) : std::nullopt)
+    age = age_of_picture(frame->payload());
+  return {std::max(received - age.most, ArchiveWallTime{}),
+          std::max(received - age.least, ArchiveWallTime{})};
 }
 
 std::string ArchiveEntry::caption_text() const {

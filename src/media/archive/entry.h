@@ -19,6 +19,12 @@ using ArchiveWallTime = std::chrono::sys_time<Duration>;
 // Readers pass over a blank, which stands where an entry was taken back, and any other kind.
 enum class EntryKind : std::uint8_t { kBlank, kFrame, kSound, kCaption };
 
+// Both ends are included.
+struct DateSpan {
+  ArchiveWallTime from;
+  ArchiveWallTime until;
+};
+
 struct ArchiveEntry {
   EntryKind kind{};
   std::uint32_t epoch = 0;  // the low half
@@ -28,6 +34,8 @@ struct ArchiveEntry {
 
   // The same at every recorder that has this frame, packet or line.
   [[nodiscard]] std::uint64_t identity() const;
+  // When its sender made it. That is `received`, unless it is marked as late.
+  [[nodiscard]] DateSpan made() const;
   [[nodiscard]] std::string caption_text() const;
 };
 

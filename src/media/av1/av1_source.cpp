@@ -34,16 +34,17 @@ Av1Source::Av1Source(double max_mbps, std::function<void()> wake, Duration playo
       capturer_(wake_),
       follower_(wake_) {}
 
-void Av1Source::show(SharedPicture picture, Instant at) {
+void Av1Source::show(SharedPicture picture, Instant at, std::optional<Made> made) {
   if (step_.is_off() || prints_.is_other()) return disconnect();
   for (SourceState before = state_; before != SourceState::kEnded;) {
     if (state_.compare_exchange_weak(before, SourceState::kLive)) break;
   }
-  capturer_.show(std::move(picture), at);
+  capturer_.show(std::move(picture), at, made);
 }
 
-void Av1Source::play(AudioPacket packet) {
+void Av1Source::play(AudioPacket packet, std::optional<Made> made) {
   if (state_ == SourceState::kEnded || prints_.is_other()) return;
+  if (made) mark_sound(packet.opus, packet.at, *made);
   {
     const std::scoped_lock lock(mutex_);
     if (audio_.size() == kMaxUntakenAudio) audio_.pop_front();
@@ -70,12 +71,6 @@ void Av1Source::end_for_now() {
 void Av1Source::take_back_end() {
   SourceState ended = SourceState::kEnded;
   if (state_.compare_exchange_strong(ended, SourceState::kDisconnected)) wake_();
-}
-
-void Av1Source::note_delay(Instant now, Duration delay) {
-  const std::scoped_lock lock(mutex_);
-  negated_delays_.add(now, -delay);
-  input_delay_ = -negated_delays_.value();
 }
 
 void Av1Source::hold_still() {
@@ -157,7 +152,9 @@ void Av1Source::encode(Instant now, const EncodeRequest& request) {
     if (is_made) std::this_thread::sleep_until(to_steady(frames_.release(monotonic_now())));
     next_part_at_ = frames_.next_part_at();
     const bool is_new_spine = is_made && request.kind != FrameKind::kInner;
-    finish({to_encoded(request.id, false, std::move(payload)), is_new_spine ? frames_.spine() : Spine{}});
+    finish({to_encoded(request.id, false, std::move(payload)),
+            {taken.capture.at, taken.made},
+            is_new_spine ? frames_.spine() : Spine{}});
     Instant own = hung_at;  // the next encode may have been asked for already
     hung_at_.compare_exchange_strong(own, kNever);
   });
@@ -165,18 +162,20 @@ void Av1Source::encode(Instant now, const EncodeRequest& request) {
 
 void Av1Source::encode_join_key(Instant /*now*/, FrameId spine) {
   invariant(spine != FrameId{} && spine == spine_id_, "a join key is of the newest finished spine frame");
-  join_key_thread_.post(
-      [this, spine, from = spine_] { finish({to_encoded(spine, true, join_keys_.encode(from))}); });
+  join_key_thread_.post([this, spine, from = spine_, dates = spine_dates_] {
+    finish({to_encoded(spine, true, join_keys_.encode(from)), dates});
+  });
 }
 
 void Av1Source::encode_merge_key(Instant /*now*/, FrameId id) {
   invariant(taken_.picture && id == taken_.capture.id, "the capture encoded is the one taken last");
-  join_key_thread_.post([this, id, picture = taken_.picture] {
-    finish({to_encoded(id, true, JoinKeyCoder::encode_lossy(picture))});
+  join_key_thread_.post([this, id, taken = taken_] {
+    finish({to_encoded(id, true, JoinKeyCoder::encode_lossy(taken.picture)), {taken.capture.at, taken.made}});
   });
 }
 
 void Av1Source::follow(Instant /*now*/, const FollowedFrame& frame) {
+  followed_age_ = age_of_picture(frame.payload);
   follower_.follow(frame);
 }
 
@@ -186,7 +185,7 @@ void Av1Source::renumber(FrameId id) {
   slots_.renumber();
 }
 
-bool Av1Source::resume(Instant /*now*/, FrameId reference, std::uint8_t slot) {
+bool Av1Source::resume(Instant now, FrameId reference, std::uint8_t slot) {
   const SharedPicture followed = follower_.picture();
   if (!followed || !taken_.picture) return false;
   coded_size_ = followed->size();
@@ -195,6 +194,7 @@ bool Av1Source::resume(Instant /*now*/, FrameId reference, std::uint8_t slot) {
   is_resuming_ = true;
   spine_id_ = reference;
   spine_ = {{slot, followed}};
+  spine_dates_ = {now, {now - followed_age_.most, now - followed_age_.least}};
   frame_thread_.post([this, slot, followed] { frames_.resume(slot, followed); });
   return true;
 }
@@ -225,7 +225,9 @@ std::optional<Encoded> Av1Source::take_encoded(Instant now) {
   if (finished.spine.decoded.picture) {
     spine_id_ = finished.encoded.id;
     spine_ = std::move(finished.spine);
+    spine_dates_ = finished.dates;
   }
+  mark_picture(finished.encoded.payload, finished.dates.captured, finished.dates.made);
   return std::move(finished.encoded);
 }
 

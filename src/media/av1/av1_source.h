@@ -6,7 +6,6 @@
 #include <functional>
 #include <mutex>
 
-#include "core/base/recent_minimum.h"
 #include "core/source/slot_table.h"
 #include "core/source/source.h"
 #include "media/av1/capturer.h"
@@ -25,9 +24,11 @@ class Av1Source : public Source {
   // `wake` is called on any thread, whenever a take_ call, following() or state() has something new.
   Av1Source(double max_mbps, std::function<void()> wake, Duration playout = kDefaultPlayout);
 
-  // For whatever feeds it, on any thread. A picture makes it live.
-  void show(SharedPicture picture, Instant at);
-  void play(AudioPacket packet);
+  // For whatever feeds it, on any thread. A picture makes it live. `made` is for a sender that may be late.
+  void show(SharedPicture picture, Instant at, std::optional<Made> made = {});
+  void play(AudioPacket packet, std::optional<Made> made = {});
+  // As Capturer::confirm().
+  void confirm_picture(Instant at) { capturer_.confirm(at); }
   // The last picture goes on being captured, so that viewers stay attached until the input is back.
   void disconnect();
   void end();
@@ -37,7 +38,6 @@ class Av1Source : public Source {
   // For an input that comes over a network: its sender could be reached at that time.
   void hear(Instant sent_at) { heard_until_ = sent_at; }
   void set_presented_since(Instant since) { presented_since_ = since; }
-  void note_delay(Instant now, Duration delay);
   void set_called() { is_called_ = true; }
   [[nodiscard]] bool may_await_presenter() const { return may_await_presenter_; }
   // No picture will follow the one shown.
@@ -57,7 +57,6 @@ class Av1Source : public Source {
   [[nodiscard]] bool is_called() const override { return is_called_; }
   void await_nobody() override { may_await_presenter_ = false; }
   [[nodiscard]] Instant heard_until() const override { return heard_until_; }
-  [[nodiscard]] Duration input_delay() const override { return input_delay_; }
   [[nodiscard]] Duration played(Instant now) const override;
   void keep_step(Instant said_at, Duration played) override;
   [[nodiscard]] RecordingMark recording() const override;
@@ -76,8 +75,13 @@ class Av1Source : public Source {
   [[nodiscard]] Instant deadline() const override;
 
  private:
+  struct Dates {
+    Instant captured;
+    Made made;
+  };
   struct Finished {
     Encoded encoded;
+    Dates dates;
     Spine spine;  // empty unless the frame is on it
   };
 
@@ -91,7 +95,6 @@ class Av1Source : public Source {
   std::atomic<Instant> presented_since_ = kLongAgo;
   std::atomic<Instant> next_part_at_ = kNever;
   std::atomic<Duration> last_encode_time_{};
-  std::atomic<Duration> input_delay_{};
   std::atomic<PictureSize> coded_size_;
   std::atomic<bool> is_called_ = false;
   std::atomic<bool> may_await_presenter_ = true;
@@ -102,7 +105,6 @@ class Av1Source : public Source {
   std::mutex mutex_;
   std::deque<Finished> finished_;  // a frame and a join key at most
   std::deque<AudioPacket> audio_;
-  RecentMinimum negated_delays_{20s};
   bool is_streaming_ = false;
   std::condition_variable_any streaming_;
 
@@ -116,6 +118,8 @@ class Av1Source : public Source {
   Instant page_live_since_ = kNever;  // of the input whose frames a join key may replay
   FrameId spine_id_{};
   Spine spine_;
+  Dates spine_dates_;
+  Age followed_age_;
 
   FrameCoder frames_;
   JoinKeyCoder join_keys_;

@@ -20,13 +20,19 @@ constexpr std::size_t kMaxPictures = 16;
 Capturer::Capturer(std::function<void()> wake)
     : wake_(std::move(wake)), thread_([this](const std::stop_token& stop) { run(stop); }) {}
 
-void Capturer::show(SharedPicture picture, Instant at) {
+void Capturer::show(SharedPicture picture, Instant at, std::optional<Made> made) {
   const std::scoped_lock lock(mutex_);
+  made_ = made;
   fresh_ = std::move(picture);
   is_connected_ = true;
   fresh_shown_ = monotonic_now();
   fresh_at_ = std::min(at, fresh_shown_);
   shown_.notify_one();
+}
+
+void Capturer::confirm(Instant at) {
+  const std::scoped_lock lock(mutex_);
+  if (made_) made_->earliest = std::max(made_->earliest, at);
 }
 
 void Capturer::disconnect() {
@@ -42,8 +48,8 @@ void Capturer::stop() {
 std::optional<Capturer::Taken> Capturer::take(Instant until) {
   const std::scoped_lock lock(mutex_);
   if (untaken_.empty() || untaken_.front().capture.at > until) return std::nullopt;
-  Taken taken{untaken_.front().capture,
-              untaken_[untaken_.size() - std::min(untaken_.size(), kMaxPictures)].picture};
+  Taken taken = untaken_[untaken_.size() - std::min(untaken_.size(), kMaxPictures)];
+  taken.capture = untaken_.front().capture;
   untaken_.pop_front();
   return taken;
 }
@@ -68,21 +74,27 @@ void Capturer::run(const std::stop_token& stop) {
     last_at = std::max(fresh_ ? fresh_at_ : monotonic_now(), last_at + Duration{1});
     if (fresh_ && is_connected_) live_since_ = std::min(live_since_.load(), last_at);
     if (fresh_) input = std::exchange(fresh_, nullptr);
+    Made made{last_at, last_at};
+    if (made_) {
+      made.latest = made_->latest + (last_at - fresh_at_);
+      made.earliest = std::min(made_->earliest, made.latest);
+    }
     lock.unlock();
     if (stop.stop_requested()) return;
 
     step = take_step(step.picture, input);
-    offer({.id = FrameId{static_cast<std::uint64_t>(period) + 1},
-           .at = last_at,
-           .change_bytes = step.change_bytes},
-          step.picture);
+    offer({{.id = FrameId{static_cast<std::uint64_t>(period) + 1},
+            .at = last_at,
+            .change_bytes = step.change_bytes},
+           step.picture,
+           made});
   }
 }
 
-void Capturer::offer(Capture capture, SharedPicture picture) {
+void Capturer::offer(Taken taken) {
   {
     const std::scoped_lock lock(mutex_);
-    untaken_.push_back({capture, std::move(picture)});
+    untaken_.push_back(std::move(taken));
     if (untaken_.size() > kMaxPictures) untaken_[untaken_.size() - kMaxPictures - 1].picture = nullptr;
     if (untaken_.size() > kMaxUntaken) {
       std::uint32_t& change_bytes = untaken_[1].capture.change_bytes;

@@ -8,6 +8,7 @@
 #include <optional>
 #include <thread>
 
+#include "core/base/age_mark.h"
 #include "core/source/source.h"
 #include "media/av1/picture.h"
 
@@ -24,12 +25,16 @@ class Capturer {
   struct Taken {
     Capture capture;
     SharedPicture picture;  // a later capture's, if this one was left for over half a second
+    Made made;
   };
 
   explicit Capturer(std::function<void()> wake);
 
-  // A time in the future is taken as now.
-  void show(SharedPicture picture, Instant at);
+  // A time in the future is taken as now. With no `made`, the picture is the sender's for as long as it is
+  // shown.
+  void show(SharedPicture picture, Instant at, std::optional<Made> made = {});
+  // The last picture was still on the sender's screen at that time. Silence alone may be a stall.
+  void confirm(Instant at);
   // What it captures from now on is left over, until the next picture is shown.
   void disconnect();
   // The time of the first capture that was not left over, or kNever while they all are.
@@ -40,7 +45,7 @@ class Capturer {
 
  private:
   void run(const std::stop_token& stop);
-  void offer(Capture capture, SharedPicture picture);
+  void offer(Taken taken);
 
   std::function<void()> wake_;
   std::mutex mutex_;
@@ -48,6 +53,7 @@ class Capturer {
   SharedPicture fresh_;  // shown, and not yet captured
   Instant fresh_at_;
   Instant fresh_shown_;
+  std::optional<Made> made_;  // of the picture that was shown last
   bool is_connected_ = false;
   std::atomic<Instant> live_since_ = kNever;
   std::deque<Taken> untaken_;

@@ -95,6 +95,7 @@ class Demuxer {
   [[nodiscard]] std::optional<Instant> called_at() const { return feed_ ? feed_->called_at() : std::nullopt; }
   [[nodiscard]] Duration longest_segment() const { return is_playlist() ? segments_->longest() : Duration{}; }
   [[nodiscard]] std::string presenter() const { return feed_ ? feed_->presenter() : ""; }
+  [[nodiscard]] Duration latency() const { return feed_ ? feed_->latency() : Duration{}; }
   [[nodiscard]] bool is_copy() const { return feed_ && feed_->is_copy(); }
   // Whether the last packet had arrived some time before it could be read.
   [[nodiscard]] bool was_held() const { return flushes_ || gate_.stop() != TsGate::Stop::kNone; }

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "core/base/age_mark.h"
 #include "core/base/invariant.h"
 
 namespace holdfast::inline media {
@@ -106,8 +107,8 @@ std::vector<AudioPacket> OpusPacker::pack(std::span<const float> samples, Instan
     // After a step back, sound is dropped until its times are new again.
     if (waiting_at_ >= packed_until_) {
       Bytes opus(kMaxOpusBytes);
-      const int bytes =
-          opus_encode_float(encoder_.get(), waiting_.data(), kPacketSamples, opus.data(), kMaxOpusBytes);
+      const int bytes = opus_encode_float(encoder_.get(), waiting_.data(), kPacketSamples, opus.data(),
+                                          kMaxOpusBytes - kSoundMarkBytes);
       invariant(bytes > 0, "Opus encodes any samples");
       opus.resize(static_cast<std::size_t>(bytes));
       packets.push_back({waiting_at_, std::move(opus)});

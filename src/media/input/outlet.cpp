@@ -16,15 +16,19 @@ constexpr std::int64_t kLastTsStamp = (std::int64_t{1} << 33) - 1;
 
 }  // namespace
 
-OutputSwitch::Turn OutputSwitch::offer(Instant now, std::size_t output, const SharedPicture& picture) {
+OutputSwitch::Turn OutputSwitch::offer(Instant now, std::size_t output, const SharedPicture& picture,
+                                       std::optional<Made> made) {
   const std::scoped_lock lock(mutex_);
   SharedPicture& own = pictures_.at(output);
-  if (picture) own = picture;
+  if (picture) {
+    own = picture;
+    made_.at(output) = made;
+  }
   const bool is_sounder = damaged_until_.at(output) <= now && now < damaged_until_.at(on_air_);
   const bool is_needed = is_sounder || !pictures_.at(on_air_) || now >= given_at_ + kLongestSilence;
   if (output != on_air_ && !(own && is_needed)) return {};
   given_at_ = now;
-  return {true, std::exchange(on_air_, output) == output ? picture : own};
+  return {true, std::exchange(on_air_, output) == output ? picture : own, made_.at(output)};
 }
 
 bool OutputSwitch::lose(std::size_t output) {
@@ -52,18 +56,23 @@ bool OutputSwitch::is_on_air(std::size_t output) {
 Outlet Outlet::for_backup() const {
   Outlet other = *this;
   other.output_ = 1;
+  other.sender_clock_ = std::make_shared<SenderClock>();
   return other;
 }
 
-void Outlet::show(const SharedPicture& picture, Instant at) {
-  if (switch_->offer(monotonic_now(), output_, picture).is_on_air) source_.show(picture, at);
+void Outlet::show(const SharedPicture& picture, Instant at, std::optional<Made> made) {
+  if (switch_->offer(monotonic_now(), output_, picture, made).is_on_air) source_.show(picture, at, made);
 }
 
-void Outlet::play(AudioPacket packet) {
+void Outlet::play(AudioPacket packet, std::optional<Made> made) {
   const Instant now = monotonic_now();
   const OutputSwitch::Turn turn = switch_->offer(now, output_, nullptr);
-  if (turn.picture) source_.show(turn.picture, now);
-  if (turn.is_on_air) source_.play(std::move(packet));
+  if (turn.picture) source_.show(turn.picture, now, turn.made);
+  if (turn.is_on_air) source_.play(std::move(packet), made);
+}
+
+void Outlet::confirm_picture(Instant at) {
+  if (is_on_air()) source_.confirm_picture(at);
 }
 
 void Outlet::disconnect() {

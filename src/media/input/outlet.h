@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "media/av1/av1_source.h"
+#include "media/input/sender_clock.h"
 
 namespace holdfast::inline media {
 
@@ -20,10 +21,11 @@ class OutputSwitch {
   struct Turn {
     bool is_on_air = false;
     SharedPicture picture;  // to be shown now, if any
+    std::optional<Made> made;
   };
 
   // `output` is 0 or 1. It has that picture, or with none it has sound.
-  Turn offer(Instant now, std::size_t output, const SharedPicture& picture);
+  Turn offer(Instant now, std::size_t output, const SharedPicture& picture, std::optional<Made> made = {});
   // False if the other output has a picture.
   bool lose(std::size_t output);
   // Its presenter connected then, or with kNever has gone. Gives the earlier of the two outputs' times.
@@ -36,6 +38,7 @@ class OutputSwitch {
   std::size_t on_air_ = 0;
   Instant given_at_ = kLongAgo;
   std::array<SharedPicture, 2> pictures_;
+  std::array<std::optional<Made>, 2> made_;
   std::array<Instant, 2> called_at_{kNever, kNever};
   std::array<Instant, 2> damaged_until_{kLongAgo, kLongAgo};
 };
@@ -47,8 +50,9 @@ class Outlet {
   // For the reader of the same presenter's backup.
   [[nodiscard]] Outlet for_backup() const;
 
-  void show(const SharedPicture& picture, Instant at);
-  void play(AudioPacket packet);
+  void show(const SharedPicture& picture, Instant at, std::optional<Made> made = {});
+  void play(AudioPacket packet, std::optional<Made> made = {});
+  void confirm_picture(Instant at);
   void disconnect();
   void hear(Instant sent_at);
   void note_call(Instant at);
@@ -60,7 +64,7 @@ class Outlet {
   // that.
   void note_first_stamp(Instant now, const std::string& presenter, std::int64_t stamp);
   void note_damage();
-  void note_delay(Instant now, Duration delay) { source_.note_delay(now, delay); }
+  SenderClock& sender_clock() { return *sender_clock_; }
   [[nodiscard]] bool is_on_air() const { return switch_->is_on_air(output_); }
   void set_called() { source_.set_called(); }
   [[nodiscard]] bool may_await_presenter() const { return source_.may_await_presenter(); }
@@ -75,6 +79,7 @@ class Outlet {
  private:
   Av1Source& source_;
   std::shared_ptr<OutputSwitch> switch_ = std::make_shared<OutputSwitch>();
+  std::shared_ptr<SenderClock> sender_clock_ = std::make_shared<SenderClock>();
   std::size_t output_ = 0;
   std::int64_t last_stamp_ = 0;
   Instant called_at_ = kLongAgo;

@@ -26,6 +26,9 @@ constexpr Duration kLongestFramePeriod = 1500ms;
 // The reader looks up at least every 100 ms.
 constexpr Duration kShortestOwnPause = 250ms;
 constexpr Duration kShortestStall = 150ms;
+// How far a sender's pictures may trail its sound.
+constexpr Duration kInterleave = 1s;
+constexpr Duration kBacklogArrives = 1s;
 // Near the end of a file, the reader keeps only so far ahead.
 constexpr Duration kEnoughInHand = 1s;
 constexpr Duration kFilePollPeriod = 20ms;
@@ -61,6 +64,16 @@ Duration latency_of(const InputPlace& place) {
   return 120ms;
 }
 
+// A list's newest segment may be a whole one old, and a copy may begin with what has waited for this encoder.
+SenderClock::Opening opening_of(const Demuxer& demuxer) {
+  const Instant now = monotonic_now();
+  const Duration segment = demuxer.longest_segment();
+  const Duration waited = demuxer.is_copy() ? now - demuxer.called_at().value_or(now) : 0s;
+  return {.latency = demuxer.latency(),
+          .settles_at = now + segment + kBacklogArrives,
+          .doubt = segment + std::min(waited, SenderClock::kLongestQueue)};
+}
+
 }  // namespace
 
 Playback::Playback(std::shared_ptr<Demuxer> demuxer, DeviceThread* device_thread, const InputPlace& place,
@@ -74,6 +87,7 @@ Playback::Playback(std::shared_ptr<Demuxer> demuxer, DeviceThread* device_thread
       tell_(std::move(tell)),
       display_(place.device == "x11grab" ? std::make_shared<DisplayWatch>(place) : nullptr),
       is_web_camera_(demuxer_->is_web_camera()),
+      may_be_late_(place.kind == InputKind::kNetwork || demuxer_->is_live_playlist()),
       timeline_(place.kind, kind_of_recording(*demuxer_, place), demuxer_->is_page()) {
   if (device_thread_ == nullptr) {
     demuxer_->on_waiting([this] {
@@ -83,6 +97,7 @@ Playback::Playback(std::shared_ptr<Demuxer> demuxer, DeviceThread* device_thread
       tell_of_lost_part();
     });
   }
+  output_.sender_clock().open(opening_of(*demuxer_));
   if (demuxer_->is_copy()) timeline_.expect_backlog(monotonic_now());
   if (place.is_file && demuxer_->connection() != nullptr) file_.emplace(*demuxer_->connection());
   if (!wanted.pictures || place.kind != InputKind::kRecording) return;
@@ -301,7 +316,9 @@ void Playback::place_in_time(AVPacket& packet, Route& route) {
   }
   const auto passed = place_.kind == InputKind::kNetwork ? std::optional(now - read_at_) : std::nullopt;
   const bool has_lost_stamp = is_video && packet.pts == AV_NOPTS_VALUE && demuxer_->is("rtsp");
+  const int joints_before = splicer_.joints();
   if (!splicer_.restamp(packet, demuxer_->context(), passed)) return;
+  date(now, Duration{packet.dts}, is_video, splicer_.joints() != joints_before);
   if (passed > kShortestStall && !output_.is_on_air()) timeline_.on_unseen_stall(now);
   read_at_ = now;
   const Duration period = is_video ? slow_frame_period(Duration{packet.dts}) : Duration{};
@@ -316,8 +333,15 @@ void Playback::place_in_time(AVPacket& packet, Route& route) {
     timeline_.on_sound_read(Duration{packet.dts}, now, demuxer_->was_held());
   }
   if (wanted_.pictures) output_.step().on_read(timeline_.length());
-  if (place_.kind == InputKind::kNetwork || demuxer_->is_live_playlist())
-    output_.note_delay(now, timeline_.in_hand(now) + latency_ + demuxer_->longest_segment());
+}
+
+void Playback::date(Instant now, Duration stamp, bool is_video, bool is_joint) {
+  may_be_late_ = may_be_late_ || (place_.is_pipe && timeline_.is_live());
+  if (!may_be_late_) return;
+  output_.sender_clock().on_read(now, stamp, splicer_.offset(is_video), is_joint);
+  // A page's sound overtakes its pictures, so it repeats a still one itself.
+  if (!is_video && !demuxer_->is_page() && pictures_.track && stamp - kInterleave > pictures_.newest_stamp)
+    pictures_.track->confirm_still(stamp - kInterleave);
 }
 
 // The time between the pictures of a live sender that has always had few, or else zero. Each of those is held

@@ -61,6 +61,7 @@ class Playback {
   tl::expected<void, std::string> deliver(const std::stop_token& stop, Owned<AVPacket> packet);
   void note_stamp(std::int64_t stamp);
   void place_in_time(AVPacket& packet, Route& route);
+  void date(Instant now, Duration stamp, bool is_video, bool is_joint);
   Duration slow_frame_period(Duration picture);
   bool has_waited_out_a_still(Duration picture, Duration period);
   void play_out(const std::stop_token& stop);
@@ -88,6 +89,7 @@ class Playback {
   std::int64_t samples_ = 0;  // that a microphone has given
   bool has_sound_ = false;    // even if it is not wanted
   bool is_silent_ = false;
+  bool may_be_late_;                      // it is made elsewhere, as the lecture goes on
   int new_senders_ = 0;                   // up to the last packet
   std::optional<int> joints_at_silence_;  // until the next picture is read
   Duration first_picture_{};

@@ -16,6 +16,8 @@ class Splicer {
   // `passed` since its last packet.
   bool restamp(AVPacket& packet, const AVFormatContext& input, std::optional<Duration> passed);
   [[nodiscard]] int joints() const { return joints_; }
+  // What it has added to that track's last stamp.
+  [[nodiscard]] Duration offset(bool is_video) const { return (is_video ? pictures_ : sound_).offset; }
 
  private:
   struct Line {

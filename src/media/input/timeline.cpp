@@ -136,6 +136,11 @@ bool Timeline::has_started() {
   return origin_.has_value();
 }
 
+bool Timeline::is_live() {
+  const std::scoped_lock lock(mutex_);
+  return is_live_;
+}
+
 Instant Timeline::started_at() {
   const std::scoped_lock lock(mutex_);
   return *origin_ + first_stamp_.value_or(Duration{});

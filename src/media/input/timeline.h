@@ -47,6 +47,7 @@ class Timeline {
   // A recording plays from the first call of start().
   void start(Instant now);
   bool has_started();
+  bool is_live();
   // When a recording was at its beginning, had it never paused.
   Instant started_at();
   // Moves that to the leader's. While there is one, a recording that is late hurries, and does not pause.

@@ -70,7 +70,14 @@ void Track::push(const std::stop_token& stop, Owned<AVPacket> packet, std::uniqu
 
 void Track::show_again() {
   const std::scoped_lock lock(mutex_);
-  if (shown_) output_.show(shown_, monotonic_now());
+  if (shown_) output_.show(shown_, monotonic_now(), shown_made_);
+}
+
+void Track::confirm_still(Duration stamp) {
+  const Instant now = monotonic_now();
+  const std::optional<Made> made = output_.sender_clock().made(now, stamp, now);
+  const std::scoped_lock lock(mutex_);
+  if (made && shown_ && is_idle_ && queue_.empty()) output_.confirm_picture(made->earliest);
 }
 
 bool Track::has_queued() {
@@ -115,7 +122,9 @@ void Track::run(const std::stop_token& stop) {
       if (!timeline_.is_long_past(held_stamp_, monotonic_now())) show_held_picture(stop);
       lock.lock();
     }
+    is_idle_ = true;
     if (!changed_.wait(lock, stop, [this] { return !queue_.empty(); })) return;
+    is_idle_ = false;
     queued_bytes_ -= queue_.front().bytes();
     auto [packet, read, decoder, is_new_sender] = std::move(queue_.front());
     if (is_new_sender) shown_ = nullptr;
@@ -172,6 +181,7 @@ void Track::decode(const std::stop_token& stop, const AVPacket* packet, Instant 
     if (is_video_) {
       hold_picture(stop, std::move(frame), timeline_.picture_due(frame_stamp_, read, monotonic_now()));
       held_stamp_ = std::exchange(frame_stamp_, frame_stamp_ + kCapturePeriod);
+      held_read_ = read;
     } else if (frame->sample_rate > 0) {
       play(stop, *frame, read);
     }
@@ -182,7 +192,8 @@ void Track::decode(const std::stop_token& stop, const AVPacket* packet, Instant 
 void Track::cue(const std::stop_token& stop, const AVFrame& first) {
   if (is_video_) {
     held_.reset(av_frame_clone(&first));
-    held_at_ = monotonic_now();
+    held_stamp_ = frame_stamp_;
+    held_at_ = held_read_ = monotonic_now();
     show_held_picture(stop);
   }
   output_.wait_until_streaming(stop, monotonic_now() + kMaxStartWait);
@@ -242,7 +253,8 @@ void Track::show_held_picture(const std::stop_token& stop, Instant next_at) {
   const Instant now = monotonic_now();
   if (held_start_) output_.step().on_picture(now, std::min(now, next_at) - *held_start_);
   shown_ = picture;
-  output_.show(picture, held_at_);
+  shown_made_ = output_.sender_clock().made(now, held_stamp_, held_read_);
+  output_.show(picture, held_at_, shown_made_);
   shown_at_ = held_at_;
   shown_stamp_ = held_stamp_;
   shown_really_ = now;
@@ -261,13 +273,19 @@ void Track::play(const std::stop_token& stop, const AVFrame& frame, Instant read
   const Duration length = Duration{1s} * frame.nb_samples / frame.sample_rate;
   wait_for_sound(stop);
   Instant at = timeline_.sound_due(frame_stamp_, length, read, monotonic_now());
-  frame_stamp_ += length;
+  const Duration stamp = std::exchange(frame_stamp_, frame_stamp_ + length);
   // It was read once its last sample was there. But sound that is much older when it is passed on is not
   // sent.
   if (kind_ == InputKind::kDevice) at -= std::min(length, kAudioPacketTime);
   for (AudioPacket& packet : packer_.pack(frame, at)) {
-    if (sleep_until(stop, packet.at)) output_.play(std::move(packet));
+    if (!sleep_until(stop, packet.at)) return;
+    const Duration into = std::max(packet.at - at, 0us);
+    std::optional<Made> made = output_.sender_clock().made(monotonic_now(), stamp + into, read);
+    if (made) made->earliest = std::min(made->earliest, std::exchange(unpacked_made_, kNever));
+    output_.play(std::move(packet), made);
   }
+  if (const auto rest = output_.sender_clock().made(monotonic_now(), frame_stamp_ - kAudioPacketTime, read))
+    unpacked_made_ = std::min(unpacked_made_, rest->earliest);
 }
 
 }  // namespace holdfast::inline media

@@ -44,6 +44,8 @@ class Track {
             bool is_new_sender = false);
   // Makes the source live again, even if the screen is still.
   void show_again();
+  // The sender made no picture after those that were pushed, up to that stamp.
+  void confirm_still(Duration stamp);
   // Waits until all that was pushed has been played.
   void finish(const std::stop_token& stop);
 
@@ -85,12 +87,15 @@ class Track {
   std::deque<Queued> queue_;
   std::size_t queued_bytes_ = 0;
   SharedPicture shown_;
+  std::optional<Made> shown_made_;
+  bool is_idle_ = false;
 
   // The decoding thread's.
   std::unique_ptr<Decoder> decoder_;
   Duration frame_stamp_{};
   Owned<AVFrame> held_;  // until the next picture tells whether this one would be seen
   Duration held_stamp_{};
+  Instant held_read_;
   Instant held_at_;
   std::optional<Instant> held_start_;    // of the recording, by which that was reckoned
   Instant shown_at_ = kLongAgo;          // when the last one was due
@@ -100,6 +105,7 @@ class Track {
   std::atomic<bool> has_failed_ = false;
   PictureConverter converter_;
   OpusPacker packer_;
+  Instant unpacked_made_ = kNever;  // the earliest of the samples that wait in that
   std::jthread thread_;
 };
 

@@ -137,7 +137,6 @@ void AgentLine::beat(EncoderServer& server) {
   const bool awaits_first_picture = status.term == Term{} && !status.lacks_relays && !status.lacks_voters &&
                                     status.source == SourceState::kNotStarted && !status.has_begun;
   pulse.report.is_ready = status.ready || awaits_first_picture;
-  pulse.report.input_delay_ms = std::min<Duration>(server.input_delay(), 1h) / 1ms;
   pulse.report.leads = status.leads;
   pulse.report.has_source = status.source == SourceState::kLive;
   if (agent_) agent_->send(wire::write(pulse).view());

@@ -42,7 +42,6 @@ class EncoderServer {
   [[nodiscard]] EventLoop& loop() { return basics_.loop(); }
   [[nodiscard]] EncoderStatus status() const { return published_.get().status; }
   [[nodiscard]] bool has_relays() const { return !encoder_.children().empty(); }
-  [[nodiscard]] Duration input_delay() const { return source_->input_delay(); }
   // It only passes them on.
   [[nodiscard]] RevocationKeeper& revocations() { return revocations_; }
   // Takes the voters and the other encoder from a plan, in which it has `slot`.

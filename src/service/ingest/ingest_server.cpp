@@ -144,7 +144,6 @@ void IngestServer::run() {
     fleet_.flush();
     control_.report({.offer = offer_,
                      .carried = reception_.lectures_with_a_call(),
-                     .latencies_ms = reception_.latencies_ms(),
                      .certificate_starts = reported_time(certificate_.starts),
                      .certificate_expires = reported_time(certificate_.expires)});
     calls_.keep(srt_.served());

@@ -85,11 +85,6 @@ std::vector<LectureId> Reception::lectures_with_a_call() const {
   return lectures;
 }
 
-std::map<LectureId, std::uint32_t> Reception::latencies_ms() const {
-  const std::scoped_lock lock(mutex_);
-  return latencies_ms_;
-}
-
 LectureFeed::LectureFeed(Reception& reception, LectureId lecture, const Address& presenter,
                          const CallKind& kind, std::uint32_t latency_ms)
     : reception_(reception),
@@ -98,11 +93,10 @@ LectureFeed::LectureFeed(Reception& reception, LectureId lecture, const Address&
       presenter_(format_lecture_id(lecture) + '/' +
                  (kind.is_page() ? std::to_string(kind.page_run) : format_ip(presenter))),
       copies_({presenter, std::bind_front(log_call, lecture), reception.copier_, kind,
-               reception.places_.start_of(wall_us_now(), presenter_, kind.is_page())}) {
+               reception.places_.start_of(wall_us_now(), presenter_, kind.is_page()), latency_ms * 1ms}) {
   const std::scoped_lock lock(reception_.mutex_);
   if (is_full(reception_.calls_, lecture)) refusal_ = kTooManyCalls;
   reception_.calls_.insert(lecture);
-  reception_.latencies_ms_[lecture] = std::max(reception_.latencies_ms_[lecture], latency_ms);
 }
 
 LectureFeed::~LectureFeed() {
@@ -111,7 +105,6 @@ LectureFeed::~LectureFeed() {
   log_call(lecture_, cause_.empty() ? "has dropped" : "is hung up on: " + cause_);
   const std::scoped_lock lock(reception_.mutex_);
   reception_.calls_.extract(lecture_);
-  if (!reception_.calls_.contains(lecture_)) reception_.latencies_ms_.erase(lecture_);
 }
 
 std::optional<Reception::Refusal> LectureFeed::pass_on(ByteView bytes) {

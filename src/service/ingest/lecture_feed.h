@@ -42,7 +42,6 @@ class Reception {
   CallPlaces& places() { return places_; }
   // One that has lapsed does not count.
   [[nodiscard]] std::vector<LectureId> lectures_with_a_call() const;
-  [[nodiscard]] std::map<LectureId, std::uint32_t> latencies_ms() const;
 
  private:
   friend class LectureFeed;
@@ -54,7 +53,6 @@ class Reception {
   std::multiset<LectureId> calls_;
   std::multiset<LectureId> lapsed_;  // of those
   CallPlaces places_;
-  std::map<LectureId, std::uint32_t> latencies_ms_;
 };
 
 // The stream of one caller who has shown a lecture's key. It goes to that lecture's encoders wherever they

@@ -48,9 +48,9 @@ const Inventory::Totals& Inventory::refresh() {
     Items& items = stretches_[entry.kind == EntryKind::kCaption ? kCaptions : stretch];
     const std::uint64_t identity = entry.identity();
     const auto later = std::ranges::lower_bound(items.sorted, identity, {}, &Item::identity);
-    items.first = std::min(items.first, entry.received);
-    items.last = std::max(items.last, entry.received);
-    const Item item{identity, place, entry.received};
+    const Item item{identity, place, entry.received, entry.made()};
+    items.first = std::min(items.first, item.made.from);
+    items.last = std::max(items.last, item.made.until);
     if (later != items.sorted.end() && later->identity == identity) return items.repeats.push_back(item);
     items.sorted.insert(later, item);
     items.digest += identity;
@@ -126,7 +126,7 @@ std::optional<ArchiveWallTime> Inventory::earliest_in(const Pauses& pauses) cons
   for (const auto& [stretch, items] : stretches_) {
     if (!is_off_the_record(pauses, items.first, items.last)) continue;
     for (const Item& item : items.sorted) {
-      if (is_off_the_record(pauses, item.date)) earliest = std::min(earliest.value_or(item.date), item.date);
+      if (item.is_in(pauses)) earliest = std::min(earliest.value_or(item.date), item.date);
     }
   }
   return earliest;
@@ -142,7 +142,7 @@ void Inventory::blank(const Pauses& pauses) {
   const ArchiveWallTime earliest = earliest_in(pauses).value_or(ArchiveWallTime::max());
   std::set<std::pair<Epoch, FrameId>> hidden;
   blank_if([&](const Item& item) {
-    if (!is_off_the_record(pauses, item.date)) return false;
+    if (!item.is_in(pauses)) return false;
     if (const auto header = header_of(item)) hidden.emplace(header->epoch, header->id);
     return true;
   });

@@ -48,12 +48,17 @@ class Inventory {
     std::uint64_t identity = 0;
     EntryPlace place;
     ArchiveWallTime date;
+    DateSpan made;
+
+    [[nodiscard]] bool is_in(const Pauses& pauses) const {
+      return is_off_the_record(pauses, made.from, made.until);
+    }
   };
   struct Items {
     std::vector<Item> sorted;
     std::vector<Item> repeats;
     std::uint64_t digest = 0;
-    // No item is outside these.
+    // No item was made outside these.
     ArchiveWallTime first = ArchiveWallTime::max();
     ArchiveWallTime last;
   };

@@ -88,7 +88,7 @@ RecorderServer::RecorderServer(const RecorderSettings& settings, ServerClock& cl
   raise_file_limit();
   if (settings.server.is_of_campus()) {
     control_.emplace(basics_.loop(), settings.server, offer_.id, [this] { follow_bulletin(); });
-    follow_bulletin();
+    follow_bulletin(/*is_start=*/true);
   } else {
     keeper_.emplace(basics_.loop(), settings.server, format_host_id(offer_.id), fleet_,
                     LectureKeeper::Hooks{[this](const Address& to, ByteView message) {
@@ -195,7 +195,7 @@ RecorderServer::Tape& RecorderServer::tape_of(const RecordingNote& note) {
   return tape;
 }
 
-void RecorderServer::follow_bulletin() {
+void RecorderServer::follow_bulletin(bool is_start) {
   const Bulletin& bulletin = control_->bulletin();
   revocations_.take(bulletin);
   for (const auto& [id, pauses] : bulletin.pauses) times_of(id);
@@ -210,14 +210,20 @@ void RecorderServer::follow_bulletin() {
   for (auto& [id, tape] : tapes_) {
     const Timekeeper& times = times_of(id);
     tape.tap.set_times(times);
-    // Of a lecture that goes on it takes nothing more, but for what it has missed from before a pause.
-    const bool has_missed = (!tape.tap.has_caught_up(now) || tape.tap.is_catching_up(now)) &&
-                            !times.is_on_the_record(times.clock().at(now));
+    // Of a lecture that goes on it takes nothing more, but for what has yet to come from before a pause.
+    const bool has_missed =
+        (!tape.tap.has_caught_up(now) || tape.tap.is_catching_up(now) || tape.tap.awaits_late_input()) &&
+        !times.is_on_the_record(times.clock().at(now));
     tape.closes_at = std::min(tape.closes_at,
                               now + (bulletin.lectures.contains(id) && !has_missed ? 0s : tape.linger(now)));
   }
   for (const auto& [id, lecture] : bulletin.lectures) {
-    if (std::ranges::count(lecture.recorders, offer_.id.number) == 0) continue;
+    const bool is_named = std::ranges::count(lecture.recorders, offer_.id.number) > 0;
+    // It may have been stopped while a late input was bringing the last seconds before a pause.
+    const bool may_lack_some = is_start && !lecture.booking.record &&
+                               !times_of(id).is_on_the_record(times_of(id).clock().at(now)) &&
+                               library_->note_of(id).bytes > 0;
+    if (!is_named && !may_lack_some) continue;
     std::vector<Address> relays;
     for (const PlannedRelay& relay : lecture.plan.relays) relays.push_back(relay.address);
     // So that recorders differ in their relays, if there are many.
@@ -230,11 +236,12 @@ void RecorderServer::follow_bulletin() {
         relays.push_back(bulletin.hosts.at(host_of(reserve)).offer.address);
     }
     std::erase(relays, Address{});
-    tape_of({id,
-             lecture.booking.stream,
-             lecture.booking.title,
-             {lecture.recorders.begin(), lecture.recorders.end()}})
-        .tap.set_relays(std::move(relays));
+    Tape& tape = tape_of({id,
+                          lecture.booking.stream,
+                          lecture.booking.title,
+                          {lecture.recorders.begin(), lecture.recorders.end()}});
+    tape.tap.set_relays(std::move(relays));
+    if (!is_named) tape.closes_at = now + kLongestLinger;
   }
   publish_news();
 }
@@ -350,7 +357,8 @@ void RecorderServer::keep_house(Instant now) {
     const bool has_ended =
         tape.closes_at != kNever && !(control_ && control_->bulletin().lectures.contains(id));
     if (has_ended && tape.tap.feeders() > 0) fed_to_the_end_[id] = now;
-    if (now < tape.closes_at && tape.tap.is_catching_up(now))
+    if (now < tape.closes_at &&
+        (tape.tap.is_catching_up(now) || (!has_ended && tape.tap.awaits_late_input())))
       tape.closes_at = std::max(tape.closes_at, now + 1s);
   }
   std::erase_if(tapes_, [now](const auto& each) {

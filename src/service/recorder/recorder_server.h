@@ -48,7 +48,7 @@ class RecorderServer {
   Timekeeper& times_of(LectureId lecture);
   void set_clock(Instant now, LectureId lecture, Timekeeper& times) const;
   Tape& tape_of(const RecordingNote& note);
-  void follow_bulletin();
+  void follow_bulletin(bool is_start = false);
   void skip_taken_ids();
   void follow_own_fleet(Instant now);
   void on_datagram(const Address& from, ByteView datagram);

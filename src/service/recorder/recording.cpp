@@ -390,7 +390,8 @@ std::size_t Recording::fill(ByteView answer, std::string_view summary) {
   for (ParsedEntry parsed; (parsed = parse_entry(answer, note_.lecture)).entry;
        answer = answer.subspan(parsed.size)) {
     parsed.entry->received = std::max(parsed.entry->received + lead, ArchiveWallTime{});
-    if (!is_off_the_record(note_.pauses, parsed.entry->received)) entries.push_back(*std::move(parsed.entry));
+    const DateSpan made = parsed.entry->made();
+    if (!is_off_the_record(note_.pauses, made.from, made.until)) entries.push_back(*std::move(parsed.entry));
   }
   if (entries.empty()) return 0;
   for (const ArchiveEntry& entry : entries) {

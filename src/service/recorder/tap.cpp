@@ -14,9 +14,6 @@ constexpr Duration kCall = 1s;
 constexpr Duration kOld = FrameCache::kInnerKept;
 constexpr std::size_t kMarksKept = 4096;
 constexpr Duration kBreak = 500ms;
-constexpr Duration kStallIsSeenAfter = 1s;
-// A longer one breaks the call.
-constexpr Duration kLongestStall = 7s;
 constexpr Duration kCatchingUp = 2s;
 constexpr Duration kBeaconAwaited = 1s;
 
@@ -82,7 +79,6 @@ void Tap::on_beacon(Instant now, Feed& feed, const wire::Beacon& beacon) {
     live_until_ = std::max(live_until_, times_.clock().at(now - (status.source_now - status.live_until)));
   if (beacon.place.starved) return;
   const bool is_live = status.source == SourceState::kLive;
-  note_stall(times_.clock().at(now), is_live);
   live_since_ = is_live ? std::min(live_since_, now) : kNever;
   if (is_live) live_until_ = times_.clock().at(now);
 }
@@ -114,23 +110,12 @@ void Tap::inform(Instant now, Timekeeper& times) const {
   if (clocks_.contains(epoch)) times.follow_source(now, epoch, clocks_.at(epoch).at(now));
 }
 
-void Tap::note_stall(ArchiveWallTime date, bool is_live) {
-  if (is_live == (live_since_ != kNever)) return;
-  // Relays tell of a change at different times, so one stall may seem to be several.
-  if (!is_live && date >= late_until_) {
-    stalled_at_ = date - kStallIsSeenAfter;
-    late_until_ = stalled_at_ + kLongestStall;
-  } else if (is_live && date < stalled_at_ + kLongestStall) {
-    late_until_ = date + (date - stalled_at_);
-  }
-}
-
 ArchiveWallTime Tap::resumption(ArchiveWallTime date) const {
   ArchiveWallTime resumed;
   for (const auto& [revision, pause] : times_.pauses()) {
     if (pause.until <= date) resumed = std::max(resumed, pause.until);
   }
-  return stalled_at_ < resumed ? std::max(resumed, late_until_) : resumed;
+  return resumed;
 }
 
 void Tap::give_dated(Instant now) {
@@ -148,10 +133,12 @@ void Tap::give_dated(Instant now) {
     }
     if (captured_at < now - kOld) old_entry_at_ = now;
     entry.received = times_.clock().at(captured_at);
+    const DateSpan made = entry.made();
+    if (each.frame && entry.received >= newest_date_)
+      std::tie(newest_date_, newest_made_) = std::tie(entry.received, made);
     if (!each.frame) {
-      if (times_.is_on_the_record(entry.received) && entry.received >= resumption(entry.received))
-        sink_(std::move(entry));
-    } else if (const FrameHeader& header = each.frame->header(); admits(header, entry.received)) {
+      if (times_.is_on_the_record(made)) sink_(std::move(entry));
+    } else if (const FrameHeader& header = each.frame->header(); admits(header, made)) {
       lines_[header.epoch].add(now, *each.frame);
       sink_(std::move(entry));
     } else {
@@ -161,13 +148,23 @@ void Tap::give_dated(Instant now) {
 }
 
 // A frame that is coded as a change of a picture from a pause would give that picture away.
-bool Tap::admits(const FrameHeader& header, ArchiveWallTime date) {
-  const ArchiveWallTime resumed = resumption(date);
-  if (!times_.is_on_the_record(date) || date < resumed) return false;
+bool Tap::admits(const FrameHeader& header, const DateSpan& made) {
+  const auto picture = [&](FrameId id) {
+    return mark_of({.epoch = wire::epoch_tag(header.epoch), .id = id});
+  };
+  if (!times_.is_on_the_record(made)) {
+    private_pictures_.add(picture(header.id));
+    return false;
+  }
+  public_pictures_.add(picture(header.id));
+  if (!is_key(header.kind) && private_pictures_.has(picture(header.reference))) return false;
+  const ArchiveWallTime resumed = resumption(made.from);
   if (resumed == ArchiveWallTime{}) return true;
   std::uint32_t& first = resumed_at_.try_emplace({header.epoch, resumed}, UINT32_MAX).first->second;
   first = std::min(first, capture_of(header.id));
-  return is_key(header.kind) || capture_of(header.reference) >= first;
+  // A reference that has yet to come is judged by its place.
+  return is_key(header.kind) || public_pictures_.has(picture(header.reference)) ||
+         capture_of(header.reference) >= first;
 }
 
 void Tap::on_sound(Instant now, Feed& feed, const wire::Sound& sound) {
@@ -274,7 +271,7 @@ void Tap::send_receipt(Instant now, Feed& feed) {
         std::max(status.source_now - (wire::SoundHeld::kSpan - 1) * kAudioPacketTime, 1us);
     progress.sound = {from, feed.sound.describe(from).bits};
   }
-  const bool is_paused = is_off_the_record(times_.pauses(), times_.clock().at(now));
+  const bool is_paused = newest_made_ && !times_.is_on_the_record(*newest_made_);
   feed.link.poll(now, {.checkpoint = !is_paused && line.wants_checkpoint(now)}, progress);
 }
 
@@ -306,6 +303,12 @@ bool Tap::has_caught_up(Instant now) const {
 
 bool Tap::is_catching_up(Instant now) const {
   return old_entry_at_ > now - kCall;
+}
+
+bool Tap::awaits_late_input() const {
+  return newest_made_ && std::ranges::any_of(times_.pauses(), [&](const auto& each) {
+           return each.second.until == Pause::kOpen && newest_made_->from < each.second.from;
+         });
 }
 
 std::size_t Tap::feeders() const {

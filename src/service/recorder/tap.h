@@ -23,7 +23,7 @@ class Tap {
 
   // The fleet ports of those that may carry the lecture, the likeliest first.
   void set_relays(std::vector<Address> relays) { relays_ = std::move(relays); }
-  // It dates each entry by its capture on that clock, and gives none that is from a pause.
+  // It dates each entry by its capture on that clock, and gives none that may have been made in a pause.
   void set_times(const Timekeeper& times);
   // Tells it what the source's clock says, if that is known.
   void inform(Instant now, Timekeeper& times) const;
@@ -41,6 +41,8 @@ class Tap {
   [[nodiscard]] bool has_caught_up(Instant now) const;
   // It is being sent what it has missed.
   [[nodiscard]] bool is_catching_up(Instant now) const;
+  // Recording is off, and a late input may yet bring something from before then.
+  [[nodiscard]] bool awaits_late_input() const;
   // Of the source: since when it has been live, or else never, and the date at which it last was.
   [[nodiscard]] Instant live_since() const { return live_since_; }
   [[nodiscard]] ArchiveWallTime live_until() const { return live_until_; }
@@ -96,11 +98,10 @@ class Tap {
   void on_piece(Instant now, Feed& feed, const wire::Piece& piece);
   void on_sound(Instant now, Feed& feed, const wire::Sound& sound);
   void on_captions(Instant now, const Address& from, ByteView message);
-  void note_stall(ArchiveWallTime date, bool is_live);
-  // The end of the last pause that had ended by that date, or of what a stall has brought late from it.
+  // The end of the last pause that had ended by that date.
   [[nodiscard]] ArchiveWallTime resumption(ArchiveWallTime date) const;
   void give_dated(Instant now);
-  bool admits(const FrameHeader& header, ArchiveWallTime date);
+  bool admits(const FrameHeader& header, const DateSpan& made);
   void give_captions(Instant now);
   void send_receipt(Instant now, Feed& feed);
 
@@ -116,6 +117,8 @@ class Tap {
   Assembler assembler_;
   Seen frames_;
   Seen sounds_;
+  Seen private_pictures_;
+  Seen public_pictures_;
   std::map<Epoch, Continuity> lines_;
   Epoch epoch_{};                                // that was live last
   std::map<std::uint32_t, SourceClock> clocks_;  // of each epoch
@@ -124,9 +127,9 @@ class Tap {
   Instant heard_since_ = kLongAgo;
   Instant live_since_ = kNever;
   ArchiveWallTime live_until_;
-  // The source's last short absence, and until when what it held back may be played.
-  ArchiveWallTime stalled_at_;
-  ArchiveWallTime late_until_;
+  // Of the frame that was captured last.
+  ArchiveWallTime newest_date_;
+  std::optional<DateSpan> newest_made_;
   std::vector<Undated> undated_;
   // By epoch and a pause's end, the first capture that it has seen from after that.
   std::map<std::pair<Epoch, ArchiveWallTime>, std::uint32_t> resumed_at_;

@@ -2,27 +2,18 @@
 
 #include <utility>
 
+#include "core/base/age_mark.h"
+
 namespace holdfast::inline service {
 namespace {
 
-// An encoder dates what it gets, which may have been on its way for so long, or for what was measured and a
-// margin.
-constexpr Duration kUsualInputDelay = 2s;
-constexpr Duration kUnmeasuredDelay = 1s;
+// What has no mark may be a little late, and no encoder sees the delay inside its sender.
+constexpr Duration kUnseenDelay = kUnmarkedAge + 1s;
 // The note is written again for each change of its bearings.
 constexpr Duration kLeadError = 100ms;
 constexpr Duration kEpochError = 500ms;
 constexpr Duration kSleep = 2s;
 constexpr Duration kSourceAwaited = 3s;
-
-Duration delay_of(const RecordingPause& pause) {
-  return std::max(kUsualInputDelay, pause.input_delay_ms * 1ms + kUnmeasuredDelay);
-}
-
-// It only tells that the input was later than control knew when `before` ended.
-bool is_sequel(const RecordingPause& pause, const RecordingPause& before) {
-  return before.until != sys_seconds{} && pause.from == before.until && pause.until == before.until;
-}
 
 }  // namespace
 
@@ -76,20 +67,13 @@ void Timekeeper::follow(Instant now, ArchiveWallTime wall, Instant current_at, c
   Pauses listed;
   std::optional<std::uint64_t> first_listed;
   if (const auto found = bulletin.pauses.find(lecture); found != bulletin.pauses.end()) {
-    for (RecordingPause last; const RecordingPause& pause : found->second) {
+    for (const RecordingPause& pause : found->second) {
       if (pause.began_earlier) first_listed = pause.revision;
       Pause& own = listed[pause.revision];
-      const Duration delay = delay_of(pause);
-      if (const RecordingPause before = std::exchange(last, pause); is_sequel(pause, before)) {
-        merge_pauses(pauses_, {*listed.find(before.revision)});
-        own.from = pauses_.at(before.revision).until;
-        own.until = own.from + delay - delay_of(before);
-        continue;
-      }
-      if (pause.until != sys_seconds{}) own.until = date(pause.until) + delay;
+      if (pause.until != sys_seconds{}) own.until = date(pause.until) + kUnseenDelay;
       if (pause.from != sys_seconds{}) {
         own.from = date(pause.from);
-      } else if (first_entry_ < own.until - delay - kUsualInputDelay) {
+      } else if (first_entry_ < own.until - 2 * kUnseenDelay) {
         own.from = clock_.at(now);  // a control service that was restored has opened it a second time
       }
     }
@@ -101,7 +85,7 @@ void Timekeeper::follow(Instant now, ArchiveWallTime wall, Instant current_at, c
   if (open == bulletin.lectures.end() || !open->second.booking.record) return;
   for (auto& [revision, pause] : pauses_) {
     if (pause.until == Pause::kOpen && revision < bulletin.revision)
-      pause.until = clock_.at(now) + kUsualInputDelay;
+      pause.until = clock_.at(now) + kUnseenDelay;
   }
 }
 

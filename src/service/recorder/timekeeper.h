@@ -29,10 +29,11 @@ class Timekeeper {
 
   [[nodiscard]] const RecordingClock& clock() const { return clock_; }
   [[nodiscard]] const Pauses& pauses() const { return pauses_; }
-  // Whether an entry of that date may be taken from a relay.
-  [[nodiscard]] bool is_on_the_record(ArchiveWallTime date) const {
-    return date >= known_from_ && !is_off_the_record(pauses_, date);
+  // Whether an entry that was made then may be taken from a relay.
+  [[nodiscard]] bool is_on_the_record(const DateSpan& made) const {
+    return made.from >= known_from_ && !is_off_the_record(pauses_, made.from, made.until);
   }
+  [[nodiscard]] bool is_on_the_record(ArchiveWallTime date) const { return is_on_the_record({date, date}); }
   [[nodiscard]] const ClockBearings& bearings() const { return bearings_; }
 
  private:

@@ -33,7 +33,7 @@ CallStart CallCopies::start() {
   const auto age = [now = monotonic_now()](Instant then) {
     return std::chrono::floor<std::chrono::seconds>(now - then);
   };
-  return {started_wall_us_, age(started_at_), age(called_at_)};
+  return {started_wall_us_, age(started_at_), age(called_at_), call_.latency};
 }
 
 bool CallCopies::has_lapsed() const {

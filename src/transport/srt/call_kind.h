@@ -30,6 +30,7 @@ struct CallStart {
   std::uint64_t wall_us = 0;  // by its copier's clock, or 0 if unknown
   Duration age{};
   Duration age_of_call{};  // which is greater if the call has lapsed since
+  Duration latency{};      // of SRT, from the presenter to the copier
 };
 
 inline std::uint64_t wall_us_now() {

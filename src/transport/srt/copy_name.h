@@ -28,14 +28,14 @@ inline std::string draw_copy_name(const Address& presenter, std::string_view cop
                      format_address(presenter));
 }
 
-// Each dial adds "+WALL+AGE+AGE_OF_CALL" to the name's second part.
+// Each dial adds "+WALL+AGE+AGE_OF_CALL+LATENCY" to the name's second part.
 inline constexpr std::size_t kStartFieldSize = 17;
-inline constexpr std::size_t kStartSize = 3 * kStartFieldSize;
+inline constexpr std::size_t kStartSize = 4 * kStartFieldSize;
 
 inline std::string with_start(std::string name, const CallStart& start) {
-  return name.insert(
-      name.find('/', kCopyPrefix.size()),
-      fmt::format("+{:016x}+{:016x}+{:016x}", start.wall_us, start.age / 1ms, start.age_of_call / 1ms));
+  return name.insert(name.find('/', kCopyPrefix.size()),
+                     fmt::format("+{:016x}+{:016x}+{:016x}+{:016x}", start.wall_us, start.age / 1ms,
+                                 start.age_of_call / 1ms, start.latency / 1ms));
 }
 
 inline std::string without_start(std::string_view stream_id) {
@@ -48,7 +48,8 @@ inline CallStart start_of_copy(std::string_view stream_id) {
   const auto field = [&](std::size_t index) {
     return parse_hex_id(start.substr((index * kStartFieldSize) + 1, kStartFieldSize - 1)).value_or(0);
   };
-  return {field(0), static_cast<std::uint32_t>(field(1)) * 1ms, static_cast<std::uint32_t>(field(2)) * 1ms};
+  const auto span = [&](std::size_t index) { return static_cast<std::uint32_t>(field(index)) * 1ms; };
+  return {field(0), span(1), span(2), span(3)};
 }
 
 inline CallKind kind_of_call(std::string_view stream_id) {

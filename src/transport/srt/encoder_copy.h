@@ -25,6 +25,7 @@ struct CopiedCall {
   std::string copier;  // as for draw_copy_name()
   CallKind kind;
   std::uint64_t started_wall_us = 0;  // of an earlier call whose place it has, if any
+  Duration latency{};
 };
 
 // One call's way to one encoder. An encoder that is slow or away holds up no other.

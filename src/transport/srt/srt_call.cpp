@@ -86,6 +86,10 @@ SrtCall::SrtCall(std::shared_ptr<SrtSocket> socket, const Address& peer, Tell te
       kind_(kind),
       next_loss_check_(monotonic_now() + kLossPeriod) {}
 
+Duration SrtCall::latency() const {
+  return kind_.is_page() ? 0ms : std::chrono::milliseconds(socket_->get(SRTO_RCVLATENCY));
+}
+
 std::optional<std::size_t> SrtCall::read(std::span<std::uint8_t> into) {
   note_arrivals();
   if (monotonic_now() >= next_loss_check_) check_loss();

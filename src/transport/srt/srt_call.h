@@ -47,6 +47,8 @@ class SrtCall {
   [[nodiscard]] virtual std::optional<Instant> called_at() const { return std::nullopt; }
   // The presenter's IP address, if they called.
   [[nodiscard]] virtual std::string presenter() const { return {}; }
+  // For how long SRT holds each packet back, on the whole way from the presenter.
+  [[nodiscard]] virtual Duration latency() const;
   // A copy may begin with what has waited for this encoder.
   [[nodiscard]] virtual bool is_copy() const { return false; }
   // To a presenter's page. It may be lost.

@@ -70,6 +70,7 @@ struct SrtListener::Shared {
     Caller caller{
         {accepted.peer, accepted.stream_id, now}, accepted.socket, accepted.peer, accepted.latency_ms};
     const CallStart start = start_of_copy(accepted.stream_id);
+    caller.latency_to_copier = start.latency;
     caller.is_new_copy = start.wall_us != 0 && start.age_of_call < kSettledCall;
     const std::scoped_lock lock(mutex);
     for (const Seat& seat : seats) {
@@ -98,6 +99,7 @@ class SrtListener::Call final : public SrtCall {
         label_(caller.label),
         presenter_(caller.presenter()),
         called_at_(caller.called_at),
+        latency_to_copier_(caller.latency_to_copier),
         is_copy_(!caller.copy_name.empty()) {
     if (kind().is_page()) paths_.emplace().add(caller.socket);
   }
@@ -131,6 +133,7 @@ class SrtListener::Call final : public SrtCall {
 
   [[nodiscard]] std::optional<Instant> called_at() const override { return called_at_; }
   [[nodiscard]] std::string presenter() const override { return presenter_; }
+  [[nodiscard]] Duration latency() const override { return SrtCall::latency() + latency_to_copier_; }
   [[nodiscard]] bool is_copy() const override { return is_copy_; }
 
   void reply(ByteView message) override {
@@ -169,6 +172,7 @@ class SrtListener::Call final : public SrtCall {
   std::string label_;
   std::string presenter_;
   Instant called_at_;
+  Duration latency_to_copier_;
   bool is_copy_;
   std::int64_t received_before_rival_ = 0;
   // Only for a page.

@@ -38,6 +38,7 @@ class SrtListener {
     std::shared_ptr<SrtSocket> socket;
     Address peer;
     int latency_ms = 0;
+    Duration latency_to_copier{};
     bool is_new_copy = false;
   };
 

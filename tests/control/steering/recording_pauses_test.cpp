@@ -2,8 +2,6 @@
 
 #include <gmock/gmock.h>
 
-#include "kits/known_kit/known_issue.h"
-
 namespace holdfast {
 namespace {
 
@@ -30,40 +28,6 @@ TEST(RecordingPauses, AreListedFromTheOpeningAndForSomeDaysAfterTheEnd) {
       (std::vector<RecordingPause>{{1, {}, kNoon + 11s}, {3, kNoon + 20s, kNoon + 31s}, {5, kNoon + 40s}}));
   turn(5 * 24h, std::nullopt);
   EXPECT_TRUE(bulletin.pauses.empty());
-}
-
-TEST(RecordingPauses, EndWithTheDelayOfTheirInput) {
-  constexpr LectureId kLecture{5};
-  Bulletin off{.lectures = {{kLecture, {}}}, .pauses = {{kLecture, {{1}}}}};
-  HeardHosts hosts;
-  hosts[{HostKind::kAgent, 1}].report.encoders = {{.lecture = kLecture, .input_delay_ms = 200}};
-  hosts[{HostKind::kIngest, 1}].report.latencies_ms = {{kLecture, 4000}};
-  note_pauses(sys_seconds{1s}, Bulletin(off), off, hosts);
-  Bulletin on = off;
-  on.lectures[kLecture].booking.record = true;
-  note_pauses(sys_seconds{2s}, off, on);
-  EXPECT_EQ(on.pauses.at(kLecture).at(0).input_delay_ms, 5000U);
-}
-
-TEST(RecordingPauses, GetASequelOnlyForAStallAcrossTheirEnd) {
-  using List = std::vector<RecordingPause>;
-  constexpr LectureId kLecture{5};
-  constexpr sys_seconds kEnd{1'800'000'000s};
-  const RecordingPause pause{1, {}, kEnd};
-  const auto listed = [&](std::chrono::seconds after, std::uint32_t delay_ms) {
-    Bulletin on{.revision = 2, .lectures = {{kLecture, {{.record = true}}}}, .pauses = {{kLecture, {pause}}}};
-    HeardHosts hosts;
-    hosts[{HostKind::kAgent, 1}].report.encoders = {{.lecture = kLecture, .input_delay_ms = delay_ms}};
-    for (; on.revision < 5; ++on.revision) note_pauses(kEnd + after, Bulletin(on), on, hosts);
-    return on.pauses.at(kLecture);
-  };
-  EXPECT_EQ(listed(4s, 8500), (List{pause, {3, kEnd, kEnd, false, 9000}}));
-  EXPECT_EQ(listed(4s, 3'600'000), (List{pause, {3, kEnd, kEnd, false, 30'000}}));
-  EXPECT_EQ(listed(0s, 900), List{pause});
-  EXPECT_EQ(listed(12s, 8500), List{pause});
-  EXPECT_EQ(listed(60s, 3'600'000), List{pause});
-  const KnownIssue issue("stall-near-a-pauses-end", "listed");
-  EXPECT_EQ(listed(24s, 22'000), List{pause}) << "it began after the end";
 }
 
 TEST(RecordingPauses, NeverReachBackOverWhatAnEarlierReleaseMayHaveRecorded) {

@@ -38,6 +38,7 @@ class AdjustableSource final : public Source {
   void slow_down_join_keys(Duration each) { extra_key_time_ = each; }
   void hold_still(bool is_still) { is_still_ = is_still; }
   void end(bool has_ended) { has_ended_ = has_ended; }
+  void date(std::function<Made(Instant)> made) { made_ = std::move(made); }
 
   [[nodiscard]] SourceFormat format() const override { return inner_.format(); }
   [[nodiscard]] SourceState state() const override {
@@ -50,16 +51,21 @@ class AdjustableSource final : public Source {
     if (!capture) return capture;
     capture->needs_key = resized_;
     capture->can_wait = true;
+    taken_at_ = capture->at;
     return capture;
   }
   void encode(Instant now, const EncodeRequest& request) override {
     resized_ = resized_ && !is_key(request.kind);
+    frame_at_ = taken_at_;
+    if (request.kind != FrameKind::kInner) spine_at_ = taken_at_;
     inner_.encode(now + extra_time_, request);
   }
   void encode_join_key(Instant now, FrameId spine) override {
+    key_at_ = spine_at_;
     inner_.encode_join_key(now + extra_key_time_, spine);
   }
   void encode_merge_key(Instant now, FrameId id) override {
+    key_at_ = taken_at_;
     inner_.encode_merge_key(now + extra_key_time_, id);
   }
   std::optional<Encoded> take_encoded(Instant now) override {
@@ -68,9 +74,17 @@ class AdjustableSource final : public Source {
       --to_spoil_;
       encoded->is_wrong = true;
     }
+    if (encoded && made_) {
+      const Instant at = encoded->is_join_key ? key_at_ : frame_at_;
+      mark_picture(encoded->payload, at, made_(at));
+    }
     return encoded;
   }
-  std::optional<AudioPacket> take_audio(Instant now) override { return inner_.take_audio(now); }
+  std::optional<AudioPacket> take_audio(Instant now) override {
+    std::optional<AudioPacket> packet = inner_.take_audio(now);
+    if (packet && made_) mark_sound(packet->opus, packet->at, made_(packet->at));
+    return packet;
+  }
   void follow(Instant now, const FollowedFrame& frame) override { inner_.follow(now, frame); }
   Following following(Instant now) override { return inner_.following(now); }
   void renumber(FrameId id) override { inner_.renumber(id); }
@@ -81,6 +95,12 @@ class AdjustableSource final : public Source {
 
  private:
   SyntheticSource inner_;
+  std::function<Made(Instant)> made_;
+  // The times of captures.
+  Instant taken_at_;
+  Instant frame_at_;
+  Instant spine_at_;
+  Instant key_at_;
   bool resized_ = false;
   int to_spoil_ = 0;
   bool is_still_ = false;
@@ -353,6 +373,10 @@ void MiniFleet::show_still_image(std::size_t index, bool is_still) {
 
 void MiniFleet::end_source(std::size_t index, bool has_ended) {
   encoders_.at(index)->source.end(has_ended);
+}
+
+void MiniFleet::date_sources(const std::function<Made(Instant)>& made) {
+  for (const auto& encoder : encoders_) encoder->source.date(made);
 }
 
 void MiniFleet::pause_encoder(Duration span, std::size_t index) {

@@ -4,6 +4,7 @@
 #include <map>
 #include <set>
 
+#include "core/base/age_mark.h"
 #include "core/encoder/encoder.h"
 #include "core/relay/relay.h"
 #include "core/viewer/viewer.h"
@@ -82,6 +83,8 @@ class MiniFleet final : private Recorder {
   void show_still_image(std::size_t index, bool is_still);
   // Its source makes no more captures.
   void end_source(std::size_t index = 0, bool has_ended = true);
+  // Both encoders mark what they capture as made when this says.
+  void date_sources(const std::function<Made(Instant captured)>& made);
   void pause_encoder(Duration span, std::size_t index = 0);
   // Its clock stands still too, as when a laptop's lid is closed.
   void suspend_encoder(Duration span, std::size_t index = 0);

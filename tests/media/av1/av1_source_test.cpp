@@ -49,6 +49,36 @@ TEST(Av1Source, ReplaysNoFrameOfTheSenderBeforeInAJoinKey) {
   EXPECT_FALSE(join_key_replays_it(spine));
 }
 
+TEST(Av1Source, MarksALatePictureItsKeysAndItsRepeatsUntilItIsConfirmed) {
+  Station station;
+  const SharedPicture picture = varied_pictures({640, 360}).front();
+  const Instant shown = monotonic_now();
+  station.show(picture, shown, Made{shown - 8s, shown - 6s});
+  const auto next = [&] {
+    Capture capture;
+    for (const Instant since = monotonic_now(); capture.at < since;)
+      capture = *wait_for([&] { return station.take_capture(monotonic_now()); });
+    return capture.id;
+  };
+  Dav1dDecoder decoder;
+  const auto age = [&] {
+    const Bytes payload = station.result().payload;
+    EXPECT_TRUE(decoder.decode(payload));
+    return age_of_picture(payload);
+  };
+  const FrameId key = next();
+  station.encode(monotonic_now(), {.id = key, .kind = FrameKind::kSharedKey});
+  const Age first = age();
+  EXPECT_EQ(first.least, 6s);
+  EXPECT_GT(first.most, 8s);
+  station.encode_join_key(monotonic_now(), key);
+  EXPECT_EQ(age().most, first.most);
+  station.confirm_picture(shown + 1h);
+  station.encode(monotonic_now(),
+                 {.id = next(), .kind = FrameKind::kInner, .reference = key, .read_slot = 0});
+  EXPECT_EQ(age().most, 6s);
+}
+
 // Else two encoders that are both that slow take each other for hung, in turn and for ever.
 TEST(Av1Source, AllowsAFrameTwiceTheTimeThatTheLastOneTook) {
   std::atomic<Av1Source*> watched = nullptr;

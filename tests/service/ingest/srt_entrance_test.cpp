@@ -292,13 +292,14 @@ class Rivals : public testing::Test {
   // It has been sending for `age`, through a copier whose clock may be `behind`.
   Presenter copy(std::uint32_t mark, Duration age, const std::string& from = "@a", Duration behind = {}) {
     return {inlet.address,
-            fmt::format("holdfast-copy/{}.{}+{:016x}+{:016x}+0000000000100000/127.0.0.{}:1", from, ++dials,
-                        (kNow - age - behind) / 1us, age / 1ms, mark),
+            fmt::format("holdfast-copy/{}.{}+{:016x}+{:016x}+0000000000100000+0000000000000000/127.0.0.{}:1",
+                        from, ++dials, (kNow - age - behind) / 1us, age / 1ms, mark),
             "", mark};
   }
   Presenter page_that_took_over(std::uint32_t mark, Duration ago) {
     return {inlet.address,
-            fmt::format("holdfast-copy/@a.{}+{:016x}+{:016x}+0000000000100000/{:016x}{:016x}/127.0.0.9:1",
+            fmt::format("holdfast-copy/@a.{}+{:016x}+{:016x}+0000000000100000+0000000000000000/"
+                        "{:016x}{:016x}/127.0.0.9:1",
                         ++dials, kNow / 1us, 0, mark, ((kNow - ago) / 1ms) + 1),
             "", mark};
   }

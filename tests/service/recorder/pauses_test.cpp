@@ -1,3 +1,4 @@
+#include "core/base/age_mark.h"
 #include "kits/known_kit/known_issue.h"
 #include "library_rig.h"
 
@@ -37,6 +38,24 @@ TEST_F(OffTheRecord, IsNotFetchedFromATwinWhateverItsClock) {
   EXPECT_THAT(bytes_on_disk(), AllOf(Not(HasSubstr("<picture 10>")), HasSubstr("<picture 20>")));
   EXPECT_EQ(note().until - note().from, 19s);
   giver->learn_pauses(note().pauses, taker->summary());
+  EXPECT_EQ(giver->note().digest, note().digest);
+}
+
+TEST_F(OffTheRecord, ALateEntryIsBlankedAndFetchedByWhenItWasMade) {
+  const auto sound = [](const std::string& words, Duration captured, Duration earliest, Duration latest) {
+    Bytes opus(words.begin(), words.end());
+    mark_sound(opus, Instant(captured), {Instant(earliest), Instant(latest)});
+    return ArchiveEntry{EntryKind::kSound, 1, captured, date(captured), opus};
+  };
+  const std::vector entries{frame_at(1), sound(" <before>", 10s, 3s, 4s), sound(" <unsure>", 11s, 4s, 6s),
+                            sound(" <within>", 20s, 14s, 14s), sound(" <after>", 21s, 15s, 15s)};
+  const Pauses pauses{{7, {date(5s), date(15s)}}};
+  const auto giver = record(twin, entries);
+  const auto taker = record(*library, {frame_at(1)});
+  taker->learn_pauses(pauses, RecordingClock());
+  EXPECT_EQ(fetch(*taker, *giver), 2U);
+  EXPECT_THAT(bytes_on_disk(), AllOf(HasSubstr("<before>"), HasSubstr("<after>")));
+  giver->learn_pauses(pauses, RecordingClock());
   EXPECT_EQ(giver->note().digest, note().digest);
 }
 
@@ -90,14 +109,6 @@ TEST(Timekeeper, PlacesAPauseThatItHasMissedByItsDates) {
   times.follow(kStart, kNoon + 60s, kLongAgo, {.pauses = {{kLecture, {{7, kNoon + 10s, kNoon + 41s}}}}},
                kLecture);
   EXPECT_EQ(times.pauses(), (Pauses{{7, {kNoon + 10s, kNoon + 43s}}}));
-}
-
-TEST(Timekeeper, EndsAPauseOnlyOnceALateInputHasBroughtAllOfIt) {
-  Timekeeper times(kStart, kNoon + 60s, {});
-  const RecordingPause pause{
-      .revision = 7, .from = kNoon + 10s, .until = kNoon + 41s, .input_delay_ms = 8000};
-  times.follow(kStart, kNoon + 60s, kLongAgo, {.pauses = {{kLecture, {pause}}}}, kLecture);
-  EXPECT_EQ(times.pauses(), (Pauses{{7, {kNoon + 10s, kNoon + 50s}}}));
 }
 
 TEST(Timekeeper, EndsAPauseThatControlHasForgotten) {

@@ -50,14 +50,20 @@ class Tapped : public testing::TestWithParam<std::uint32_t>, private ServerPort 
     }
   }
 
-  // The frames that the viewer has shown since then, and a player of the archive would not.
-  std::vector<FrameId> missed_since(Instant since) {
+  std::vector<PlayedEntry> play() {
     ArchiveWriter(folder_, LectureId{1}).write(entries);
     ArchiveReader reader({folder_});
     reader.read_to_end();
+    std::vector<PlayedEntry> all;
+    while (auto played = reader.next()) all.push_back(*std::move(played));
+    return all;
+  }
+
+  // The frames that the viewer has shown since then, and a player of the archive would not.
+  std::vector<FrameId> missed_since(Instant since) {
     std::set<std::uint64_t> pictures;
-    while (const auto played = reader.next()) {
-      if (played->frame) pictures.insert(played->frame->picture_checksum());
+    for (const PlayedEntry& played : play()) {
+      if (played.frame) pictures.insert(played.frame->picture_checksum());
     }
     const auto displayed = fleet.events(EventKind::kDisplayed, since);
     EXPECT_GT(displayed.size(), 30U);
@@ -70,13 +76,10 @@ class Tapped : public testing::TestWithParam<std::uint32_t>, private ServerPort 
 
   // For how long before the archive's end a player gets a picture each second.
   Duration unbroken_end() {
-    ArchiveWriter(folder_, LectureId{1}).write(entries);
-    ArchiveReader reader({folder_});
-    reader.read_to_end();
     SourceTime from{};
     SourceTime last{};
-    while (const auto played = reader.next()) {
-      const SourceTime captured = played->frame.value().header().captured;
+    for (const PlayedEntry& played : play()) {
+      const SourceTime captured = played.frame.value().header().captured;
       if (captured > std::exchange(last, captured) + 1s) from = captured;
     }
     return last - from;
@@ -164,35 +167,6 @@ TEST_P(Tapped, TakesNothingFromAPauseNorAnyChangeOfItsPicturesThoughItStartsAgai
   EXPECT_THAT(missed_since(resumed + 1s), IsEmpty());
 }
 
-TEST_P(Tapped, KeepsNothingThatAStallMayHaveBroughtLateFromAPause) {
-  constexpr ArchiveWallTime kDate(1000h);
-  start();
-  tap->set_times(Timekeeper(fleet.now(), kDate, {.pauses = {{1, {.until = kDate + 7s}}}}));
-  run(6s);
-  for (const bool is_stalled : {true, false}) {
-    for (const std::size_t encoder : {0, 1}) fleet.end_source(encoder, is_stalled);
-    run(is_stalled ? 2s : 10s);
-  }
-  ASSERT_FALSE(entries.empty());
-  for (const ArchiveEntry& entry : entries) ASSERT_GT(entry.received, kDate + 10s);
-  EXPECT_THAT(missed_since(fleet.now() - 2s), IsEmpty());
-}
-
-TEST_P(Tapped, KeepsNothingThatALongStallHasBroughtLateThoughControlIsAway) {
-  const KnownIssue issue("stall-across-a-pauses-end", "what the stall held back");
-  constexpr ArchiveWallTime kDate(1000h);
-  start();
-  tap->set_times(Timekeeper(fleet.now(), kDate, {.pauses = {{1, {.until = kDate + 10s}}}}));
-  run(3s);
-  for (const bool is_stalled : {true, false}) {
-    for (const std::size_t encoder : {0, 1}) fleet.end_source(encoder, is_stalled);
-    run(9s);
-  }
-  ASSERT_FALSE(entries.empty());
-  EXPECT_GE(entries.front().received, kDate + 10s);
-  EXPECT_GE(entries.front().received, kDate + 17s) << "what the stall held back is kept";
-}
-
 TEST_P(Tapped, CanPlayTheLast30SecondsOfAnyAbsence) {
   start();
   run(5s);
@@ -259,6 +233,11 @@ TEST_P(TappedAtATakeover, GetsWhatOnlyABusyRelayHadThatDoesNotFeedIt) {
   EXPECT_EQ(tap->feeders(), 3U);
 }
 
+ScreenModel with_sound(ScreenModel screen) {
+  screen.has_sound = true;
+  return screen;
+}
+
 class TappedWithSound : public Tapped {
  protected:
   TappedWithSound() : Tapped(with_sound(steady_screen(GetParam()))) {}
@@ -270,11 +249,6 @@ class TappedWithSound : public Tapped {
     }
     ASSERT_GT(numbers.size(), 100U);
     EXPECT_EQ(numbers.size(), *numbers.rbegin() - *numbers.begin() + 1);
-  }
-
-  static ScreenModel with_sound(ScreenModel screen) {
-    screen.has_sound = true;
-    return screen;
   }
 };
 
@@ -316,6 +290,66 @@ TEST_P(TappedWithSound, GetsTheLastTwoMinutesOfALongAbsenceFromRelaysThatNoLonge
   EXPECT_EQ(tap->feeders(), 3U);
   const KnownIssue issue("lone-recorder", "missed_since");
   EXPECT_EQ(missed_since(kLongAgo).size(), 0U);
+}
+
+// The input's delay leaps and falls, recording goes off and on, the recorder restarts, and the leader is
+// lost.
+class TappedLate : public Tapped {
+ protected:
+  TappedLate() : Tapped(with_sound(steady_screen(400))) {}
+};
+
+INSTANTIATE_TEST_SUITE_P(Seed, TappedLate, testing::Range(1U, 13U), testing::PrintToStringParamName());
+
+TEST_P(TappedLate, KeepsWhatWasMadeOnTheRecordAndNothingElse) {
+  Random dice(GetParam());
+  const auto up_to = [&](Duration most) { return Duration(dice.below(most.count())); };
+  const Instant began = fleet.now();
+  const RecordingClock clock(began, ArchiveWallTime(1000h));
+  std::map<Instant, Duration> delays{{kLongAgo, 0s}};
+  for (Instant at = began; at < began + 90s; at += 4s + up_to(20s)) delays[at] = dice.below(3) * up_to(20s);
+  const auto made_at = [&](Instant at) { return at - std::prev(delays.upper_bound(at))->second; };
+  fleet.date_sources([&](Instant at) { return Made{made_at(at), made_at(at)}; });
+  Pauses pauses;
+  for (Instant at = began + up_to(20s); at < began + 90s; at += 20s + up_to(20s))
+    pauses[pauses.size()] = {clock.at(at), clock.at(at + 2s + up_to(12s))};
+  const int takeover = static_cast<int>(dice.below(5));
+  for (int life = 0; life < 6; ++life) {
+    start();
+    tap->set_times(Timekeeper(began, clock.at(began), {.pauses = pauses}));
+    run(8s + up_to(6s));
+    if (life == takeover) fleet.pause_encoder(1h, fleet.events(EventKind::kLed).back().event.count);
+    run(3s);
+    tap.reset();
+    if (life < 5) run(up_to(5s));
+  }
+
+  // Whether all that was captured in a span was private, or all public. What has no mark may be a second
+  // late.
+  const auto is_all = [&](bool is_private, Instant from, Instant until) {
+    for (Instant at = from; at <= until; at += 10ms) {
+      const ArchiveWallTime date = clock.at(at - made_at(at) > kUnmarkedAge ? made_at(at) : at);
+      if (is_off_the_record(pauses, date) != is_private) return false;
+    }
+    return true;
+  };
+  const auto capture_of = [&](ArchiveWallTime date) { return began + (date - clock.at(began)); };
+  for (const ArchiveEntry& entry : entries)
+    ASSERT_FALSE(is_all(true, capture_of(entry.received) - 50ms, capture_of(entry.received)));
+  std::map<EntryKind, std::set<Instant>> played;
+  for (const PlayedEntry& entry : play()) played[entry.kind].insert(capture_of(entry.received));
+  int judged = 0;
+  for (Instant at = began + 5s; at < fleet.now() - 1s; at += 100ms) {
+    const auto has = [&](EntryKind kind, Duration within) {
+      return played[kind].lower_bound(at - within) != played[kind].lower_bound(at + within);
+    };
+    if (!is_all(false, at - 200ms, at + 200ms)) continue;
+    ++judged;
+    ASSERT_TRUE(has(EntryKind::kSound, 40ms)) << to_seconds(at - began);
+    // A checkpoint takes up to 3 s, and none is asked for in an absence.
+    ASSERT_TRUE(has(EntryKind::kFrame, 300ms) || !is_all(false, at - 8s, at)) << to_seconds(at - began);
+  }
+  EXPECT_GT(judged, 200);
 }
 
 }  // namespace

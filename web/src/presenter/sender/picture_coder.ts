@@ -14,6 +14,8 @@ const heavyMs = 100;
 const heavyRun = 3;
 const easeMs = 500;
 const mostFailures = 3;
+// An encoder cannot tell a still screen from pictures that are held up, and a recorder must know which it is.
+const repeatMs = 700;
 
 function drawPauseCard(width: number, height: number): VideoFrame {
   const canvas = new OffscreenCanvas(width, height);
@@ -40,6 +42,7 @@ export class PictureCoder {
   private last: { at: number; bytes: number } | undefined;
   private heavy = 0;
   private easedAt = 0;
+  private codedAt = 0;
   private failures = 0;
 
   constructor(
@@ -70,13 +73,14 @@ export class PictureCoder {
     if (this.stampMs !== undefined || !this.uplink.wantsPicture) return;
     this.fitQuantizer();
     const keyFrame = this.uplink.wantsKey;
-    if (!this.hasNews && !keyFrame) return;
+    if (!this.hasNews && !keyFrame && performance.now() - this.codedAt < repeatMs) return;
     const source = this.isPaused ? drawPauseCard(this.size.width, this.size.height) : this.screen?.clone();
     if (!source) return;
     const frame = new VideoFrame(source, { timestamp: Math.round(1000 * performance.now()) });
     const options = { keyFrame, av1: { quantizer: this.quantizer } };
     this.encoderFor(frame).encode(frame, options);
     this.hasNews = false;
+    this.codedAt = performance.now();
     this.stampMs = this.clockMs();
     source.close();
     frame.close();

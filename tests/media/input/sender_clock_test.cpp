@@ -1,0 +1,120 @@
+#include "media/input/sender_clock.h"
+
+#include <gtest/gtest.h>
+#include <opus.h>
+
+#include <deque>
+
+#include "core/base/random.h"
+#include "media/input/opus_packer.h"
+
+namespace holdfast {
+namespace {
+
+constexpr Instant kStart{100h};
+constexpr Duration kPeriod = 40ms;
+
+// Its link has a latency, jitter, stalls and slow recoveries. Its screen stands still, its clock drifts, it
+// freezes with its stamps, and it starts anew. The encoder plays each packet some time after it came, and may
+// be called again.
+TEST(SenderClock, BoundsWhenEachPacketWasMadeAndIsCloseWhereThatCanBeKnown) {
+  for (std::uint64_t seed = 1; seed <= 200; ++seed) {
+    Random dice(seed);
+    const auto up_to = [&](Duration most) { return Duration(dice.below(most.count())); };
+    const Duration latency = dice.below(2) * up_to(4s);
+    const Duration hold = up_to(3s);
+    const Duration drift = up_to(8us) - 4us;
+    const bool freezes = seed % 4 == 0;
+    struct Packet {
+      Instant made;
+      Instant read;
+      Duration stamp;
+    };
+    std::deque<Packet> in_hand;
+    SenderClock clock;
+    clock.open({.latency = latency});
+    const auto play_until = [&](Instant now) {
+      for (; !in_hand.empty() && in_hand.front().read + hold <= now; in_hand.pop_front()) {
+        const Packet& packet = in_hand.front();
+        const Made made = clock.made(now, packet.stamp, packet.read).value();
+        ASSERT_LE(made.earliest, packet.made + 100ms) << seed;
+        ASSERT_GE(made.latest, packet.made - 20ms) << seed;
+        if (freezes) continue;
+        ASSERT_GE(made.earliest, packet.made - 100ms) << seed;
+        const Packet& newest = in_hand.back();
+        ASSERT_LE(made.latest, newest.read - latency - (newest.stamp - packet.stamp)) << seed;
+      }
+    };
+    Instant made = kStart;
+    Instant read = kStart;
+    Duration own{};
+    Duration offset{};
+    for (int count = 0; count < 8000 && !HasFatalFailure(); ++count) {
+      const bool is_settled = own > 5s;
+      const auto happens = [&] { return is_settled && dice.below(1500) == 0; };
+      const Duration step = happens() ? up_to(1min) : kPeriod;
+      const Duration last = own + offset;
+      made += step + drift + (freezes && happens() ? up_to(20s) : 0s);
+      own += step;
+      const bool starts_anew = made > read - latency && happens();
+      if (!starts_anew && happens()) read += up_to(45s);
+      read = std::max(read + (seed % 3 == 0 ? 30ms : 100us), made + latency + up_to(50ms));
+      if (starts_anew) own = {};
+      // A still that comes within a backlog looks like a leap.
+      const bool is_joint = starts_anew || (step > 2s && read > made + latency + 2s);
+      if (is_joint) offset = last + kPeriod - own;
+      const bool is_called_again = happens();
+      play_until(is_called_again ? read + hold : read);
+      if (is_called_again) {
+        clock.open({.latency = latency});
+        offset = {};
+      }
+      clock.on_read(read, own + offset, offset, is_joint);
+      in_hand.push_back({made, read, own + offset});
+    }
+  }
+}
+
+TEST(SenderClock, DoubtsTheFirstPacketsOfAnOpening) {
+  SenderClock clock;
+  clock.open({.settles_at = kStart + 7s, .doubt = 6s});
+  clock.on_read(kStart, 18s);
+  EXPECT_EQ(clock.made(kStart, 0s, kStart).value().earliest, kStart - 24s);
+  EXPECT_EQ(clock.made(kStart + 7s, 7s, kStart).value().earliest, kStart - 11s);
+}
+
+TEST(SenderClock, TakesStampsThatHaveLongBeenFarBehindToHaveLostTime) {
+  SenderClock clock;
+  clock.on_read(kStart, 0s);
+  for (Duration stamp = 1s; stamp <= 3min; stamp += kPeriod) clock.on_read(kStart + 1h + stamp, stamp);
+  const Instant now = kStart + 1h + 3min;
+  const Made made = clock.made(now, 3min, now).value();
+  EXPECT_EQ((now - made.earliest + 500ms) / 1s, 30);
+  EXPECT_EQ(made.latest, now);
+}
+
+TEST(AgeMark, ChangesNoSampleOfTheSound) {
+  std::vector<float> noise(kPacketSamples);
+  Random dice(1);
+  for (float& sample : noise) sample = static_cast<float>(dice.below(200)) / 100 - 1;
+  const auto decoded = [](const Bytes& opus) {
+    std::vector<float> samples(kPacketSamples);
+    OpusDecoder* decoder = opus_decoder_create(kSampleRate, 1, nullptr);
+    EXPECT_EQ(opus_decode_float(decoder, opus.data(), static_cast<int>(opus.size()), samples.data(),
+                                kPacketSamples, 0),
+              kPacketSamples);
+    opus_decoder_destroy(decoder);
+    return samples;
+  };
+  const Bytes plain = OpusPacker().pack(noise, kStart).at(0).opus;
+  Bytes marked = plain;
+  mark_sound(marked, kStart, {kStart - 1s, kStart});
+  EXPECT_EQ(marked, plain);
+  mark_sound(marked, kStart, {kStart - 7950ms, kStart - 6050ms});
+  EXPECT_EQ(age_of_sound(marked).least, 6s);
+  EXPECT_EQ(age_of_sound(marked).most, 8s);
+  EXPECT_EQ(decoded(marked), decoded(plain));
+}
+
+}  // namespace
+}  // namespace holdfast
