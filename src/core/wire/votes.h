@@ -98,8 +98,9 @@ struct KeyConsent {
   Duration lasts{};
   RelayId voter = kRoot;  // kRoot is the other encoder
   Voters others;  // the other encoder's voters, as this relay last heard them, or else the vote request's own
-  Duration wait{};      // unless it is zero, this is no consent: the voter is bound for so long
-  Voters predecessors;  // the voters of the host that the asker has replaced, if they are others
+  Duration wait{};           // unless it is zero, this is no consent: the voter is bound for so long
+  Voters predecessors;       // the voters of the host that the asker has replaced, if they are others
+  std::uint64_t streak = 0;  // drawn anew when the voter starts, and when it turns to another encoder
 
   static void fields(auto& io, auto& self) {
     io.fixed(self.life);
@@ -109,6 +110,7 @@ struct KeyConsent {
     voter_list(io, self.others);
     io.duration(self.wait);
     io.tagged(1, self.predecessors, kMaxVoters);
+    io.tagged(2, self.streak);
   }
 };
 

@@ -38,10 +38,16 @@ void KeyFence::on_message(Instant now, const Address& from, ByteView message) {
     if (consent.life != life_ || asked_at > now) return;
     if (consent.wait != Duration{}) {
       bound_until_[consent.voter] = now + std::min(consent.wait, kLongestConsent + kKeySpacing);
+      tie_break_.on_bound(consent.voter);
       return;
     }
     Instant& newest = consents_.try_emplace(consent.voter, kLongAgo).first->second;
     newest = std::max(newest, began_at_ + consent.stamp + consent.lasts);
+    tie_break_.on_consent(consent.voter, asked_at + consent.lasts, consent.streak);
+    // Files can differ, and half of one's voters may miss most of another's.
+    if (electorate_.round().number != 0) {
+      for (const auto& [set, named_at] : voter_sets_) tie_break_.count(now, set);
+    }
     if (consent.voter != kRoot) note_others_voters(now, consent.others);
     note_predecessors_voters(consent.predecessors);
   });
@@ -130,6 +136,22 @@ void KeyFence::review(Instant now) {
   if (config_.peer) send_vote_request(now, *config_.peer, kRoot, false);
   for (const auto& child : children_.list())
     send_vote_request(now, child->address(), child->attach().relay, false);
+  if (led_ != Run{} && electorate_.round().number != 0) prepare_for_a_tie(now);
+}
+
+// After a takeover or a voter's restart, no key may be needed before a voter is lost.
+void KeyFence::prepare_for_a_tie(Instant now) {
+  std::vector<RelayId> free_voters = votes_within_reach(now);
+  for (const auto& [voter, until] : bound_until_) {
+    if (now < until) std::erase(free_voters, voter);
+  }
+  for (const auto& [set, named_at] : voter_sets_) {
+    if (!tie_break_.would_gain(set, free_voters)) continue;
+    for (const auto& child : children_.list()) {
+      if (std::ranges::count(set, child->attach().relay) > 0)
+        send_vote_request(now, child->address(), child->attach().relay, true);
+    }
+  }
 }
 
 bool KeyFence::seek_votes(Instant now) {
@@ -186,7 +208,8 @@ void KeyFence::send_vote_request(Instant now, const Address& to, RelayId voter, 
 bool KeyFence::is_quorum(const std::vector<RelayId>& votes) const {
   const auto has_voted = [&](RelayId voter) { return std::ranges::count(votes, voter) > 0; };
   const auto has_majority = [&](const auto& each) {
-    return 2 * std::ranges::count_if(each.first, has_voted) > std::ssize(each.first);
+    return 2 * std::ranges::count_if(each.first, has_voted) > std::ssize(each.first) ||
+           tie_break_.is_won(each.first, votes);
   };
   const bool has_peers_leave = !config_.peer || is_peer_declared_dead_ || has_voted(kRoot);
   return (has_peers_leave && !config_.is_replaceable) || std::ranges::all_of(voter_sets_, has_majority);

@@ -4,6 +4,7 @@
 #include <array>
 #include <optional>
 
+#include "core/base/random.h"
 #include "core/fleet/key_vote.h"
 #include "core/wire/server_messages.h"
 
@@ -13,7 +14,8 @@ namespace holdfast::inline core {
 // their files may differ, and of a later round, since control may have stopped before it had told everyone.
 class Voter {
  public:
-  Voter(Instant now, RelayId self, VoteNote* note) : self_(self), vote_(now, note) {}
+  Voter(Instant now, RelayId self, VoteNote* note, Random random)
+      : self_(self), random_(random), vote_(now, note) {}
 
   void follow(const wire::VoterRound& planned) {
     round_.is_recalled &= planned.is_recalled;
@@ -47,7 +49,8 @@ class Voter {
                             self_,
                             slots_.at(1 - vote_request.index).voters.value_or(voters),
                             wait,
-                            slot.predecessors};
+                            slot.predecessors,
+                            random_.fork(vote_.turns()).next() >> 1};  // a number has 63 bits
   }
 
  private:
@@ -74,6 +77,7 @@ class Voter {
   }
 
   RelayId self_;
+  Random random_;
   wire::VoterRound round_{.is_recalled = true};
   KeyVote vote_;
   std::array<Slot, 2> slots_;
