@@ -8,6 +8,13 @@
 
 **Fix.** A proof lasts 5 minutes (`TrialTest.ALinkThatTurnsThinAfterItsTrialIsFound`).
 
-**Still open** (`standby-behind-a-large-bucket`). A trial sends a finite number of bytes, and a bucket of more bytes passes all of them, so only a standby that always sent the leader's whole traffic could be sure. That would fill a link which the two encoders share. The far policer might be found with longer trains, which [were ruled out](ops5-01-standby-link-trial.md) for the same harm, and were not tried again.
+**A wrong argument.** That any trial is passed by some bucket was first taken to mean that nothing could be done. A second reader saw that it need only outlast the buckets that people set.
 
-**Cost.** Every 5 minutes, a standby sends for one second a quarter more than a leader does.
+**Second fix.** A trial that has passed its 16 trains goes on to 112. Six slow ones in a row fail it, and from then on only a whole trial counts. The standby is still ready after the first second, so no start or upgrade waits longer.
+Five seconds of trains would fill a narrow link that the leader shares. So the later trains ask for the width of both, and if the link lacks that, four more at the plain need end the trial.
+
+**Tests.** `TrialTest.AShaperWithABurstOfSeconds…`, `ALargeBucketThatIsNearlyWideEnough…`, which has far policers too, and `StaysShortOnALinkWithNoRoom…`.
+
+**Still open** (`standby-behind-a-large-bucket`). The trial sends over 7 s of the leader's traffic, and a larger bucket passes all of it. So does a smaller one in front of a line that is itself under twice the need.
+
+**Cost.** Every 5 minutes, a standby on a wide link sends for 6 s a quarter more than a leader does.

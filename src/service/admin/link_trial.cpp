@@ -17,6 +17,9 @@ constexpr double kLongestTrain = 64;
 constexpr Duration kLongestArrival = 200ms;
 constexpr Duration kLongestAnswer = 1s;
 constexpr int kTrainsInTrial = 16;
+constexpr int kTrainsForABucket = 112;
+// An empty bucket makes every train slow, and a busy relay only a few.
+constexpr int kSlowBehindABucket = 6;
 // One slow train may have met a busy relay, and one failed trial a relay that has just died.
 constexpr int kTellingFailures = 2;
 constexpr Duration kRestAfterFailure = 700ms;
@@ -73,7 +76,7 @@ std::optional<Duration> LinkProver::poll(const wire::HeartbeatStamp& own, Server
     if (const std::optional<Duration> due = await_trains(own.uptime)) return due;
   }
   if (!trial_) {
-    const bool is_proven = proven_kbps_ && own.uptime < proven_at_ + kProofLasts &&
+    const bool is_proven = proven_kbps_ && !has_met_bucket_ && own.uptime < proven_at_ + kProofLasts &&
                            needed_kbps() <= kGrowthWorthATrial * *proven_kbps_;
     if (is_proven) rests_until_ = std::max(rests_until_, own.uptime + kRestAfterGrowth);
     if (is_proven || relays_.empty()) return std::nullopt;
@@ -86,7 +89,8 @@ std::optional<Duration> LinkProver::poll(const wire::HeartbeatStamp& own, Server
 
 // Other relays judge each new attempt, so that no few with thin links of their own decide.
 void LinkProver::begin() {
-  trial_ = Trial{.kbps = needed_kbps()};
+  trial_ =
+      Trial{.kbps = needed_kbps(), .is_spread = failed_trials_ % 2 == 1, .last_train = kTrainsForABucket};
   const std::size_t first = static_cast<std::size_t>(failed_trials_) * kMostJudges;
   for (std::size_t place = 0; place < std::min(relays_.size(), kMostJudges); ++place)
     trial_->judges.push_back(relays_[(first + place) % relays_.size()]);
@@ -100,11 +104,13 @@ void LinkProver::plan_train(const wire::HeartbeatStamp& own) {
   const double longest = is_probing(failed_trials_, trial_->fast_trains) ? kShortestTrain : kLongestTrain;
   const double length =
       std::clamp(kOverhead * kbps * to_seconds(kTrainSpacing) / kDatagramKbits, kShortestTrain, longest);
+  const double room = trial_->asks_for_room ? length * kDatagramKbits / to_seconds(kTrainSpacing) : 0;
   trial_->datagram = {.train = own,
                       .length = static_cast<std::uint8_t>(length),
-                      .needed_kbps = static_cast<std::uint32_t>(kbps),
+                      .needed_kbps = static_cast<std::uint32_t>(kbps + room),
                       .filler = std::string(wire::LinkTrial::kFillerBytes, '\0')};
-  if (failed_trials_ % 2 == 0) return;
+  trial_->spread = {};
+  if (!trial_->is_spread || trial_->asks_for_room) return;
   trial_->spread =
       std::min(kLongestSpread, from_seconds(length * kDatagramKbits / (kSpreadSpeed * kbps + 1)));
 }
@@ -136,9 +142,10 @@ std::optional<Duration> LinkProver::await_trains(Duration uptime) {
     const std::optional<bool> outcome = trial_->unjudged.front().outcome();
     if (!outcome && uptime < left_at + kLongestAnswer) {
       // If each waited for a far relay's answer, a policer's bucket would fill again meanwhile.
+      // Nor is a train that was cut short judged before the next comes.
+      const Duration slack = kTrainSpacing / 2 + (trial_->had_room ? kTrainSpacing : Duration{});
       const bool is_on_its_way =
-          trial_->fast_trains > 0 &&
-          uptime - left_at < trial_->round_trip.value_or(Duration{}) + kTrainSpacing / 2;
+          trial_->fast_trains > 0 && uptime - left_at < trial_->round_trip.value_or(Duration{}) + slack;
       return is_on_its_way ? std::nullopt : std::optional(left_at + kLongestAnswer);
     }
     trial_->unjudged.pop_front();
@@ -148,18 +155,45 @@ std::optional<Duration> LinkProver::await_trains(Duration uptime) {
 }
 
 void LinkProver::count_train(Duration uptime, bool was_fast) {
+  if (trial_->fast_trains >= kTrainsInTrial) return count_later_train(uptime, was_fast);
   ++(was_fast ? trial_->fast_trains : trial_->slow_trains);
-  if (was_fast && trial_->fast_trains >= kTrainsInTrial) {
-    proven_kbps_ = trial_->kbps;
-    proven_at_ = uptime;
-    failed_trials_ = 0;
-  } else if (trial_->slow_trains < kTellingFailures && !is_probing(failed_trials_, trial_->fast_trains)) {
-    return;
+  if (trial_->slow_trains >= kTellingFailures || is_probing(failed_trials_, trial_->fast_trains))
+    return end(uptime, false);
+  if (trial_->fast_trains < kTrainsInTrial) return;
+  if (!has_met_bucket_) prove(uptime);
+  trial_->asks_for_room = true;
+}
+
+void LinkProver::count_later_train(Duration uptime, bool was_fast) {
+  trial_->had_room = trial_->had_room || (was_fast && trial_->asks_for_room);
+  trial_->slow_in_a_row = was_fast ? 0 : trial_->slow_in_a_row + 1;
+  if (was_fast && ++trial_->fast_trains >= trial_->last_train) return end(uptime, true);
+  if (trial_->asks_for_room && trial_->slow_in_a_row >= kTellingFailures) {
+    // The link is narrow, or a bucket is empty. A few more trains tell whether what is left would do.
+    trial_->asks_for_room = false;
+    trial_->unjudged.clear();
+    trial_->last_train = trial_->fast_trains + 2 * kTellingFailures;
+  }
+  if (trial_->slow_in_a_row < kSlowBehindABucket) return;
+  has_met_bucket_ = true;
+  end(uptime, false);
+}
+
+void LinkProver::prove(Duration uptime) {
+  proven_kbps_ = trial_->kbps;
+  proven_at_ = uptime;
+  failed_trials_ = 0;
+  has_met_bucket_ = false;
+}
+
+void LinkProver::end(Duration uptime, bool has_passed) {
+  if (has_passed) {
+    prove(uptime);
   } else if (++failed_trials_ >= kTellingFailures) {
     proven_kbps_.reset();
   }
   trial_.reset();
-  rests_until_ = uptime + (was_fast ? kRestAfterPass : kRestAfterFailure);
+  rests_until_ = uptime + (has_passed ? kRestAfterPass : kRestAfterFailure);
 }
 
 void LinkProver::on_verdict(Duration uptime, const wire::LinkVerdict& verdict) {

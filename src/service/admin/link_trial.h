@@ -18,6 +18,9 @@ namespace holdfast::inline service {
 // shaper's bucket. No train leaves while an earlier one is overdue, so the leader waits behind no more
 // than a round trip's worth. A policer drops the end of each burst, but so does a wide link with a short
 // queue. So every other attempt spreads its trains out, and only the policer drops those too.
+//
+// A trial that has passed goes on, to empty a large bucket, for as long as the link has room for it beside a
+// leader.
 class LinkProver {
  public:
   // `stream_bytes` is the running count of the frames that this encoder has made, and `copies` is how many
@@ -52,6 +55,12 @@ class LinkProver {
     std::optional<Duration> round_trip;  // of its quickest answer
     int fast_trains = 0;
     int slow_trains = 0;
+    bool is_spread = false;
+    // Once it has passed:
+    int slow_in_a_row = 0;
+    bool asks_for_room = false;  // beside a leader
+    bool had_room = false;
+    int last_train = 0;  // of the fast ones
   };
 
   [[nodiscard]] double needed_kbps() const;
@@ -62,12 +71,16 @@ class LinkProver {
   // Returns the uptime until which the next train must wait, if it must.
   std::optional<Duration> await_trains(Duration uptime);
   void count_train(Duration uptime, bool was_fast);
+  void count_later_train(Duration uptime, bool was_fast);
+  void prove(Duration uptime);
+  void end(Duration uptime, bool has_passed);
 
   std::vector<Address> relays_;
   std::optional<Trial> trial_;
   std::optional<double> proven_kbps_;
   Duration proven_at_{};
-  int failed_trials_ = 0;  // in a row
+  int failed_trials_ = 0;        // in a row
+  bool has_met_bucket_ = false;  // so only a whole trial counts
   Duration rests_until_{};
   std::optional<Instant> counted_at_;
   std::uint64_t stream_bytes_ = 0;

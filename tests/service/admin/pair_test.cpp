@@ -380,6 +380,59 @@ TEST_F(TrialTest, AShaperWithABurstOfSecondsDoesNotPassForAWideLink) {
   peers_packet_time = 5ms;
   peers_bucket = 5000;
   lecture(60s);
+  EXPECT_FALSE(watch->encoders().can_take_over());
+}
+
+TEST_F(TrialTest, ALargeBucketThatIsNearlyWideEnoughIsFoundUntilItIsMended) {
+  for (const auto& [is_policed, round_trip] :
+       {std::pair(false, 0ms), {true, 0ms}, {false, 100ms}, {true, 100ms}}) {
+    peers_packet_time = 1350us;
+    peers_bucket = 2200;  // 3 s
+    is_peer_policed = is_policed;
+    peers_round_trip = round_trip;
+    lecture(3s);
+    start_peer();
+    lecture(25s);
+    for (int second = 0; second < 60; ++second) {
+      lecture(1s);
+      ASSERT_FALSE(watch->encoders().can_take_over())
+          << is_policed << ", " << round_trip / 1ms << " ms, " << second;
+    }
+    peers_packet_time = 100us;
+    lecture(15s);
+    ASSERT_TRUE(watch->encoders().can_take_over());
+  }
+}
+
+TEST_F(TrialTest, APolicersBucketThatFillsBetweenTwoTrialsIsFound) {
+  lecture(30s);
+  peers_packet_time = 1350us;
+  is_peer_policed = true;
+  for (peers_bucket = 200; peers_bucket <= 800; peers_bucket += 100) {
+    start_peer();
+    lecture(20s);
+    for (int second = 0; second < 40; ++second) {
+      lecture(1s);
+      ASSERT_FALSE(watch->encoders().can_take_over()) << peers_bucket << ", " << second;
+    }
+  }
+}
+
+TEST_F(TrialTest, StaysShortOnALinkWithNoRoomForItBesideTheLeader) {
+  peers_packet_time = 700us;  // 14 Mbit/s
+  lecture(40s);
+  peers_large_datagrams = 0;
+  lecture(5min);
+  EXPECT_TRUE(was_always_ready);
+  EXPECT_GT(peers_large_datagrams, 1000);
+  EXPECT_LT(peers_large_datagrams, 1600);
+}
+
+TEST_F(TrialTest, AShaperWithABurstOfMinutesDoesNotPassForAWideLink) {
+  peers_packet_time = 5ms;
+  peers_bucket = 50'000;
+  pass(4min);
+  lecture(60s);
   const KnownIssue issue("standby-behind-a-large-bucket", "can_take_over");
   EXPECT_FALSE(watch->encoders().can_take_over());
 }
