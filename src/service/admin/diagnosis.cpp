@@ -356,8 +356,10 @@ Diagnosis diagnose(const FleetWatch& watch) {
                       .findings = {judge_source(watch), encoders.finding, diagnose_relays(watch, relays),
                                    diagnose_links(watch, relays), diagnose_capacity(watch, relays)}};
   own_up(watch, diagnosis);
-  diagnosis.are_servers_well = encoders.can_fail_over && watch.hosts().totals().attached > 0 &&
-                               !old_common_frame(watch).is_fault && std::ranges::none_of(relays, is_ailing);
+  const bool are_relays_well = watch.hosts().totals().attached > 0 && !old_common_frame(watch).is_fault &&
+                               std::ranges::none_of(relays, is_ailing);
+  diagnosis.are_servers_well = encoders.can_fail_over && are_relays_well;
+  diagnosis.is_well_alone = encoders.leads_alone && are_relays_well;
   diagnosis.is_well = diagnosis.are_servers_well && diagnosis.students.level != kBad &&
                       std::ranges::count(diagnosis.findings, kBad, &Finding::level) == 0;
   diagnosis.relays = std::move(relays);

@@ -13,6 +13,7 @@ struct Diagnosis {
   std::array<Finding, 5> findings;   // source, encoder, relays, links, capacity
   std::vector<RelayVerdict> relays;  // faults that go on first, then the worst, then the newest
   bool are_servers_well = false;     // every one that it should have is sound
+  bool is_well_alone = false;        // they are, if it is to have no standby
   bool is_well = false;              // and no card is bad
 };
 

@@ -94,8 +94,8 @@ bool judge_pair(const FleetWatch& watch, Finding& finding) {
             ? fmt::format("Encoder {} has been {}out of reach for {}.", watch.encoders().peer_id(),
                           watch.encoders().leader_id() == watch.encoders().peer_id() ? "" : "down or ",
                           in_words(now - *peer.heard_at))
-            : fmt::format("Encoder {} has not been heard. Check that it runs, and on this version.",
-                          watch.encoders().peer_id()));
+            : fmt::format("Encoder {} has not been heard.{}", watch.encoders().peer_id(),
+                          watch.hosts().is_of_campus() ? "" : " Check that it runs, and on this version."));
   }
   if (!watch.encoders().leader_id()) {
     add(finding,
@@ -252,7 +252,10 @@ EncoderVerdict judge_encoders(const FleetWatch& watch, std::vector<RelayVerdict>
         "picture and as good an input.");
     return verdict;
   }
-  if (watch.encoders().peer()) verdict.can_fail_over = judge_pair(watch, finding);
+  if (watch.encoders().peer()) {
+    verdict.can_fail_over = judge_pair(watch, finding);
+    verdict.leads_alone = watch.encoders().leads() && !watch.encoders().peer()->is_present();
+  }
   if (watch.encoders().status().is_source_in_doubt) {
     add(finding, kBad,
         "It shows nothing, since too few servers answer to tell whether its source is of the last lecture. "

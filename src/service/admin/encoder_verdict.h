@@ -9,6 +9,7 @@ namespace holdfast::inline service {
 struct EncoderVerdict {
   Finding finding;
   bool can_fail_over = true;  // or the fleet is meant to have one encoder
+  bool leads_alone = false;
 };
 
 // Takes the blame off those of `relays` that suffer from the leader's fault.

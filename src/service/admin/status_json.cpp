@@ -191,6 +191,7 @@ std::string lecture_summary_json(const std::string& stream, const FleetWatch& wa
       {"leads", watch.encoders().leads()},
       {"term", raw(status.term)},
       {"servers_well", diagnosis.are_servers_well},
+      {"well_alone", diagnosis.is_well_alone},
       {"has_begun", status.has_begun || watch.latest().source > SourceState::kNotStarted},
       {"oldest_news_ms", (std::max(now, watch.now()) - watch.all_heard_since()) / 1ms},
       {"viewers", why_viewers_are_unknown(watch).empty() ? json(watch.latest().audience.viewers) : json()},

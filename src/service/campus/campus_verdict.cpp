@@ -161,15 +161,18 @@ void judge_bookings(Finding& finding, Hosts hosts, Role role, std::string_view w
   double booked = 0;
   double capacity = 0;
   double largest = 0;
+  int listed = 0;
   for (const HostVerdict& each : hosts) {
     if (each.host->role != role) continue;
+    ++listed;
     booked += each.host->booked;
     if (!each.serves()) continue;
     capacity += each.host->capacity;
     largest = std::max(largest, each.host->capacity);
   }
   if (capacity <= 0) return add(finding, kUnknown, fmt::format("Nothing is known of {}.", what));
-  const bool is_tight = booked > capacity - largest;
+  // As for bookings, a lone host counts whole.
+  const bool is_tight = booked > capacity - (listed > 1 ? largest : 0);
   add(finding, is_tight ? kWarning : kGood,
       fmt::format("{:.0f}% of {} is booked{}.", 100 * booked / capacity, what,
                   is_tight ? ", which leaves no room for the loss of a host" : ""));

@@ -37,6 +37,7 @@ tl::expected<LectureSummary, std::string> read_summary(std::string_view text) tr
                          .is_played_out = told.at("source") == "ended",
                          .has_source = told.at("source") == "live",
                          .are_servers_well = told.at("servers_well"),
+                         .is_well_alone = told.value("well_alone", false),
                          .oldest_news = read_count(told.at("oldest_news_ms")) * 1ms,
                          .freezes = read_count(told.at("freezes")),
                          .refusals = read_count(told.at("refusals"))};

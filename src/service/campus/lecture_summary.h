@@ -24,6 +24,7 @@ struct LectureSummary {
   bool is_played_out = false;
   bool has_source = false;
   bool are_servers_well = false;
+  bool is_well_alone = false;
   Duration oldest_news{};  // of any server
   std::optional<std::uint32_t> viewers;
   std::uint64_t freezes = 0;   // since it started

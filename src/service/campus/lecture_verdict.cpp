@@ -22,6 +22,10 @@ bool has_running_agent(const CampusWatch& watch, const RosterLecture& lecture) {
   });
 }
 
+bool has_lone_agent(const CampusWatch& watch) {
+  return std::ranges::count(watch.roster().hosts, RosterHost::Role::kAgent, &RosterHost::role) == 1;
+}
+
 // A closed admin port says nothing of the lecture, but its agents' silence on top of that does.
 Finding judge_silence(const CampusWatch& watch, const RosterLecture& lecture) {
   for (const RosterEncoder& encoder : lecture.encoders) {
@@ -45,7 +49,7 @@ void judge_live(const CampusWatch& watch, LectureVerdict& verdict) {
   const LectureSummary& summary = *verdict.summary;
   // It is about to end by itself, and pages that were left open are no class.
   if (summary.is_played_out) return;
-  verdict.are_servers_well = summary.are_servers_well;
+  verdict.are_servers_well = summary.are_servers_well || (has_lone_agent(watch) && summary.is_well_alone);
   std::ranges::copy_if(summary.findings, std::back_inserter(verdict.troubles),
                        [](const Finding& each) { return each.level != kGood; });
   const auto source = std::ranges::find(verdict.troubles, "source", &Finding::area);
@@ -111,7 +115,9 @@ LectureVerdict judge_lecture(const CampusWatch& watch, const RosterLecture& lect
   LectureVerdict verdict{&lecture, State::kPlanned};
   if (lecture.state == RosterLecture::State::kOpen) judge_open(watch, verdict);
   if (lecture.is_unrecorded) verdict.troubles.push_back({"recording", kBad, "No recorder keeps it."});
-  if (!lecture.fault.empty()) {
+  if (lecture.fault.starts_with("it has no standby") && has_lone_agent(watch)) {
+    verdict.troubles.push_back({"encoder", kWarning, lecture.fault});
+  } else if (!lecture.fault.empty()) {
     const bool cannot_begin = verdict.state == State::kWaiting;
     verdict.troubles.push_back({"capacity", cannot_begin ? kBad : kWarning, lecture.fault});
   }

@@ -365,6 +365,23 @@ TEST_F(CampusTest, ACallThatReachesNoEncoderIsTheServersFault) {
   EXPECT_EQ(all()["well"], true);
 }
 
+TEST_F(CampusTest, APoolOfOneHostIsWellWithNoStandby) {
+  has_peer = true;
+  start_encoder();
+  roster.lectures[0].fault = "it has no standby, since no second agent is in service";
+  run(10s);
+  EXPECT_EQ(all()["well"], false);
+  std::erase_if(roster.hosts,
+                [](const RosterHost& each) { return each.role == Role::kAgent && each.id > 0; });
+  run(2s);
+  EXPECT_EQ(all()["well"], true);
+  EXPECT_THAT(campus_card("encoders"), StartsWith("warning"));
+  EXPECT_THAT(campus_card("capacity"), StartsWith("good"));
+  status.leads = false;
+  run(5s);
+  EXPECT_EQ(all()["well"], false);
+}
+
 TEST_F(CampusTest, ALectureThatWaitsForItsHourAgainIsInNoTrouble) {
   roster.lectures[0].from = wall + 4min;
   roster.lectures[0].encoders = {};
