@@ -103,6 +103,11 @@ class KeptChangesTest(ControlTest):
         self.until_door(self.book("hall")[1], "open")
         self.assertEqual(self.door(ticket), "ended")
 
+    def test_the_link_of_tomorrows_lecture_says_when_that_is(self):
+        _, ticket = self.book("hall", 86_400, 90_000)
+        self.until_door(ticket, "not_yet_valid")
+        self.assertAlmostEqual(self.join(1, f"ticket={ticket}")[1].get("starts", 0), time.time() + 86_400, delta=300)
+
     def test_a_row_does_not_swallow_another_of_its_stream_and_start(self):
         row = ",".join(self.hall.values())
         answer = self.api("/timetable", f"stream,from,until,class_size\n{row},20\n{row},2\n{row},20\n")

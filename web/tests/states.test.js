@@ -199,7 +199,9 @@ scopedTest(
     await expectState(await open(""), "ticketMissing", /no ticket/, "none");
     await expectState(await open("?ticket=%3Cb%3Enonsense"), "ticketInvalid", /not valid/, "none");
     const early = await ticket("--from", "2099-01-01T09:00+00:00");
-    await expectState(await open(`?ticket=${early}`), "ticketEarly", /not work yet/, "none");
+    const waiting = await open(`?ticket=${early}`);
+    await expectState(waiting, "ticketEarly", /not work yet/, "none");
+    assert.match(await waiting.text("aside"), /^Your link is for .*(January 1, 2099|December 31, 2098)/);
     const old = await ticket("--from", "2020-01-01T09:00+00:00", "--valid", "1h");
     await expectState(await open(`?ticket=${old}`), "ticketExpired", /expired/, "none");
     await (await open(`?ticket=${await ticket()}`)).watch();

@@ -106,6 +106,16 @@ LectureId last_ended(const std::string& ticket, const Bulletin& bulletin) {
   return last;
 }
 
+// Tells one who is early when the link begins, or the one lecture of a campus that it is for.
+HttpResponse dated_refusal(TicketFault fault, const std::string& ticket, nlohmann::ordered_json more,
+                           LectureId only = {}) {
+  if (fault != TicketFault::kNotYetValid) return refusal(fault, more);
+  const sys_seconds starts = std::max(claimed_ticket(ticket).value_or(Ticket{}).starts,
+                                      only == LectureId{} ? sys_seconds{} : start_by_id(only));
+  if (starts > std::chrono::system_clock::now()) more["starts"] = starts.time_since_epoch().count();
+  return refusal(fault, more);
+}
+
 }  // namespace
 
 bool is_spent(const std::string& ticket, const Bulletin& bulletin) {
@@ -186,8 +196,9 @@ HttpResponse RequestRouter::join(const HttpRequest& request) const {
     return refusal(decision.fault, body);
   }
   if (decision.fault != TicketFault::kNone) {
-    return decision.pass.empty() ? refusal(decision.fault)
-                                 : refusal(decision.fault, {{"ticket", decision.pass}});
+    auto more = nlohmann::ordered_json::object();
+    if (!decision.pass.empty()) more["ticket"] = decision.pass;
+    return dated_refusal(decision.fault, request.query("ticket"), more);
   }
   if (!decision.pass.empty()) {
     body["ticket"] = decision.pass;
@@ -205,7 +216,8 @@ HttpResponse RequestRouter::turn_away(const HttpRequest& request, const Bulletin
   for (const LectureId id : {joined, decision.only}) {
     if (id != LectureId{} && bulletin.has_ended(id)) return refusal(TicketFault::kEnded);
   }
-  if (decision.fault != TicketFault::kNone) return refusal(decision.fault);
+  if (decision.fault != TicketFault::kNone)
+    return dated_refusal(decision.fault, ticket, nlohmann::ordered_json::object());
   if (is_spent(ticket, bulletin)) return refusal(TicketFault::kEnded);
   if (joined != LectureId{} || bulletin.revision == 0) return behind_response();
   // For `doctor`, which must do without a lecture.
@@ -214,7 +226,7 @@ HttpResponse RequestRouter::turn_away(const HttpRequest& request, const Bulletin
                               {"relay", id_.value_or(0)},
                               {"contacts", contacts_.get()}};
   if (!decision.pass.empty()) more["ticket"] = decision.pass;
-  return refusal(TicketFault::kNotYetValid, more);
+  return dated_refusal(TicketFault::kNotYetValid, ticket, more, decision.only);
 }
 
 HttpResponse RequestRouter::post_captions(const HttpRequest& request) {

@@ -12,7 +12,7 @@ export type JoinAnswer =
   /** For good. With `hasNext`, the same link is for the stream's next lecture too, which may be yet to open. */
   | { outcome: "ended"; hasNext: boolean; mayHaveNext?: boolean }
   /** One who is early may be given a `pass` to wait with. With `isIdle` the link is good, and no lecture is open. */
-  | { outcome: "denied"; denial: Denial; reason: string; pass?: string; isIdle?: boolean }
+  | { outcome: "denied"; denial: Denial; reason: string; pass?: string; isIdle?: boolean; startsMs?: number }
   /** A browser does not tell a closed port from the false certificate of a network that wants a sign-in. */
   | { outcome: "unreachable"; sign: "silence" | "turnedAway" | "strangePage" };
 
@@ -73,6 +73,7 @@ async function ask(
         reason,
         pass,
         isIdle: denial === "ticketEarly" && "contacts" in body,
+        startsMs: typeof body.starts === "number" ? 1000 * body.starts : undefined,
       };
     }
     if (response.ok && typeof body.stream === "string" && Array.isArray(body.contacts)) {

@@ -138,7 +138,14 @@ export class Witness {
 
   private whyLost(): Situation {
     const { answer } = this;
-    if (answer?.outcome === "denied" && answer.isIdle) return { state: answer.denial, variant: "noLecture" };
+    if (answer?.outcome === "denied" && answer.denial === "ticketEarly") {
+      const when = new Date(answer.startsMs ?? 0).toLocaleString(undefined, {
+        dateStyle: "full",
+        timeStyle: "short",
+      });
+      const aside = answer.startsMs === undefined ? "" : `Your link is for ${when}.`;
+      return { state: answer.denial, variant: answer.isIdle ? "noLecture" : undefined, aside };
+    }
     if (answer?.outcome === "denied")
       return { state: answer.denial, aside: answer.denial === "ticketInvalid" ? answer.reason : "" };
     if (answer?.outcome === "unreachable")
