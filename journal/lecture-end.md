@@ -65,7 +65,7 @@ A relay that could not hear control ended a lecture once its booked time was ove
 | Wait for an absence of 5 minutes. | It makes the wrong answer rare, with one more timer. |
 | **End it only if the source itself has ended.** | Chosen. The price is that a class whose presenter hangs up while control is down is told only that the source is disconnected, and its open pages keep their seats. |
 
-The lab's sources end with their lectures, so its scenarios do not show that price.
+The lab's sources end with their lectures, so its scenarios do not show that price. [The relays now end such a lecture together.](bugs/v06-k15-no-end-without-control.md)
 
 ## Timed links
 

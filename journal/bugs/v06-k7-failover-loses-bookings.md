@@ -17,6 +17,7 @@ An earlier tester's script then showed that the first command after a failover f
 **Cost.** A change waits for the standby, and gives 503 while all that are up are stuck. Each control host keeps three connections to a standby, and one more to the primary. A standby that is silent costs one change 3 s in every 30.
 
 **What remains** is `lost-with-the-database`, with `KeptChanges.ALaterBookingOutlastsARestore` as its expected failure. While a change has one disk, it is either refused or can be lost with that disk. Synchronous replication chooses the refusal.
+So what cannot be had is to confirm changes with one disk in reach, and keep them through its loss. A second copy outside the database is possible. It would be replication built again, which PostgreSQL has.
 Two other places for a second copy were weighed, and not built:
 
 | option | why not |

@@ -8,4 +8,5 @@
 
 **Test.** `StudentsData.WhatHasExpiredIsNotGivenOutThoughItsDeletionLags`.
 
-**Why the rows still go late,** which is `late-deletion`. A start after a year's shutdown and a start with every clock a year ahead are the same to control. Deleting at once in the first loses a term's attendance in the second.
+**Why the rows still go late,** which is `late-deletion`. Take a start after a year's shutdown, and a start after a minute with every clock a year ahead. No monotonic clock spans either, so disks, clocks and messages are the same until someone mends the clocks.
+A rule that deletes within some time in the first run loses a term's attendance in the second, if the clocks stay wrong for that long. So no rule is both prompt and safe. The present one loses at most ten days' rows early for each day of wrong clocks.

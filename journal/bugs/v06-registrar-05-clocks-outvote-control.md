@@ -12,6 +12,9 @@
 
 **Tests.** Three in `CampusTime`, and `test_clocks_that_leap_while_control_is_down_end_no_lecture` in `operations.other_machines`.
 
-**Cost.** A control host that comes back with a slow clock looks just like one beside hosts that have leapt. Lectures are then late, by at most the time that it was down and 10 s, until its clock is mended. That is `slow-clock`.
+**What that broke.** A control host that came back with a slow clock took the others for having leapt, and lectures were late. A clock that had once been put right also counted as having leapt for good.
+Hosts carry control's last time on by their monotonic clocks, so each now reports whether its own clock shows that time. One that does has not leapt (`CampusTime.IsKeptByTheHostsWhileControlIsDown`, `CountsAClockAgainOnceItIsPutRight`).
 
-**What cannot be had.** Of two machines that differ, nothing says which is right, so the slower counts. A control host with no note, such as a new one, believes most machines.
+**What remains** is `slow-clock`. Two machines start at 9:00 and 10:00 by their clocks. In one run the first is right, and in another the second, and all messages are the same. To be on time in the second ends lectures an hour early in the first, for good. So the slower counts.
+If one of two is seen to step back, that may be a fault, or the cure of the first of two fast clocks. To take it for a fault is possible, but ends lectures early in the other case, and was not built.
+If every host restarts while control's clock loses time, no monotonic clock spans the gap. Lectures are then late by at most the time that control was down and 10 s. A control host with no note, such as a new one, believes most machines.

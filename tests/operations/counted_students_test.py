@@ -3,10 +3,12 @@
 import contextlib
 import sqlite3
 import threading
+import time
 import unittest
 
 from control_rig import in_seconds
 from course_rig import CourseTest
+from lti_platform import request
 from other_machines_test import WithMachines
 from person import watching
 from rig import until
@@ -64,6 +66,26 @@ class CountedStudentsTest(WithMachines, CourseTest):
                 return launched.status != 503 and launched
             self.assertTrue(launched := launch() or launch() or launch())
             self.assertEqual(self.door(self.ticket_of(launched)), "open")
+
+    def test_a_sign_in_needs_no_disk_and_is_used_only_once_even_after_a_crash(self):
+        self.serve_course()
+        self.holdfast("course", "link", "7", "--stream", "algebra")
+        port = self.viewer_port[1]
+        with contextlib.closing(sqlite3.connect(self.database(), timeout=60)) as database:
+            def launch():
+                """Control must have had time to read the course."""
+                database.rollback()
+                time.sleep(1)
+                database.execute("BEGIN EXCLUSIVE")
+                login = self.platform.login(port, {"name": "Ada Lovelace"})
+                return (launched := request(port, "/lti/launch", *login)).status != 503 and (login, launched)
+            self.assertTrue(outcome := launch() or launch() or launch())
+            login, launched = outcome
+            self.assertEqual(self.door(self.ticket_of(launched)), "open")
+            self.kill(self.controls[0])
+        self.serve_control()
+        self.assertEqual(request(port, "/lti/launch", *login).status, 403)
+        self.assertIn("Ada Lovelace", self.holdfast("student", "ada"))
 
 
 if __name__ == "__main__":

@@ -36,6 +36,7 @@ class PoolTest(WithStatus, PoolRig):
         ptrace, main_thread = ctypes.CDLL(None).ptrace, self.relays[3].pid
         self.assertEqual([ptrace(call, main_thread, None, None) for call in (PTRACE_SEIZE, PTRACE_INTERRUPT)], [0, 0])
         os.waitpid(main_thread, 0)
+        self.assertIn("relay-3", self.holdfast("revoke", "--student", "ada", code=1))
         until("it to be missed", lambda: self.host("relay-3")["state"] == "down")
         ptrace(PTRACE_DETACH, main_thread, None, None)
         until("it to be back", lambda: self.host("relay-3")["present"])

@@ -32,6 +32,7 @@ struct OpenLecture {
   std::uint32_t playout_ms = 0;        // zero for the usual delay
   bool is_unrecorded = false;          // it asks to be recorded, and none of its recorders keeps it
   std::uint64_t input_changed_at = 0;  // a revision
+  std::uint64_t made_longer_at = 0;    // likewise
 
   friend bool operator==(const OpenLecture&, const OpenLecture&) = default;
 

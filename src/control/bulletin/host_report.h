@@ -15,6 +15,7 @@ namespace holdfast::inline control {
 inline constexpr std::size_t kMaxHosts = 1000;
 inline constexpr Duration kHostReportPeriod = 500ms;
 inline constexpr Duration kUnwrittenAfter = 5s;
+inline constexpr Duration kClocksAgreeWithin = 5s;
 
 enum class HostKind : std::uint8_t { kRelay, kAgent, kIngest, kRecorder };
 
@@ -96,6 +97,8 @@ struct HostReport {
   double used = 0;                      // Mbit/s of a relay, or cores of an agent
   std::string fault;                    // one sentence, if something is wrong
   std::vector<LectureId> carried;       // by a relay, an ingest host or a recorder
+  std::vector<LectureId> run_out;       // a relay has ended these with no word from control
+  std::vector<LectureId> voted_out;     // or has told other relays that they may
   std::vector<EncoderReport> encoders;  // of an agent
   std::vector<LectureId> unwritten;     // by a recorder: no picture has reached its disk for kUnwrittenAfter
   std::uint32_t lone_recordings = 0;    // of a recorder: those that no other has whole, but for retired ones
@@ -109,9 +112,11 @@ struct HostReport {
   std::uint64_t revision = 0;        // of its newest bulletin
   std::uint64_t kept = 0;            // of the newest that it both follows and has on its disk
   std::uint64_t revoked = 0;         // the newest stamp among the revocations of its newest
+  bool has_yet_to_revoke = false;    // its loop has not taken those
   std::chrono::sys_seconds made_at;  // of its newest
   std::string signature;             // of its newest
   std::uint64_t clock_ms = 0;        // since 1970
+  bool has_campus_time = false;      // that clock shows what has run on from control's last word
 
   friend bool operator==(const HostReport&, const HostReport&) = default;
 };

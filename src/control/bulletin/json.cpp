@@ -63,6 +63,8 @@ void fields(auto io, Is<HostReport> auto& self) {
   io("used", self.used);
   io("fault", self.fault);
   io("carried", self.carried);
+  io("run_out", self.run_out);
+  io("voted_out", self.voted_out);
   io("encoders", self.encoders);
   io("unwritten", self.unwritten);
   io("lone_recordings", self.lone_recordings);
@@ -74,9 +76,11 @@ void fields(auto io, Is<HostReport> auto& self) {
   io("revision", self.revision);
   io("kept", self.kept);
   io("revoked", self.revoked);
+  io("has_yet_to_revoke", self.has_yet_to_revoke);
   io("made_at", self.made_at);
   io("signature", self.signature);
   io("clock_ms", self.clock_ms);
+  io("has_campus_time", self.has_campus_time);
 }
 
 void fields(auto io, Is<BookedLecture> auto& self) {
@@ -120,6 +124,7 @@ void fields(auto io, Is<OpenLecture> auto& self) {
   io("recorders", self.recorders);
   io("unrecorded", self.is_unrecorded);
   io("input_changed_at", self.input_changed_at);
+  io("made_longer_at", self.made_longer_at);
 }
 
 void fields(auto io, Is<RecordingPause> auto& self) {

@@ -7,7 +7,6 @@ namespace {
 
 using Clock = std::chrono::sys_time<Duration>;
 
-constexpr Duration kClocksAgreeWithin = 5s;
 // So a control host that is cut off is not left alone with its own clock.
 constexpr Duration kClockCountsFor = 1h;
 

@@ -61,7 +61,9 @@ void HostRoll::Entry::note_progress(Instant now, const HostReport& next, std::ui
 }
 
 void HostRoll::note_clock(Instant now, const HostReport& report, Entry& entry) const {
-  if (entry.report.clock_ms != 0) {
+  if (report.has_campus_time) {
+    entry.leapt = {};
+  } else if (entry.report.clock_ms != 0) {
     const Duration leap =
         static_cast<std::int64_t>(report.clock_ms - entry.report.clock_ms) * 1ms - (now - entry.heard_at);
     if (abs(leap) > kDeafAfter) entry.leapt += leap;

@@ -24,6 +24,23 @@ void end_lectures(sys_seconds now, Bulletin& next, std::span<const BookedLecture
   }
 }
 
+// A change that made it longer was never confirmed.
+void take_relays_ends(sys_seconds now, Bulletin& next, const HeardHosts& hosts) {
+  std::set<LectureId> ended;
+  for (const auto& [id, host] : hosts) {
+    if (!host.is_lost()) ended.insert(host.report.run_out.begin(), host.report.run_out.end());
+  }
+  for (const auto& [id, host] : hosts) {
+    if (ended.empty() || id.kind != HostKind::kRelay || host.is_lost()) continue;
+    for (const LectureId lecture : host.report.carried) {
+      if (std::ranges::count(host.report.voted_out, lecture) == 0) ended.erase(lecture);
+    }
+  }
+  for (const LectureId id : ended) {
+    if (next.lectures.contains(id)) next.end(now, id);
+  }
+}
+
 void list_closed(sys_seconds now, Bulletin& next, std::span<const BookedLecture> bookings) {
   std::vector<const BookedLecture*> closed;
   for (const BookedLecture& booking : bookings) {
@@ -97,11 +114,12 @@ void forget_retired_hosts(const HeardHosts& hosts, Bulletin& next) {
   }
 }
 
-void note_new_inputs(std::uint64_t revision, const Bulletin& last, Bulletin& next) {
+void note_changes(std::uint64_t revision, const Bulletin& last, Bulletin& next) {
   for (auto& [id, lecture] : next.lectures) {
     const auto before = last.lectures.find(id);
-    if (before != last.lectures.end() && before->second.booking.input != lecture.booking.input)
-      lecture.input_changed_at = revision;
+    if (before == last.lectures.end()) continue;
+    if (before->second.booking.input != lecture.booking.input) lecture.input_changed_at = revision;
+    if (before->second.booking.until < lecture.booking.until) lecture.made_longer_at = revision;
   }
 }
 
@@ -114,12 +132,13 @@ Steered steer(sys_seconds now, const Bulletin& last, const HeardHosts& hosts,
   const std::uint64_t revision = last.revision + 1;
   list_hosts(hosts, next);
   end_lectures(now, next, bookings);
+  take_relays_ends(now, next, hosts);
   list_closed(now, next, bookings);
   open_lectures(now, next, hosts, bookings);
   steer_relays(revision, hosts, next.lectures);
   note_pauses(now, last, next);
   steer_recorders(hosts, next.lectures);
-  note_new_inputs(revision, last, next);
+  note_changes(revision, last, next);
   steered.faults = place_encoders(now, pool_of(hosts), next.lectures);
   keep_seats(now, Room(hosts, bookings, next), bookings, next);
   for (auto& [id, lecture] : next.lectures) {

@@ -65,6 +65,12 @@ bool StudentTables::use_nonce(const std::string& nonce, sys_seconds expires, con
   return add(nonce) ? add(use) : !database_.run("SELECT nonce FROM nonces WHERE nonce = $1", {use}).empty();
 }
 
+std::vector<std::string> StudentTables::used_nonces() {
+  std::vector<std::string> nonces;
+  for (const Database::Row& row : database_.run("SELECT nonce FROM nonces", {})) nonces.push_back(row[0]);
+  return nonces;
+}
+
 void StudentTables::note_student(sys_seconds now, const KnownStudent& student) {
   database_.insert(
       "students", {{student.id, student.name, student.email, text_of(now)}},

@@ -30,6 +30,7 @@ class StudentTables {
   void note_sign_ins(sys_seconds now, const std::function<void()>& statements);
   // False if the nonce has been used, other than on the same `errand`. It is remembered until `expires`.
   bool use_nonce(const std::string& nonce, sys_seconds expires, const std::string& errand = "");
+  [[nodiscard]] std::vector<std::string> used_nonces();
   void note_student(sys_seconds now, const KnownStudent& student);
   // Gives its stream.
   std::string note_course(const std::string& id, const std::string& title);

@@ -59,6 +59,7 @@ struct ControlLink::Shared {
     set_recalled(true);
     newest_text = stored_text = std::make_shared<std::string>(text.str());
     stored = followed = newest->revision;
+    revoked = newest->revocations.newest_stamp();
   } catch (const std::exception& error) {
     log_event(LogLevel::kWarn, "stored bulletin not read",
               {{"cause", error.what()}, {"effect", "it waits for the control service"}});
@@ -159,9 +160,13 @@ struct ControlLink::Shared {
     next->version = HOLDFAST_VERSION;
     next->life = life;
     next->offer.machine = machine;
-    next->clock_ms = static_cast<std::uint64_t>(std::chrono::system_clock::now().time_since_epoch() / 1ms);
+    const auto clock = std::chrono::system_clock::now();
+    next->clock_ms = static_cast<std::uint64_t>(clock.time_since_epoch() / 1ms);
+    next->has_campus_time = campus_origin && abs(clock - *campus_origin -
+                                                 monotonic_now().time_since_epoch()) <= kClocksAgreeWithin;
     next->revision = newest->revision;
     next->revoked = newest->revocations.newest_stamp();
+    next->has_yet_to_revoke = next->revoked != revoked;
     next->made_at = newest->made_at;
     next->signature = newest_text->substr(0, newest_text->find('\n'));
     next->kept = std::min(stored, followed);
@@ -234,6 +239,7 @@ struct ControlLink::Shared {
   std::shared_ptr<const std::string> stored_text;
   std::uint64_t stored = 0;
   std::uint64_t followed = 0;
+  std::uint64_t revoked = 0;  // the newest stamp of the one that it follows
   std::string disk_fault;
   Instant handed_back_at = kNever;
   std::optional<std::chrono::sys_time<Duration>> campus_origin;  // its time when the monotonic clock began
@@ -289,6 +295,7 @@ void ControlLink::follow() {
   {
     const std::scoped_lock lock(shared_->mutex);
     shared_->followed = bulletin_->revision;
+    shared_->revoked = bulletin_->revocations.newest_stamp();
   }
   hurry();
 }

@@ -45,6 +45,9 @@ class Board {
   // All of it but the hosts and the time. From one thread only.
   void post(CampusView view);
   void note_standbys(bool are_behind) { are_standbys_behind_ = are_behind; }
+  // Between storing an operator's change and confirming it.
+  void count_change() { ++changes_; }
+  [[nodiscard]] std::uint64_t changes() const { return changes_; }
   [[nodiscard]] CampusView view() const;
   [[nodiscard]] const std::string& machine() const { return machine_; }
   // Nothing while it is too soon to act on them.
@@ -54,6 +57,7 @@ class Board {
   const ControlKey key_;
   const std::string machine_;
   std::atomic<bool> are_standbys_behind_ = false;
+  std::atomic<std::uint64_t> changes_ = 0;
   mutable std::mutex mutex_;
   HostRoll roll_;
   CampusView view_;

@@ -8,7 +8,7 @@
 
 #include "core/wire/lecture_id.h"
 #include "service/access/secrets.h"
-#include "service/control_server/new_inputs.h"
+#include "service/control_server/open_changes.h"
 #include "service/control_server/requests.h"
 #include "service/control_server/routes.h"
 #include "service/control_server/student_routes.h"
@@ -157,8 +157,9 @@ HttpResponse ControlApi::pass_to_clerk(HttpRequest request) {
     while (is_change(asked) && monotonic_now() < came_at + kLongestCatchingUp && may_be_behind(board_.view()))
       std::this_thread::sleep_for(10ms);
     HttpResponse response = route(settings_, clerk->catalogue, board_.view(), asked);
+    if (is_change(asked)) board_.count_change();
     if (asked.method == "POST") on_change_();
-    return confirm_inputs(board_, clerk->catalogue, asked, std::move(response), hosts_deadline);
+    return confirm_changes(board_, clerk->catalogue, asked, std::move(response), hosts_deadline);
   });
   const std::shared_future<HttpResponse> answer = task.get_future();
   boost::asio::post(clerk->thread, [own = std::move(task)]() mutable { own(); });

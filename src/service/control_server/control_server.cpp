@@ -72,7 +72,7 @@ ControlServer::ControlServer(const ControlSettings& settings, ServerClock& clock
             }),
       api_(
           settings, database_of(settings), *board_, [this] { helm_.ask(); },
-          sign_in_handler(basics_.loop(), settings, database_of(settings), *board_)),
+          sign_in_handler(basics_.loop(), settings, database_of(settings), board_)),
       listener_(listener_config(
           settings, api_,
           with_fleet_page(settings, board_, guarded(settings.server.admin_token, std::ref(api_))))) {

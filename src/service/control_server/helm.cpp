@@ -141,7 +141,8 @@ bool Helm::take_helm(const Catalogue::Revisions& stored, const HeardHosts& hosts
   if (!is_due && hears_more_since_ > now - kUnheardAfter) return view_.steers;
   if (!catalogue_.raise_helm(stored.helm, heard)) return false;
   ++helm_;
-  helm_raised_at_ = now;
+  // SQLite has one lock, which a slow disk would otherwise keep this thread from ever letting go.
+  helm_raised_at_ = is_shared_ ? now : monotonic_now();
   return true;
 }
 

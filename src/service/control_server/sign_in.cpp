@@ -2,14 +2,17 @@
 
 #include <boost/asio/post.hpp>
 #include <boost/asio/thread_pool.hpp>
+#include <condition_variable>
 #include <deque>
 #include <nlohmann/json.hpp>
 #include <random>
+#include <thread>
 
 #include "control/store/catalogue.h"
 #include "control/timetable/times.h"
 #include "service/access/secrets.h"
 #include "service/access/ticket.h"
+#include "service/control_server/early_answers.h"
 #include "service/control_server/platform_keys.h"
 #include "service/control_server/requests.h"
 #include "service/lti/launch_pages.h"
@@ -25,6 +28,7 @@ constexpr std::size_t kMostLaunchesWaiting = 4096;
 // A relay gives a control host 3 s.
 constexpr Duration kLongestWaitForKeys = 2500ms;
 constexpr Duration kRepeatedWithin = 10s;
+constexpr Duration kLongestWaitForDisk = 2s;
 // Time enough for a recording, or for a lecture that is made longer.
 constexpr std::chrono::hours kShortestTicket{4};
 constexpr std::size_t kLecturesOffered = 2;
@@ -60,13 +64,24 @@ bool takes_instructors_keys(const Bulletin& bulletin) {
 class SignInDesk {
  public:
   SignInDesk(EventLoop& loop, const ControlSettings& settings, const std::string& database,
-             const Board& board)
+             const std::shared_ptr<const Board>& board)
       : fleet_secret_(settings.server.fleet_secret),
         key_(settings.signing_keys.front()),
         tool_(settings.lti, settings.page_url, settings.server.fleet_secret),
         platform_keys_(loop, settings.lti.keys_url),
-        board_(board),
-        catalogue_(database) {}
+        board_(*board),
+        catalogue_(database) {
+    if (is_postgresql_url(database)) return;
+    early_ = std::make_shared<EarlyAnswers>(database + "-sign-ins");
+    learner_.emplace(loop, kHostReportPeriod,
+                     [early = early_, board, own = std::make_shared<Catalogue>(database)](bool /*is_asked*/) {
+                       early->learn(*own, board->view().now, board->changes());
+                       return SideThread::Sequel();
+                     });
+    early_thread_ = std::jthread([this](const std::stop_token& stop) {
+      while (!stop.stop_requested()) answer_early();
+    });
+  }
 
   HttpResponse answer(const HttpRequest& request) {
     const std::size_t line_end = request.body.find('\n');
@@ -83,8 +98,16 @@ class SignInDesk {
   struct Waiting {
     LtiLaunch launch;
     std::string errand;
+    Instant came_at;
+    bool is_first_use = false;
     std::promise<HttpResponse> answer;
+    std::atomic_flag is_answered;
+
+    void give(HttpResponse response) {
+      if (!is_answered.test_and_set()) answer.set_value(std::move(response));
+    }
   };
+  using Batch = std::vector<std::shared_ptr<Waiting>>;
 
   struct Recent {
     Instant at;
@@ -95,6 +118,9 @@ class SignInDesk {
   HttpResponse launch(const PassedCall& call, Instant came_at) {
     const PlatformKeys::Fetched fetched = platform_keys_.newest();
     auto verified = tool_.launch(board_.view().now, call, fetched.keys);
+    // A power cut may have lost the note of its early answer.
+    if (verified && early_ && verified->age > monotonic_now().time_since_epoch())
+      return refuse(403, "This sign-in was begun before the server started.");
     if (verified) return enqueue(*std::move(verified), call.errand);
     if (verified.error().may_need_new_keys && (fetched.asked_at < came_at || fetched.has_failed))
       return await_keys(call, came_at, fetched.asked_at);
@@ -121,37 +147,97 @@ class SignInDesk {
     const auto first = std::ranges::find(recent_, use, &Recent::use);
     if (!errand.empty() && first != recent_.end()) return once_ready(first->answer);
     if (waiting_.size() >= kMostLaunchesWaiting) return refuse(503, "Too many are signing in at once.");
-    waiting_.push_back({std::move(launch), errand});
-    boost::asio::post(thread_, [this] { admit_all(); });
-    recent_.push_back({now, use, waiting_.back().answer.get_future()});
+    const bool is_first_use = early_ && early_->is_first_use(now, launch.nonce);
+    Waiting& waiting =
+        *waiting_.emplace_back(std::make_shared<Waiting>(std::move(launch), errand, now, is_first_use));
+    recent_.push_back({now, use, waiting.answer.get_future()});
+    if (is_first_use) unanswered_.push_back(waiting_.back());
+    store_soon();
+    has_news_.notify_one();
     return once_ready(recent_.back().answer);
+  }
+
+  // With the mutex held.
+  void store_soon() {
+    if (!std::exchange(is_store_due_, true)) boost::asio::post(thread_, [this] { admit_all(); });
+  }
+
+  // A relay passes only a few on at once, so once the database is known to be slow, none waits for it.
+  void answer_early() {
+    const bool is_slow = early_->has_unstored();
+    std::unique_lock lock(mutex_);
+    if (is_slow && failed_at_ < monotonic_now() - kLongestWaitForDisk) store_soon();
+    has_news_.wait_for(lock, unanswered_.empty() ? 250ms : 10ms);
+    const Instant due = monotonic_now() - (is_slow ? Duration{} : kLongestWaitForDisk);
+    for (Batch* batch : {&unanswered_, &waiting_})
+      std::erase_if(*batch, [](const auto& each) { return each->is_answered.test(); });
+    const Batch batch(unanswered_.begin(), std::ranges::find_if(unanswered_, [due](const auto& each) {
+                        return each->came_at > due;
+                      }));
+    lock.unlock();
+    for (const auto& each : batch) {
+      std::optional<CourseLectures> course = early_->admit(each->launch, board_.changes());
+      if (course) each->give(welcome(board_.view(), each->launch, *std::move(course)));
+    }
   }
 
   void admit_all() {
     std::unique_lock lock(mutex_);
-    std::vector<Waiting> batch = std::exchange(waiting_, {});
+    Batch batch = std::exchange(waiting_, {});
+    is_store_due_ = false;
     lock.unlock();
-    if (batch.empty()) return;
-    const sys_seconds now = board_.view().now;
-    const std::shared_ptr<const Bulletin> bulletin = board_.view().bulletin;
+    const std::vector<LtiLaunch> admitted = early_ ? early_->unstored() : std::vector<LtiLaunch>();
+    // Its early answer is on its way.
+    std::erase_if(batch, [&](const auto& each) {
+      return each->is_first_use && std::ranges::count(admitted, each->launch.nonce, &LtiLaunch::nonce) > 0;
+    });
+    if (batch.empty() && admitted.empty()) return;
+    const CampusView view = board_.view();
     std::vector<HttpResponse> answers;
     try {
-      catalogue_.students().note_sign_ins(now, [&] {
-        for (const Waiting& each : batch) answers.push_back(admit(now, each, *bulletin));
+      catalogue_.students().note_sign_ins(view.now, [&] {
+        for (const LtiLaunch& launch : admitted) store(view, launch, "");
+        for (const auto& each : batch) answers.push_back(admit(view, *each));
       });
+      if (early_) early_->note_stored(admitted.size());
     } catch (const std::runtime_error& error) {
       log_event(LogLevel::kError, "launches not stored", {{"cause", error.what()}});
       answers.assign(batch.size(), {.status = kAskAnotherHost});
+      lock.lock();
+      failed_at_ = monotonic_now();
     }
-    for (std::size_t at = 0; at < batch.size(); ++at) batch[at].answer.set_value(std::move(answers[at]));
+    for (std::size_t at = 0; at < batch.size(); ++at) batch[at]->give(std::move(answers[at]));
   }
 
-  HttpResponse admit(sys_seconds now, const Waiting& waiting, const Bulletin& bulletin) {
-    const LtiLaunch& launch = waiting.launch;
+  // Gives its course's stream, or nothing if it was stored before.
+  std::optional<std::string> store(const CampusView& view, const LtiLaunch& launch,
+                                   const std::string& errand) {
     StudentTables tables = catalogue_.students();
-    if (!tables.use_nonce(launch.nonce, now + 2 * kLongestSignIn, waiting.errand))
-      return refuse(403, "This sign-in has been used already.");
-    Ticket ticket{.stream = tables.note_course(launch.course, launch.course_title),
+    if (!tables.use_nonce(launch.nonce, view.now + 2 * kLongestSignIn, errand)) return std::nullopt;
+    const Ticket ticket{.stream = tables.note_course(launch.course, launch.course_title),
+                        .holder = launch.student};
+    if (!ticket.stream.empty() && !is_revoked(ticket, view.bulletin->revocations))
+      tables.note_student(view.now, {student_named_by(launch.student), launch.name, launch.email});
+    return ticket.stream;
+  }
+
+  HttpResponse admit(const CampusView& view, const Waiting& waiting) {
+    const LtiLaunch& launch = waiting.launch;
+    const std::optional<std::string> stream = store(view, launch, waiting.errand);
+    if (!stream) return refuse(403, "This sign-in has been used already.");
+    if (stream->empty()) return welcome(view, launch, {});
+    return welcome(view, launch,
+                   {*stream, catalogue_.list({.stream = *stream,
+                                              .ends_after = view.now,
+                                              .most = launch.is_instructor ? kAllLectures : 16})});
+  }
+
+  [[nodiscard]] HttpResponse welcome(const CampusView& view, const LtiLaunch& launch,
+                                     CourseLectures course) const {
+    const Bulletin& bulletin = *view.bulletin;
+    const sys_seconds now = view.now;
+    std::vector<BookedLecture>& coming = course.coming;
+    Ticket ticket{.stream = course.stream,
                   .holder = launch.student,
                   .expires = now + kShortestTicket,
                   .serial = std::random_device()(),
@@ -166,9 +252,6 @@ class SignInDesk {
       log_event(LogLevel::kInfo, "launch refused", {{"cause", "The student is revoked."}});
       return revoked_page();
     }
-    tables.note_student(now, {student_named_by(launch.student), launch.name, launch.email});
-    std::vector<BookedLecture> coming = catalogue_.list(
-        {.stream = ticket.stream, .ends_after = now, .most = launch.is_instructor ? kAllLectures : 16});
     std::erase_if(coming, [now](const BookedLecture& each) { return each.is_over(now); });
     if (!coming.empty()) ticket.expires = std::max(ticket.expires, coming.front().until);
     const std::string link = tool_.url() + "/#ticket=" + sign_ticket(ticket, key_);
@@ -203,14 +286,21 @@ class SignInDesk {
   Catalogue catalogue_;
   std::deque<Recent> recent_;
   std::mutex mutex_;
-  std::vector<Waiting> waiting_;
+  Batch waiting_;     // for the database
+  Batch unanswered_;  // those that may be answered early
+  std::condition_variable has_news_;
+  bool is_store_due_ = false;
+  Instant failed_at_ = kLongAgo;
+  std::shared_ptr<EarlyAnswers> early_;  // with SQLite
+  std::optional<SideThread> learner_;
   boost::asio::thread_pool thread_{1};
+  std::jthread early_thread_;
 };
 
 }  // namespace
 
 HttpHandler sign_in_handler(EventLoop& loop, const ControlSettings& settings, const std::string& database,
-                            const Board& board) {
+                            const std::shared_ptr<const Board>& board) {
   const auto desk =
       settings.lti.issuer.empty() ? nullptr : std::make_shared<SignInDesk>(loop, settings, database, board);
   return [desk](const HttpRequest& request) {

@@ -161,7 +161,7 @@ class StudentExchange {
     ordered_json body{{"hosts", ordered_json::array()}, {"lost", ordered_json::array()}};
     for (const auto& [id, host] : view_.hosts) {
       if (id.kind == HostKind::kAgent) continue;
-      if (!is_posted || host.report.revoked != newest)
+      if (!is_posted || host.report.revoked != newest || host.report.has_yet_to_revoke)
         body[host.is_lost() ? "lost" : "hosts"].push_back(format_host_id(id));
     }
     return body;

@@ -149,11 +149,13 @@ tl::expected<LtiLaunch, LaunchFault> LtiTool::launch(sys_seconds now, const LtiC
     return refuse(403, "This sign-in was not begun in this browser.");
   std::uint32_t begun_at = 0;
   std::from_chars(state.data(), state.data() + state.size(), begun_at);
-  if (now.time_since_epoch() > std::chrono::seconds(begun_at) + kLongestSignIn)
-    return refuse(403, "This sign-in was begun over 10 minutes ago.");
+  const std::chrono::seconds age = now.time_since_epoch() - std::chrono::seconds(begun_at);
+  if (age > kLongestSignIn) return refuse(403, "This sign-in was begun over 10 minutes ago.");
   if (!jwt->is_signed_by_one_of(keys))
     return tl::unexpected(LaunchFault{403, "No key at lti.keys_url has signed the platform's token.", true});
-  return read_claims(now, jwt->claims());
+  auto launch = read_claims(now, jwt->claims());
+  if (launch) launch->age = age;
+  return launch;
 }
 
 tl::expected<LtiLaunch, LaunchFault> LtiTool::read_claims(sys_seconds now, const json& claims) const {

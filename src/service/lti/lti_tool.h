@@ -29,6 +29,7 @@ struct LtiLaunch {
   std::string course;
   std::string course_title;
   bool is_instructor = false;
+  std::chrono::seconds age{};  // of its login
 };
 
 struct LaunchFault {

@@ -104,6 +104,7 @@ void ServedStream::follow_plan(const std::vector<Address>& encoders) {
 void ServedStream::follow(const OpenLecture& lecture, const Bulletin& bulletin) {
   if (!carriage_) carriage_.emplace(server_.id);
   carriage_->follow(lecture, bulletin);
+  end_vote_.follow(lecture, bulletin);
   follow_plan();
   publish_contacts(status(now()));
 }
@@ -157,6 +158,7 @@ void ServedStream::on_datagram(const Address& from, ByteView datagram) {
   const auto [message, is_foreign] = keeper_.sort(from, datagram);
   if (!is_between_lectures()) router_->desk().set_hour(CaptionDesk::Hour::kInLecture);
   if (Carriage::is_call(message)) return on_viewer_opened(now());
+  if (carriage_ && end_vote_.on_message(from, message, keeper_)) return;
   if (message.empty() || heartbeats_->on_datagram(monotonic_now(), from, message) || is_foreign ||
       relay_ == nullptr)
     return;
@@ -203,7 +205,7 @@ RelayStatus ServedStream::status(Instant now) const {
 }
 
 void ServedStream::keep_house(Instant now, const std::string& contact, bool has_lapsed_certificate,
-                              Duration control_silence, sys_seconds campus_time) {
+                              const EndVote::Time& time) {
   follow_plan();
   if (!carriage_) {
     std::vector<Address> servers = encoders();
@@ -217,16 +219,25 @@ void ServedStream::keep_house(Instant now, const std::string& contact, bool has_
   const RelayStatus own = status(now);
   contact_ = contact;
   publish_contacts(own);
+  if (carriage_) end_if_run_out(now, own, time);
   if (relay_ == nullptr) return;
   due_at_ = kLongAgo;
-  if (carriage_) {
-    carriage_->keep_house(now, own, keeper_);
-    if (carriage_->has_run_out(campus_time, own.source, control_silence))
-      server_.host->end(now, keeper_.plan().id);
-  }
+  if (carriage_) carriage_->keep_house(now, own, keeper_);
   tell_of_holders(now);
   heartbeats_->set_certificate_lapsed(has_lapsed_certificate);
   heartbeats_->on_turn(monotonic_now(), own, relay_->encoders());
+}
+
+void ServedStream::end_if_run_out(Instant now, const RelayStatus& status, const EndVote::Time& time) {
+  end_vote_.keep_house(now, time, status.attached && status.source != SourceState::kLive, keeper_);
+  has_run_out_ = has_run_out_ || end_vote_.is_won(now);
+  if (has_run_out_ || carriage_->has_run_out(time.wall, status.source, time.control_silence))
+    server_.host->end(now, lecture());
+}
+
+void ServedStream::report_end(HostReport& report) const {
+  if (has_run_out_) report.run_out.push_back(lecture());
+  if (end_vote_.has_voted()) report.voted_out.push_back(lecture());
 }
 
 void ServedStream::publish_contacts(const RelayStatus& status) {

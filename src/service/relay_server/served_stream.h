@@ -1,6 +1,7 @@
 #pragma once
 
 #include "control/carriage/carriage.h"
+#include "control/carriage/end_vote.h"
 #include "core/host/host.h"
 #include "service/relay_server/caption_port.h"
 #include "service/relay_server/encoder_memory.h"
@@ -48,7 +49,8 @@ class ServedStream {
   // Returns when to call it again, on the machine's clock.
   Instant poll(Instant machine_now);
   void keep_house(Instant now, const std::string& contact, bool has_lapsed_certificate,
-                  Duration control_silence, sys_seconds campus_time);
+                  const EndVote::Time& time);
+  void report_end(HostReport& report) const;
 
   [[nodiscard]] const std::string& name() const { return settings_.server.stream; }
   [[nodiscard]] std::shared_ptr<RequestRouter> router() const { return router_; }
@@ -69,6 +71,7 @@ class ServedStream {
   void follow_plan(const std::vector<Address>& encoders);
   void begin_lecture(const std::vector<Address>& encoders);
   void let_relay_go();
+  void end_if_run_out(Instant now, const RelayStatus& status, const EndVote::Time& time);
   void send_upward(const Address& to, ByteView message);
   // Its totals are of all its lectures so far.
   [[nodiscard]] RelayStatus status(Instant now) const;
@@ -88,6 +91,8 @@ class ServedStream {
   Server server_;
   std::shared_ptr<RequestRouter> router_;
   std::optional<Carriage> carriage_;  // on a campus
+  EndVote end_vote_{server_.id};
+  bool has_run_out_ = false;
   std::string contact_;
   AddressBook encoders_;
   EncoderMemory memory_;

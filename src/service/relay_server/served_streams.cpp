@@ -183,8 +183,9 @@ void ServedStreams::keep_epilogues(Instant now) {
 void ServedStreams::keep_house(Instant now, HostReport report, bool has_lapsed_certificate) {
   contact_ = report.offer.contact;
   keep_epilogues(now);
-  const Duration control_silence = control_ ? control_->silence() : Duration{};
-  const sys_seconds campus_time = control_ ? control_->best_time(monotonic_now()) : sys_seconds{};
+  EndVote::Time time;
+  if (control_)
+    time = {control_->best_time(monotonic_now()), control_->campus_time({}).has_value(), control_->silence()};
   for (auto each = streams_.begin(); each != streams_.end();) {
     auto& [id, stream] = *each;
     if (control_ && !control_->bulletin().lectures.contains(id) && server_.host->relay(id) == nullptr) {
@@ -192,7 +193,8 @@ void ServedStreams::keep_house(Instant now, HostReport report, bool has_lapsed_c
       ended_caption_refusals_ += stream.router()->desk().refusals();
       each = streams_.erase(each);
     } else {
-      stream.keep_house(now, contact_, has_lapsed_certificate, control_silence, campus_time);
+      stream.keep_house(now, contact_, has_lapsed_certificate, time);
+      stream.report_end(report);
       ++each;
     }
   }

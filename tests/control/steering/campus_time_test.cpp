@@ -38,7 +38,7 @@ TEST(CampusTime, ErrsOnTheEarlySideIfMostDoNotAgree) {
 // Each clock is given with the address that it calls from, and the machine that it names.
 sys_seconds time_heard(Duration own_error,
                        const std::vector<std::tuple<std::string, std::string, Duration>>& clocks,
-                       std::optional<sys_seconds> expected = {}) {
+                       std::optional<sys_seconds> expected = {}, bool have_run_on = false) {
   const Instant now{1h};
   HostRoll roll(now, "own");
   if (expected) roll.expect_time(now, *expected);
@@ -46,7 +46,8 @@ sys_seconds time_heard(Duration own_error,
   for (const auto& [origin, machine, error] : clocks) {
     roll.hear(now,
               {.offer = {.id = {HostKind::kRelay, ++number}, .machine = machine},
-               .clock_ms = static_cast<std::uint64_t>((kTrue + error).time_since_epoch() / 1ms)},
+               .clock_ms = static_cast<std::uint64_t>((kTrue + error).time_since_epoch() / 1ms),
+               .has_campus_time = have_run_on && error == 0s},
               origin);
   }
   return campus_time(kTrue + own_error, roll.hosts(now, {}), "own");
@@ -65,6 +66,25 @@ TEST(CampusTime, FollowsNoClocksThatLeaptWhileControlWasDown) {
   EXPECT_EQ(time_heard(0s, {{"a", "a", 3h}, {"b", "b", 3h}}, kTrue), kTrue);
   EXPECT_EQ(time_heard(-3h, {{"a", "a", 0s}, {"b", "b", 0s}}, kTrue), kTrue) << "it was behind before";
   EXPECT_EQ(time_heard(3h, {{"a", "a", 0s}, {"b", "b", 0s}}, kTrue + 3h), kTrue) << "its own has leapt";
+}
+
+TEST(CampusTime, IsKeptByTheHostsWhileControlIsDown) {
+  EXPECT_EQ(time_heard(-1h, {{"a", "a", 0s}, {"b", "b", 0s}}, kTrue - 1h, true), kTrue);
+  EXPECT_EQ(time_heard(0s, {{"a", "a", 3h}, {"b", "b", 3h}}, kTrue, true), kTrue);
+}
+
+TEST(CampusTime, CountsAClockAgainOnceItIsPutRight) {
+  const Instant now{1h};
+  HostRoll roll(now, "own");
+  const auto hear = [&](std::uint32_t number, sys_seconds clock) {
+    roll.hear(now, {.offer = {.id = {HostKind::kRelay, number}, .machine = std::to_string(number)},
+                    .clock_ms = static_cast<std::uint64_t>(clock.time_since_epoch() / 1ms),
+                    .has_campus_time = clock == kTrue});
+  };
+  hear(1, kTrue - 1h);
+  hear(1, kTrue);
+  hear(2, kTrue);
+  EXPECT_EQ(campus_time(kTrue - 2h, roll.hosts(now, {}), "own"), kTrue);
 }
 
 TEST(CampusTime, IsRightThoughControlComesBackWithASlowClock) {

@@ -112,6 +112,21 @@ class Campus : public testing::Test {
   std::set<HostId> deaf;
 };
 
+TEST_F(Campus, TakesTheEndThatItsRelaysHaveAgreedOn) {
+  const LectureId id = book("hall", 0h, 1h).booking.id;
+  turn();
+  book("hall", 0h, 2h);
+  turn();
+  EXPECT_EQ(bulletin.lectures.at(id).made_longer_at, bulletin.revision);
+  hosts[{HostKind::kRelay, 1}].report.run_out = {id};
+  hosts[{HostKind::kRelay, 2}].report.carried = {id};
+  turn();
+  ASSERT_FALSE(bulletin.has_ended(id)) << "one that was not asked goes on with it";
+  hosts[{HostKind::kRelay, 2}].report.voted_out = {id};
+  turn();
+  EXPECT_TRUE(bulletin.has_ended(id));
+}
+
 TEST_F(Campus, ALectureOpensEarlyAndTheNextOfItsStreamAtItsEnd) {
   now = kNine - 16min;
   const LectureId first = book("hall", 0h, 1h).booking.id;
