@@ -12,6 +12,6 @@ The first was a known issue. An independent check of the clients' record found b
 
 **Not built.** Dating entries by control's time itself: a recorder with a wrong clock that restarts while it is cut off would then change clocks in mid-lecture.
 
-**What stays open.** If its clock changes during a restart, and it then records a new epoch before it hears control, its archive has two clocks. A pause from before that restart is placed on the later one. Covering the pause on both would erase as much of the lecture as they differ by, and was not built. The cure is a lead for each epoch.
+**Two clocks.** If its clock changes during a restart, and it then records a new epoch before it hears control, its archive has two clocks. A pause from before that restart was placed on the later one. The note now keeps each former lead, and a twin's dates are moved epoch by epoch (`OffTheRecord.ATwinsPause…`). A live note is stored once a minute, so a clock that was set back repeats at most that minute's dates. A pause that ends there covers both, which costs up to that minute and the absence.
 
 **Tests.** `Timekeeper.PlacesAPause…`, `Timekeeper.FindsItsClockAgain…` and `Upkeep.AClockThatIsAhead…`.

@@ -124,7 +124,11 @@ void ArchiveFiles::blank(std::span<const EntryPlace> places) const {
     const Descriptor file(check_system(::open(path.c_str(), O_WRONLY | O_CLOEXEC), path));
     for (const EntryPlace& place : own) {
       Bytes bytes;
-      append_entry(bytes, lecture_, {.kind = EntryKind::kBlank, .body = Bytes(place.size - kEntryHeadBytes)});
+      // Release 0.6.0 takes a recording's times from entries of any kind.
+      ArchiveEntry blank = load(place).value_or(ArchiveEntry{});
+      blank.kind = EntryKind::kBlank;
+      blank.body.assign(place.size - kEntryHeadBytes, 0);
+      append_entry(bytes, lecture_, blank);
       errno = ENOSPC;  // a short write sets none
       const auto written = ::pwrite(file.get(), bytes.data(), bytes.size(), static_cast<off_t>(place.offset));
       check_system(written == std::ssize(bytes) ? 0 : -1, path);

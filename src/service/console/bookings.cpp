@@ -186,7 +186,7 @@ bool retire_host(const Sources& sources, const std::string& host, std::ostream& 
     out << (is_free ? "It is down, and may have the only copy of some recordings. Keep its disk.\n"
                     : "It has the only copy of some recordings. Keep it running until another recorder has "
                       "them, and run this again.\n");
-    return is_free;
+    return false;
   }
   out << (is_free ? "It can be stopped now.\n"
                   : "It is retired, but keeps its lectures until other hosts can take them over.\n");

@@ -66,7 +66,7 @@ bool ask_all(const Settings& settings, std::ostream& errors, const Errand& erran
 
 const char* state_of(const RecordingNote& note) {
   if (!note.has_ended) return note.is_paused() ? "paused" : "recording";
-  if (note.is_damaged()) return "damaged";
+  if (note.is_damaged() || note.lacks_end) return "damaged";
   if (note.copy_state == RecordingNote::Copy::kUnfinished) return "coding";
   return note.copy_state == RecordingNote::Copy::kWhole ? "ready" : "unplayable";
 }
@@ -80,7 +80,7 @@ bool list_recordings(const Sources& sources, std::ostream& out, std::ostream& er
   };
   std::map<std::pair<std::string, LectureId>, Row> rows;
   const auto worth = [](const RecordingNote& note) {
-    return std::pair(!note.is_damaged(), note.until - note.from);
+    return std::pair(!note.is_damaged() && !note.lacks_end, note.until - note.from);
   };
   const bool is_whole =
       ask_all(load_settings(sources), errors, [&](const std::string& recorder, const Ask& ask) {

@@ -109,16 +109,18 @@ bool Inventory::is_spanned_by(std::string_view summary) const {
   return shared == stretches_.size();
 }
 
-Duration Inventory::lead_over(std::string_view summary) const {
+Leads Inventory::leads_over(std::string_view summary) const {
   const std::vector<std::uint64_t> theirs = unpack(summary);
+  Leads leads;
   for (std::size_t at = 0; at + 1 < theirs.size(); at += 2) {
     const auto own = origins_.find(static_cast<std::uint32_t>(theirs[at]));
     if (theirs[at] >> 32 != kOriginMark || own == origins_.end()) continue;
     const Duration lead(
         static_cast<std::int64_t>(static_cast<std::uint64_t>(own->second.count()) - theirs[at + 1]));
-    return std::chrono::abs(lead) > kSameClockWithin ? lead : Duration{};
+    leads.since[ArchiveWallTime(Duration(theirs[at + 1]))] =
+        std::chrono::abs(lead) > kSameClockWithin ? lead : Duration{};
   }
-  return {};
+  return leads;
 }
 
 std::optional<ArchiveWallTime> Inventory::earliest_in(const Pauses& pauses) const {

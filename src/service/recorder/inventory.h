@@ -36,7 +36,7 @@ class Inventory {
   // That archive has something of each stretch of this one.
   [[nodiscard]] bool is_spanned_by(std::string_view summary) const;
   // How far the clock that dates these entries is ahead of that of the summary's, if they differ greatly.
-  [[nodiscard]] Duration lead_over(std::string_view summary) const;
+  [[nodiscard]] Leads leads_over(std::string_view summary) const;
 
   // The date of the first entry that is off the record.
   [[nodiscard]] std::optional<ArchiveWallTime> earliest_in(const Pauses& pauses) const;

@@ -28,16 +28,29 @@ std::size_t weight_of(const ArchiveEntry& entry) {
   return frame->header().on_spine() ? kTrifle : 1;
 }
 
+// Two recorders place a pause a little apart. They must yet come to have the same entries, and one at its
+// edge may be the only key for minutes. Gives the change of date that takes an entry out from under such an
+// edge.
+Duration way_out(const Pauses& pauses, const DateSpan& made) {
+  constexpr Duration kEdge = 2s;
+  for (const auto& [revision, pause] : pauses) {
+    if (made.from < pause.until && made.from + kEdge >= pause.until) return pause.until - made.from;
+    if (made.until >= pause.from && made.until < pause.from + kEdge) return pause.from - made.until - 1us;
+  }
+  return {};
+}
+
 // While the source is live the disk's note has no such time, so that it need not be written each second.
 RecordingNote as_stored(RecordingNote note) {
   if (!note.has_ended && note.live_until + kWrittenWithin >= note.until) note.live_until = {};
   return note;
 }
 
-// The figures of a lecture that goes on are found again at a start, so they alone cause no write.
+// The figures of a lecture that goes on are found again at a start, so they alone cause few writes. Its
+// clock starts again from `until`.
 std::size_t hash_of(RecordingNote note) {
   if (!note.has_ended) {
-    note.until = {};
+    note.until = floor<std::chrono::minutes>(note.until);
     note.digest = note.bytes = 0;
     note.seconds = 0;
   }
@@ -103,7 +116,7 @@ void Recording::publish() {
     marked_ = mark;
   };
   // In this order a crash leaves nothing that looks like a restore.
-  if (!note_.is_deleted) mark();
+  if (!note_.is_deleted && (!marked_ || marked_->is_deleted)) mark();
   if (note_.has_ended && !note_.is_deleted) mark_archive_ended(folder_);
   const std::string text = write_notes({wanted});
   replace_file(folder_ / kNoteFile, Bytes(text.begin(), text.end()));
@@ -213,15 +226,16 @@ void Recording::learn_pauses(const Pauses& pauses, const RecordingClock& clock,
 void Recording::learn_pauses(const Pauses& pauses, std::string_view summary) {
   const std::scoped_lock lock(mutex_);
   if (note_.is_deleted) return;
-  const Duration lead = inventory().lead_over(summary);
+  const Leads leads = inventory().leads_over(summary);
   // What it has recorded shows that the lecture did not open with a pause, whatever the other was told.
   Pauses told = pauses;
   for (auto& [revision, pause] : told) {
+    const Duration lead = leads.at(pause.until);
     if (revision < kFirstDeletion && pause.from == Pause::Time{} && note_.digest != 0 &&
         note_.from + kWrittenWithin - lead < pause.until)
       pause.from = note_.until + 1s - lead;
   }
-  merge_pauses(note_.pauses, told, lead);
+  merge_pauses(note_.pauses, told, leads);
   inventory();
   publish();
 }
@@ -252,9 +266,11 @@ void Recording::read_again() {
   publish();
 }
 
-void Recording::take_as_whole() {
+void Recording::share_damage(const RecordingNote& other) {
   const std::scoped_lock lock(mutex_);
-  note_.sound_digest = note_.sound_bytes = 0;
+  if (note_.is_deleted || note_.is_damaged()) return;
+  note_.sound_digest = other.sound_digest;
+  note_.sound_bytes = note_.bytes + other.sound_bytes - std::min(other.bytes, other.sound_bytes);
   publish();
 }
 
@@ -382,14 +398,17 @@ Bytes Recording::answer(std::string_view request) {
   return inventory().answer(request, note_.has_ended ? ArchiveWallTime::max() : date_now() - kWrittenWithin);
 }
 
-std::size_t Recording::fill(ByteView answer, std::string_view summary) {
+std::size_t Recording::fill(ByteView answer, std::string_view summary, bool knows_pauses) {
   const std::scoped_lock lock(mutex_);
   if (answer.empty() || note_.is_deleted) return 0;
-  const Duration lead = inventory().lead_over(summary);
+  const Leads leads = inventory().leads_over(summary);
   std::vector<ArchiveEntry> entries;
   for (ParsedEntry parsed; (parsed = parse_entry(answer, note_.lecture)).entry;
        answer = answer.subspan(parsed.size)) {
-    parsed.entry->received = std::max(parsed.entry->received + lead, ArchiveWallTime{});
+    ArchiveWallTime& date = parsed.entry->received;
+    date += leads.at(date);
+    if (knows_pauses) date += way_out(note_.pauses, parsed.entry->made());
+    date = std::max(date, ArchiveWallTime{});
     const DateSpan made = parsed.entry->made();
     if (!is_off_the_record(note_.pauses, made.from, made.until)) entries.push_back(*std::move(parsed.entry));
   }

@@ -40,8 +40,8 @@ class Recording {
   void review();
   // The same, when the files are no longer what they were.
   void read_again();
-  // It has all that an undamaged twin has, though that is not exactly what it had.
-  void take_as_whole();
+  // It has just what that damaged one has.
+  void share_damage(const RecordingNote& other);
   void set_lacks_end(bool lacks_end);
   std::uint32_t number_next_copy();
   void remove_copies_but(const std::set<std::filesystem::path>& used) const;
@@ -63,7 +63,8 @@ class Recording {
   bool is_spanned_by(std::string_view summary);
   Bytes answer(std::string_view request);
   // Appends an answer's entries, and gives their number. `summary` is that of the one who answered.
-  std::size_t fill(ByteView answer, std::string_view summary = {});
+  // If that one `knows_pauses`, its word holds at their edges.
+  std::size_t fill(ByteView answer, std::string_view summary = {}, bool knows_pauses = false);
 
  private:
   Inventory& inventory();

@@ -186,7 +186,8 @@ HttpResponse ReplayDesk::list(sys_seconds now, const Revocations& revoked, const
   if (is_replay_pass) stream.erase(0, kReplayOf.size());
   const LectureId named{parse_hex_id(request.query("lecture")).value_or(0)};
   json recordings = json::array();
-  for (const RecordingNote& note : library_.notes_of(stream) | std::views::reverse) {
+  for (RecordingNote note : library_.notes_of(stream) | std::views::reverse) {
+    if (note.stream.empty()) note.stream = stream;  // its note was lost, but its id tells that
     if ((named != LectureId{} && named != note.lecture) || !opens(*verdict, note)) continue;
     if (note.stream != stream || note.copy == 0) continue;
     recordings.push_back({{"lecture", format_lecture_id(note.lecture)},
@@ -207,7 +208,10 @@ HttpResponse ReplayDesk::file(sys_seconds now, const Revocations& revoked, const
   const std::shared_ptr<Recording> recording = library_.find(LectureId{parse_hex_id(lecture).value_or(0)});
   if (route != "replay" || !rest.empty() || !recording) return not_found();
   const RecordingNote note = recording->note();
-  const Verdict verdict = verify(now, revoked, pass, std::string(kReplayOf) + note.stream);
+  const std::string claimed = claimed_stream(pass).value_or("");
+  const bool goes_by_id = note.stream.empty() && claimed.starts_with(kReplayOf);
+  const Verdict verdict =
+      verify(now, revoked, pass, goes_by_id ? claimed : std::string(kReplayOf) + note.stream);
   if (!verdict) return refusal(verdict.error());
   if (keys_.settings().asks_for_tickets() &&
       (!verdict->ticket.is_pass || verdict->ticket.lecture != note.lecture))

@@ -13,9 +13,10 @@ constexpr Duration kSettling = 8s;
 // A restart or a short repair must not have a whole library copied to a third recorder.
 constexpr Duration kPatience = 10min;
 
-bool is_as_whole(const Holdings::Held& held, const RecordingNote& note) {
-  // Recorders may differ by a moment on where a pause lies.
-  return held.digest == note.digest || (!note.pauses.empty() && held.length + 3s >= note.until - note.from);
+// Students lose nothing, and the operator is told the same, if this one is stopped.
+bool stands_in(const Holdings::Held& held, const RecordingNote& note) {
+  return held.lacks_end == note.lacks_end && held.is_damaged == note.is_damaged() &&
+         (!held.is_coding || note.copy == 0);
 }
 
 }  // namespace
@@ -48,7 +49,8 @@ void SecondCopies::review(Instant now, bool is_retired, std::span<const Holdings
     if (other->is_retired) continue;
     is_safe = is_safe || (!note.has_ended && other->answers && other->spanned.contains(id));
     if (const auto held = other->ended.find(id); other->answers && held != other->ended.end()) {
-      is_safe = is_safe || is_as_whole(held->second, note);
+      is_safe =
+          is_safe || (held->second.digest == note.digest && (!is_retired || stands_in(held->second, note)));
       has_most = has_most && held->second.bytes <= note.bytes;
     }
     if (note.recorders.contains(other->recorder)) {

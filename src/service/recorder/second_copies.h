@@ -11,7 +11,9 @@ struct Holdings {
   struct Held {
     std::uint64_t digest = 0;
     std::uint64_t bytes = 0;
-    std::chrono::seconds length{};
+    bool lacks_end = false;
+    bool is_damaged = false;
+    bool is_coding = false;
 
     friend bool operator==(const Held&, const Held&) = default;
   };

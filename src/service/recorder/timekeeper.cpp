@@ -1,5 +1,6 @@
 #include "service/recorder/timekeeper.h"
 
+#include <ranges>
 #include <utility>
 
 #include "core/base/age_mark.h"
@@ -14,11 +15,14 @@ constexpr Duration kLeadError = 100ms;
 constexpr Duration kEpochError = 500ms;
 constexpr Duration kSleep = 2s;
 constexpr Duration kSourceAwaited = 3s;
+// By then the hosts have told a restored control service what it lacks.
+constexpr Duration kHandedBackWithin = 1min;
 
 }  // namespace
 
 Timekeeper::Timekeeper(Instant now, ArchiveWallTime wall, const RecordingNote& stored)
-    : clock_(now, std::max<ArchiveWallTime>(wall, stored.until)),
+    : started_at_(now),
+      clock_(now, std::max<ArchiveWallTime>(wall, stored.until)),
       pauses_(stored.pauses),
       bearings_(stored.bearings),
       first_entry_(stored.bytes > 0 ? ArchiveWallTime(stored.from) : ArchiveWallTime::max()) {}
@@ -34,8 +38,8 @@ void Timekeeper::follow_source(Instant now, std::uint32_t epoch, SourceTime sour
   if (!std::exchange(is_set_, true)) {
     if (epoch == bearings_.epoch) {
       clock_ = {now, bearings_.epoch_began + source_now};
-    } else {
-      bearings_.lead.reset();
+    } else if (const auto lead = std::exchange(bearings_.lead, std::nullopt)) {
+      bearings_.former_leads[clock_.at(started_at_)] = *lead;
     }
   }
   // A machine that is suspended counts no time. Only the source shows that, since any date may be set.
@@ -56,21 +60,35 @@ void Timekeeper::follow_campus(Instant now, ArchiveWallTime campus) {
   if (!bearings_.lead || abs(lead - *bearings_.lead) > kLeadError) bearings_.lead = lead;
 }
 
+ArchiveWallTime Timekeeper::as_dated_then(ArchiveWallTime date, bool is_end) const {
+  if (!bearings_.lead) return date;
+  const ArchiveWallTime campus = date - *bearings_.lead;
+  for (const auto& [until, lead] : bearings_.former_leads | std::views::reverse) {
+    if (date >= until) break;
+    date = is_end ? campus + lead : std::min(campus + lead, until);
+  }
+  return date;
+}
+
 void Timekeeper::follow(Instant now, ArchiveWallTime wall, Instant current_at, const Bulletin& bulletin,
                         LectureId lecture) {
   if (bearings_.lead) wall = clock_.at(now) - *bearings_.lead;
   if (leapt_at_ && now < *leapt_at_ + kSourceAwaited) return;
   if (std::exchange(leapt_at_, std::nullopt)) current_at = kLongAgo;
-  const auto date = [&](sys_seconds stamp) {
-    return clock_.at(std::clamp<Instant>(now - (wall - stamp), std::min(current_at, now), now));
-  };
   Pauses listed;
   std::optional<std::uint64_t> first_listed;
   if (const auto found = bulletin.pauses.find(lecture); found != bulletin.pauses.end()) {
     for (const RecordingPause& pause : found->second) {
       if (pause.began_earlier) first_listed = pause.revision;
       Pause& own = listed[pause.revision];
-      if (pause.until != sys_seconds{}) own.until = date(pause.until) + kUnseenDelay;
+      // This recorder may have been restored with control, which then had nothing newer and was wrong.
+      const bool may_be_old = now < started_at_ + kHandedBackWithin && pause.revision < bulletin.revision &&
+                              !pauses_.contains(pause.revision);
+      const Instant earliest = may_be_old ? kLongAgo : std::min(current_at, now);
+      const auto date = [&](sys_seconds stamp, bool is_end = false) {
+        return as_dated_then(clock_.at(std::clamp<Instant>(now - (wall - stamp), earliest, now)), is_end);
+      };
+      if (pause.until != sys_seconds{}) own.until = date(pause.until, /*is_end=*/true) + kUnseenDelay;
       if (pause.from != sys_seconds{}) {
         own.from = date(pause.from);
       } else if (first_entry_ < own.until - 2 * kUnseenDelay) {

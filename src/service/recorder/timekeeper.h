@@ -37,6 +37,11 @@ class Timekeeper {
   [[nodiscard]] const ClockBearings& bearings() const { return bearings_; }
 
  private:
+  // For a time that is before this start, the clock may have been another. Where the dates of the two
+  // overlap, a pause covers both.
+  [[nodiscard]] ArchiveWallTime as_dated_then(ArchiveWallTime date, bool is_end) const;
+
+  Instant started_at_;
   RecordingClock clock_;
   Pauses pauses_;
   ClockBearings bearings_;

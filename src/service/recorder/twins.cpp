@@ -23,7 +23,8 @@ void take_note(Holdings& holdings, const RecordingNote& note, bool is_lively) {
     holdings.ended.erase(note.lecture);
     return;
   }
-  const Holdings::Held held{note.digest, note.bytes, note.is_damaged() ? 0s : note.until - note.from};
+  const Holdings::Held held{note.digest, note.bytes, note.lacks_end, note.is_damaged(),
+                            note.copy_state == RecordingNote::Copy::kUnfinished};
   if (std::exchange(holdings.ended[note.lecture], held) != held && is_lively && note.age > kOldAfter)
     holdings.gained_at = monotonic_now();
 }
@@ -146,10 +147,16 @@ void Twins::compare(Twin& twin, RecordingNote theirs, bool is_taped) {
       (theirs.is_older_than(settings_.keep_days) || (!is_restored && own.is_older_than(settings_.keep_days))))
     return;
   const std::shared_ptr<Recording> recording = library_->open(theirs);
-  recording->revive(theirs);
   if (theirs.life < own.life) theirs.pauses = without_deletions(theirs.pauses);
   const bool is_final = std::exchange(theirs.has_ended, false);
-  recording->learn(theirs);
+  try {
+    recording->revive(theirs);
+    recording->learn(theirs);
+  } catch (const std::runtime_error&) {
+    // Blanking needs no free space.
+    if (!knows_all_of(recording->note().pauses, theirs.pauses)) learn_pauses(twin, theirs, *recording);
+    throw;
+  }
   const auto digests = [&] { return std::pair(theirs.digest, recording->note().digest); };
   const auto exhausted = twin.exhausted.find(theirs.lecture);
   if (!knows_all_of(recording->note().pauses, theirs.pauses) ||
@@ -159,17 +166,24 @@ void Twins::compare(Twin& twin, RecordingNote theirs, bool is_taped) {
     if (is_final) twin.exhausted[theirs.lecture] = digests();
   }
   if (!is_final && digests().first == digests().second) twin.holdings.spanned.insert(theirs.lecture);
-  // Recorders may differ by a moment on where a pause lies.
-  if (is_final && own.is_damaged() && !theirs.is_damaged() && !own.pauses.empty()) recording->take_as_whole();
+  if (is_final && !is_taped && digests().first == digests().second) {
+    if (theirs.is_damaged()) recording->share_damage(theirs);
+    if (theirs.lacks_end && !own.has_ended) recording->set_lacks_end(true);
+  }
   if (is_final && !is_taped && own.lacks_end && !theirs.lacks_end) recording->set_lacks_end(false);
   theirs.has_ended = is_final && !is_taped;
   if (theirs.has_ended && !own.has_ended) recording->learn(theirs);
 }
 
+std::string Twins::learn_pauses(const Twin& twin, const RecordingNote& theirs, Recording& recording) {
+  std::string summary = call(twin, "/archives/summary?lecture=" + format_lecture_id(theirs.lecture));
+  recording.learn_pauses(theirs.pauses, summary);
+  return summary;
+}
+
 bool Twins::fetch_entries(Twin& twin, const RecordingNote& theirs, Recording& recording) {
   const std::string id = format_lecture_id(theirs.lecture);
-  const std::string summary = call(twin, "/archives/summary?lecture=" + id);
-  recording.learn_pauses(theirs.pauses, summary);
+  const std::string summary = learn_pauses(twin, theirs, recording);
   // It has yet to blank what it took in a pause.
   if (!knows_all_of(theirs.pauses, recording.note().pauses)) return true;
   if (!recording.note().has_ended && recording.is_spanned_by(summary))
@@ -177,8 +191,8 @@ bool Twins::fetch_entries(Twin& twin, const RecordingNote& theirs, Recording& re
   std::size_t filled = 0;
   for (std::string& request : recording.requests(summary)) {
     const std::string entries = call(twin, "/archives/entries?lecture=" + id, std::move(request));
-    filled +=
-        recording.fill({reinterpret_cast<const std::uint8_t*>(entries.data()), entries.size()}, summary);
+    filled += recording.fill({reinterpret_cast<const std::uint8_t*>(entries.data()), entries.size()}, summary,
+                             /*knows_pauses=*/true);
   }
   filled_ += filled;
   if (filled > 0) log_event(LogLevel::kInfo, "archive filled", {{"lecture", id}, {"entries", filled}});

@@ -40,6 +40,8 @@ class Twins {
   void sweep(Twin& twin, const std::function<void(const RecordingNote&)>& take);
   void compare(Twin& twin, RecordingNote theirs, bool is_taped);
   void follow_deletion(const RecordingNote& theirs);
+  // Gives its summary.
+  std::string learn_pauses(const Twin& twin, const RecordingNote& theirs, Recording& recording);
   // True if there may be more to get. Asking makes it lively there, so the next visit meets it again.
   bool fetch_entries(Twin& twin, const RecordingNote& theirs, Recording& recording);
 

@@ -40,10 +40,21 @@ inline bool is_off_the_record(const Pauses& pauses, Pause::Time at) {
   return is_off_the_record(pauses, at, at);
 }
 
-// Takes the beginnings and ends that `own` lacks. `shift` leads from their clock to its own.
-inline void merge_pauses(Pauses& own, const Pauses& others, Duration shift = {}) {
+// Of one recorder's clock over another's. Either may change when an epoch begins.
+struct Leads {
+  std::map<Pause::Time, Duration> since;  // each of the other's dates
+
+  [[nodiscard]] Duration at(Pause::Time theirs) const {
+    if (since.empty()) return {};
+    const auto next = since.upper_bound(theirs);
+    return (next == since.begin() ? next : std::prev(next))->second;
+  }
+};
+
+// Takes the beginnings and ends that `own` lacks.
+inline void merge_pauses(Pauses& own, const Pauses& others, const Leads& leads = {}) {
   const auto shifted = [&](Pause::Time at) {
-    return at == Pause::Time{} || at == Pause::kOpen ? at : std::max(at + shift, Pause::Time{});
+    return at == Pause::Time{} || at == Pause::kOpen ? at : std::max(at + leads.at(at), Pause::Time{});
   };
   for (const auto& [revision, other] : others) {
     Pause& pause = own.try_emplace(revision, Pause{shifted(other.from)}).first->second;

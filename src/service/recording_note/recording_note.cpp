@@ -12,16 +12,18 @@ using nlohmann::json;
 constexpr std::int64_t kLatest = std::int64_t{1} << 60;  // so that sums do not overflow
 
 ClockBearings read_bearings(const json& note) {
-  const auto span = [&](const char* name) {
-    if (!note[name].is_number_integer()) throw std::invalid_argument("a time is not a whole number");
-    return Duration(std::clamp(note[name].get<std::int64_t>(), -kLatest, kLatest));
+  const auto span = [](const json& number) {
+    if (!number.is_number_integer()) throw std::invalid_argument("a time is not a whole number");
+    return Duration(std::clamp(number.get<std::int64_t>(), -kLatest, kLatest));
   };
   ClockBearings bearings;
-  if (note.contains("clock_lead")) bearings.lead = span("clock_lead");
+  if (note.contains("clock_lead")) bearings.lead = span(note["clock_lead"]);
   if (note.contains("epoch_began")) {
     bearings.epoch = static_cast<std::uint32_t>(note.at("epoch").get_ref<const std::uint64_t&>());
-    if (bearings.epoch != 0) bearings.epoch_began = Pause::Time(span("epoch_began"));
+    if (bearings.epoch != 0) bearings.epoch_began = Pause::Time(span(note["epoch_began"]));
   }
+  for (const json& each : note.value("former_leads", json::array()))
+    bearings.former_leads[Pause::Time(span(each.at("until")))] = span(each.at("lead"));
   return bearings;
 }
 
@@ -70,6 +72,9 @@ std::string write_notes(const std::vector<RecordingNote>& notes) {
       list.back()["epoch"] = note.bearings.epoch;
       list.back()["epoch_began"] = note.bearings.epoch_began.time_since_epoch().count();
     }
+    for (const auto& [until, lead] : note.bearings.former_leads)
+      list.back()["former_leads"].push_back(
+          {{"until", until.time_since_epoch().count()}, {"lead", lead.count()}});
     if (note.sound_digest != 0) list.back()["sound_digest"] = note.sound_digest;
     if (note.sound_bytes != 0) list.back()["sound_bytes"] = note.sound_bytes;
     if (note.upgraded_at != std::chrono::sys_seconds{})

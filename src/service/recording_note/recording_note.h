@@ -20,6 +20,7 @@ struct ClockBearings {
   std::optional<Duration> lead;  // over the campus's time
   std::uint32_t epoch = 0;
   Pause::Time epoch_began;
+  std::map<Pause::Time, Duration> former_leads;  // up to each date at which it did not find its clock again
 
   friend bool operator==(const ClockBearings&, const ClockBearings&) = default;
 };

@@ -1,5 +1,4 @@
 #include "core/base/age_mark.h"
-#include "kits/known_kit/known_issue.h"
 #include "library_rig.h"
 
 namespace holdfast {
@@ -59,6 +58,19 @@ TEST_F(OffTheRecord, ALateEntryIsBlankedAndFetchedByWhenItWasMade) {
   EXPECT_EQ(giver->note().digest, note().digest);
 }
 
+TEST_F(OffTheRecord, ATwinsPauseIsPlacedOnTheClockOfEachEpoch) {
+  const auto sound = [](std::uint32_t epoch, Duration captured, Duration origin) {
+    const std::string words = '<' + std::to_string(epoch) + ' ' + std::to_string(captured / 1s) + '>';
+    return ArchiveEntry{EntryKind::kSound, epoch, captured, date(origin + captured),
+                        Bytes(words.begin(), words.end())};
+  };
+  const auto giver = record(twin, {sound(1, 1s, 0s), sound(2, 20s, 30s)});
+  const auto taker =
+      record(*library, {sound(1, 1s, 0s), sound(1, 10s, 0s), sound(2, 1s, 150s), sound(2, 20s, 150s)});
+  taker->learn_pauses({{7, {date(5s), date(40s)}}}, giver->summary());
+  EXPECT_EQ(note().digest, giver->note().digest);
+}
+
 TEST_F(OffTheRecord, WhatRelease060GotAfterAPauseIsJudgedByItsCapture) {
   RecordingNote old = record(*library, {frame_at(1), frame_at(10, 10s), frame_at(20)})->note();
   old.format = 0;
@@ -72,6 +84,15 @@ TEST_F(OffTheRecord, ATwinThatTakesTheLectureToHaveOpenedSoErasesNothing) {
   const auto recording = record();
   recording->learn_pauses({{7, {.until = date(15s)}}}, recording->summary());
   EXPECT_THAT(bytes_on_disk(), HasSubstr("<picture 3>"));
+}
+
+TEST_F(OffTheRecord, ABlankKeepsItsDateForRelease060) {
+  record()->learn_pauses({{7, {date(2s)}}}, RecordingClock());
+  std::vector<ArchiveWallTime> dates;
+  ArchiveFiles({folder}).scan([&](const ArchiveEntry& entry, EntryPlace /*place*/) {
+    if (entry.kind == EntryKind::kBlank) dates.push_back(entry.received);
+  });
+  EXPECT_EQ(dates, (std::vector{date(2s), date(3s)}));
 }
 
 TEST_F(OffTheRecord, PausesOutliveARestart) {
@@ -108,6 +129,13 @@ TEST(Timekeeper, PlacesAPauseThatItHasMissedByItsDates) {
   Timekeeper times(kStart, kNoon + 60s, {});
   times.follow(kStart, kNoon + 60s, kLongAgo, {.pauses = {{kLecture, {{7, kNoon + 10s, kNoon + 41s}}}}},
                kLecture);
+  EXPECT_EQ(times.pauses(), (Pauses{{7, {kNoon + 10s, kNoon + 43s}}}));
+}
+
+TEST(Timekeeper, PlacesAnOldPauseThatARestoredControlHadDenied) {
+  Timekeeper times(kStart, kNoon + 60s, {});
+  times.follow(kStart + 1s, kNoon + 61s, kStart,
+               {.revision = 9, .pauses = {{kLecture, {{7, kNoon + 10s, kNoon + 41s}}}}}, kLecture);
   EXPECT_EQ(times.pauses(), (Pauses{{7, {kNoon + 10s, kNoon + 43s}}}));
 }
 
@@ -189,12 +217,13 @@ TEST(Timekeeper, TakesNothingFromBeforeAPauseThatRelease060Began) {
 
 TEST(Timekeeper, PlacesAPauseFromBeforeARestartThoughItThenHeardNeitherControlNorItsEpoch) {
   Timekeeper times(kStart + 20s, kNoon + 20s + 2min,
-                   {.bearings = {.lead = 0s, .epoch = 1, .epoch_began = kNoon}});
+                   {.until = kNoon + 16s, .bearings = {.lead = 0s, .epoch = 1, .epoch_began = kNoon}});
   times.follow_source(kStart + 20s, 2, 1s);
   times.follow_campus(kStart + 60s, kNoon + 60s);
   times.follow(kStart + 60s, kNoon, kLongAgo, {.pauses = {{kLecture, {{7, kNoon + 10s}}}}}, kLecture);
   EXPECT_FALSE(times.is_on_the_record(times.clock().at(kStart + 20s)));
-  const KnownIssue issue("pause-across-two-clocks", "before the restart");
+  EXPECT_TRUE(times.is_on_the_record(kNoon + 9s));
+  EXPECT_EQ(read_notes(write_notes({{.bearings = times.bearings()}})).at(0).bearings, times.bearings());
   EXPECT_FALSE(times.is_on_the_record(kNoon + 15s)) << "what it took before the restart";
 }
 

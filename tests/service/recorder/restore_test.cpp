@@ -1,4 +1,5 @@
 #include "library_rig.h"
+#include "service/recorder/replay_desk.h"
 
 namespace holdfast {
 namespace {
@@ -72,6 +73,22 @@ TEST_F(Restore, AfterAWrongKeepDaysBringsTheTitleBack) {
   library->find(id)->expire();
   library->find(id)->revive(theirs);
   EXPECT_EQ(library->adopt(theirs)->note().title, "Torts");
+}
+
+TEST_F(Restore, WithNoNoteToANewDiskIsOfferedToItsStream) {
+  fs::remove(root / "backup" / kNoteFile);
+  fs::remove_all(library->folder());
+  restart();
+  put_back();
+  serve_whole_copy();
+  for (const std::string stream : {"law", "art"}) {
+    RecorderSettings settings;
+    settings.server.stream = stream;
+    const HttpResponse list =
+        ReplayDesk(settings, *library)
+            .answer({}, {}, {.method = "GET", .target = "/recordings", .headers = {{"host", "127.0.0.1"}}});
+    EXPECT_EQ(list.body.find(format_lecture_id(id)) != std::string::npos, stream == "law") << list.body;
+  }
 }
 
 TEST_F(Restore, IsNotWhatAWriterAddsAfterADeletion) {

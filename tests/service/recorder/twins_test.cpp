@@ -88,6 +88,51 @@ TEST_F(TwoRecorders, ARetiredOneHasHandedOverOnlyWhenTheOtherHasItsPartOfALiveLe
   EXPECT_TRUE(visit().handed_over_with.empty());
 }
 
+TEST_F(TwoRecorders, OneWhoseDiskTakesNoNoteFollowsADeletionInAPauseAndDoesNotUndoIt) {
+  record_live(*library, 1);
+  record_live(twin, 1);
+  twin.find(id)->learn_pauses({{7, {date(5s)}}}, RecordingClock(monotonic_now(), date(9s)));
+  twin.find(id)->erase_so_far();
+  std::filesystem::create_directory(folder / "recording.json.new");
+  visit();
+  EXPECT_THAT(bytes_on_disk(), Not(HasSubstr("<picture 1>")));
+  EXPECT_EQ(Ledger(library->folder() / "ledger").read().value().at(id).life, 0U) << "a higher life than the stored note's means a restore";
+}
+
+TEST_F(TwoRecorders, ComeToHaveTheSameThoughTheyPlaceAPauseASecondApart) {
+  record(*library, {frame_at(1)})->learn_pauses({{7, {date(4s), date(16s)}}}, RecordingClock());
+  record(twin, {frame_at(1), frame_at(4), frame_at(15)})
+      ->learn_pauses({{7, {date(5s), date(15s)}}}, RecordingClock());
+  visit();
+  EXPECT_EQ(note().digest, twin.note_of(id).digest);
+}
+
+TEST_F(TwoRecorders, ARetiredOneWaitsUntilTheOtherHasTheMiddleOfAPausedRecordingAndItsCopy) {
+  const Pauses pauses{{7, {date(5s), date(15s)}}};
+  record(*library, {frame_at(1), frame_at(30), frame_at(60)})->learn_pauses(pauses, RecordingClock());
+  const auto successor = record(twin, {frame_at(1), frame_at(60)});
+  successor->learn_pauses(pauses, RecordingClock());
+  news.retired = {3};
+  EXPECT_TRUE(visit().handed_over_with.empty());
+  serve_whole_copy();
+  fetch(*successor, *library->find(id));
+  EXPECT_TRUE(visit().handed_over_with.empty());
+  successor->serve_copy(1, RecordingNote::Copy::kWhole, successor->repairs());
+  EXPECT_EQ(visit().handed_over_with, news.retired);
+}
+
+TEST_F(TwoRecorders, OneThatHasOnlyWhatADamagedOneHasIsDamagedToo) {
+  record(*library, {frame_at(1)});
+  const auto damaged = record(twin, {frame_at(1), frame_at(2), frame_at(3)});
+  const std::filesystem::path file = twin.folder_of(id) / "1.hfa";
+  std::filesystem::resize_file(file, std::filesystem::file_size(file) - 5);
+  damaged->read_again();
+  visit();
+  visit();
+  EXPECT_THAT(bytes_on_disk(), HasSubstr("<picture 2>"));
+  EXPECT_TRUE(note().is_damaged());
+}
+
 TEST_F(TwoRecorders, OneWithAnEmptyDiskKeepsTheOthersDeletion) {
   record(twin, {frame_at(1)})->erase(life_after(0));
   visit();
