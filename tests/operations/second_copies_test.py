@@ -36,8 +36,6 @@ class OnACampus(WithOneCourse):
         os.truncate(self.archive(3, lecture) / "1.hfa", 1000)
         until_kept_by(3)
 
-        self.holdfast("host", "retire", "recorder-1", code=1)
-        self.holdfast("host", "admit", "recorder-1")
         self.holdfast("recording", "delete", lecture, code=1)
         for number in (2, 3):
             until("the deletion", lambda: os.listdir(self.archive(number, lecture)) == ["recording.json"])

@@ -13,8 +13,40 @@ constexpr Duration kStaysAfter = 3s;
 constexpr Duration kKeepingPeriod = 500ms;
 // Of the lecture, so two minutes take under three seconds.
 constexpr Duration kSentInATurn = 960ms;
+// Control may call a lecture kept before its recorder has found a relay.
+constexpr Duration kRecorderComesWithin = 30s;
+// No relay knows how late the input brings a pause's end. So it keeps a key after this, and at each double.
+constexpr Duration kFirstKeyWait = 4s;
 
 }  // namespace
+
+void RecorderBacklog::set_recording(RecordingState state) {
+  state_ = state;
+  if (state == RecordingState::kOff) recorded_since_.reset();
+}
+
+void RecorderBacklog::follow_recording(Instant now, const FrameCache& cache) {
+  if (state_ == RecordingState::kOff || cache.spine().empty()) return;
+  if (!recorded_since_) {
+    recorded_since_ = cache.newest_captured();
+    first_key_wait_ = kFirstKeyWait;
+    if (state_ == RecordingState::kUnknown) awaited_until_ = now + 2 * kAbsenceKept;
+  }
+  if (state_ == RecordingState::kUnkept) awaited_until_ = now + kAbsenceKept;
+  if (state_ == RecordingState::kKept) awaited_until_ = std::min(awaited_until_, now + kRecorderComesWithin);
+  if (const SharedFrame& key = cache.entry(); key && key->header().captured >= first_key_due()) {
+    if (absence_) absence_->first_keys.push_back(key);
+    first_key_wait_ *= 2;
+  } else if (cache.newest_captured() - first_key_wait_ > first_key_due()) {
+    first_key_wait_ *= 2;
+  }
+}
+
+SourceTime RecorderBacklog::first_key_due() const {
+  const Duration longest = state_ == RecordingState::kUnknown ? kFirstKeyWait : kAbsenceKept;
+  return recorded_since_ && first_key_wait_ <= longest ? *recorded_since_ + first_key_wait_
+                                                       : SourceTime::max();
+}
 
 void RecorderBacklog::poll(Instant now, const FrameCache& cache,
                            std::span<const std::unique_ptr<Child>> children) {
@@ -24,8 +56,10 @@ void RecorderBacklog::poll(Instant now, const FrameCache& cache,
     sound_.clear();
     absence_.reset();
     recorders_.clear();
+    recorded_since_.reset();
   }
-  if (has_had_recorder_) keep_sound(cache);
+  follow_recording(now, cache);
+  if (awaits_recorder() || state_ != RecordingState::kOff) keep_sound(cache);
   std::map<SessionId, Owed> recorders;
   bool is_recorded = false;
   for (const std::unique_ptr<Child>& child : children) {
@@ -38,7 +72,7 @@ void RecorderBacklog::poll(Instant now, const FrameCache& cache,
     is_recorded = is_recorded || (stays && owed.is_empty());
   }
   recorders_ = std::move(recorders);
-  if (has_had_recorder_ && !is_recorded) {
+  if ((has_had_recorder_ || now < awaited_until_) && !is_recorded) {
     keep_frames(cache);
   } else {
     absence_.reset();
@@ -46,8 +80,9 @@ void RecorderBacklog::poll(Instant now, const FrameCache& cache,
 }
 
 bool RecorderBacklog::wants_checkpoint(const FrameCache& cache) const {
-  return absence_ && cache.newest_captured() > absence_->key_due + 1s &&
-         (!cache.entry() || cache.entry()->header().captured < absence_->key_due);
+  if (!absence_) return false;
+  const SourceTime due = std::min(absence_->key_due, first_key_due());
+  return cache.newest_captured() > due + 1s && (!cache.entry() || cache.entry()->header().captured < due);
 }
 
 void RecorderBacklog::keep_sound(const FrameCache& cache) {
@@ -64,8 +99,10 @@ void RecorderBacklog::keep_sound(const FrameCache& cache) {
 
 void RecorderBacklog::keep_frames(const FrameCache& cache) {
   const SourceTime newest = cache.newest_captured();
-  if (!absence_)
+  if (!absence_) {
     absence_ = Absence{.from = newest - FrameCache::kSpineKept, .key_due = newest + kAbsenceKept};
+    if (!has_had_recorder_ && cache.entry()) absence_->first_keys = {cache.entry()};
+  }
   Absence& kept = *absence_;
   if (const SharedFrame& key = cache.entry(); key && key->header().captured >= kept.key_due) {
     kept.older_key = std::exchange(kept.newer_key, key);
@@ -75,6 +112,7 @@ void RecorderBacklog::keep_frames(const FrameCache& cache) {
   }
   if (newest < kept.kept_until + kKeepingPeriod) return;
   kept.kept_until = newest;
+  std::erase_if(kept.first_keys, [&](const SharedFrame& key) { return key->header().captured < kept.from; });
   for (const auto* frames : {&cache.spine(), &cache.inner(), &cache.abandoned()}) {
     for (const SharedFrame& frame : *frames) {
       const FrameHeader& header = frame->header();
@@ -94,6 +132,7 @@ void RecorderBacklog::keep_frames(const FrameCache& cache) {
 RecorderBacklog::Owed RecorderBacklog::owed_to(const Child& recorder, const FrameCache& cache) const {
   Owed owed;
   if (absence_) {
+    owed.frames.assign(absence_->first_keys.begin(), absence_->first_keys.end());
     for (const SharedFrame& key : {absence_->older_key, absence_->newer_key}) {
       if (key) owed.frames.push_back(key);
     }

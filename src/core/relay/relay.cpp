@@ -80,6 +80,10 @@ void Relay::set_voters(const wire::VoterRound& planned) {
   trunk_->tree().set_voters(planned);
 }
 
+void Relay::set_recording(RecordingState state) {
+  trunk_->tree().set_recording(state);
+}
+
 void Relay::set_encoders(const std::vector<Address>& named) {
   trunk_->tree().set_encoders(named);
 }

@@ -9,6 +9,7 @@
 
 #include "core/base/event.h"
 #include "core/base/load.h"
+#include "core/fleet/recording_state.h"
 #include "core/relay/membership/census.h"
 #include "core/relay/relay_host.h"
 #include "core/wire/frame.h"
@@ -152,6 +153,7 @@ class Relay {
   void set_cpu_budget(CpuBudget budget, std::uint8_t own_deepest_level = kDeepestLevel);
   // From a newer plan.
   void set_booked_seats(std::uint32_t here, std::uint32_t in_fleet);
+  void set_recording(RecordingState state);
   void set_voters(const wire::VoterRound& planned);
   // What it is sure of, from 0 to 1, while other lectures want the link too. The parts follow link_need().
   void set_link_part(Instant now, double part);

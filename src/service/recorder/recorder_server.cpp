@@ -88,7 +88,7 @@ RecorderServer::RecorderServer(const RecorderSettings& settings, ServerClock& cl
   raise_file_limit();
   if (settings.server.is_of_campus()) {
     control_.emplace(basics_.loop(), settings.server, offer_.id, [this] { follow_bulletin(); });
-    follow_bulletin(/*is_start=*/true);
+    follow_bulletin();
   } else {
     keeper_.emplace(basics_.loop(), settings.server, format_host_id(offer_.id), fleet_,
                     LectureKeeper::Hooks{[this](const Address& to, ByteView message) {
@@ -351,6 +351,9 @@ void RecorderServer::keep_time(Instant now) {
 
 void RecorderServer::keep_house(Instant now) {
   if (keeper_) follow_own_fleet(now);
+  // A stored bulletin's pause may be over, and relays give their backlog only once.
+  if (control_ && control_->is_current() && !std::exchange(has_heard_control_, true))
+    follow_bulletin(/*is_start=*/true);
   revocations_.keep_house(now, !control_ || control_->is_current());
   std::erase_if(fed_to_the_end_, [now](const auto& each) { return each.second < now - 1h; });
   for (auto& [id, tape] : tapes_) {

@@ -69,6 +69,7 @@ class RecorderServer {
   std::map<LectureId, Timekeeper> times_;
   std::map<LectureId, Instant> fed_to_the_end_;
   std::optional<ControlLink> control_;
+  bool has_heard_control_ = false;
   Instant current_at_ = kLongAgo;        // when control last had no newer bulletin
   std::optional<LectureKeeper> keeper_;  // with no campus
   std::map<Address, Instant> callers_;   // the same: when each relay was last heard

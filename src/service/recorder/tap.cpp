@@ -16,6 +16,8 @@ constexpr std::size_t kMarksKept = 4096;
 constexpr Duration kBreak = 500ms;
 constexpr Duration kCatchingUp = 2s;
 constexpr Duration kBeaconAwaited = 1s;
+// A relay sends its cache before its backlog.
+constexpr Duration kReferenceAwaited = 30s;
 
 std::uint64_t mark_of(const wire::FrameTag& tag) {
   constexpr std::uint64_t kSpread = 0x9e3779b97f4a7c15;
@@ -143,6 +145,19 @@ void Tap::give_dated(Instant now) {
       sink_(std::move(entry));
     } else {
       lines_[header.epoch].pass_over(header);
+      if (times_.is_on_the_record(made)) doubted_.push_back({std::move(each), made});
+    }
+  }
+}
+
+void Tap::give_doubted(Instant now) {
+  for (auto& [each, made] : std::exchange(doubted_, {})) {
+    const FrameHeader& header = each.frame.value().header();
+    if (admits(header, made)) {
+      lines_[header.epoch].add(now, *each.frame);
+      sink_(std::move(each.entry));
+    } else if (now < each.came_at + kReferenceAwaited) {
+      doubted_.push_back({std::move(each), made});
     }
   }
 }
@@ -284,6 +299,7 @@ Instant Tap::poll(Instant now) {
   keep_feeds(now);
   keep_calls(now);
   give_dated(now);
+  give_doubted(now);
   give_captions(now);
   Instant due = kNever;
   for (auto& [relay, feed] : feeds_) {

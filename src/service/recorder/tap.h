@@ -79,6 +79,12 @@ class Tap {
     std::optional<Frame> frame;
   };
 
+  // A frame that is on the record, and waits to see whether its reference is.
+  struct Doubted {
+    Undated frame;
+    DateSpan made;
+  };
+
   // The last few thousand.
   class Seen {
    public:
@@ -101,6 +107,7 @@ class Tap {
   // The end of the last pause that had ended by that date.
   [[nodiscard]] ArchiveWallTime resumption(ArchiveWallTime date) const;
   void give_dated(Instant now);
+  void give_doubted(Instant now);
   bool admits(const FrameHeader& header, const DateSpan& made);
   void give_captions(Instant now);
   void send_receipt(Instant now, Feed& feed);
@@ -131,6 +138,7 @@ class Tap {
   ArchiveWallTime newest_date_;
   std::optional<DateSpan> newest_made_;
   std::vector<Undated> undated_;
+  std::vector<Doubted> doubted_;
   // By epoch and a pause's end, the first capture that it has seen from after that.
   std::map<std::pair<Epoch, ArchiveWallTime>, std::uint32_t> resumed_at_;
   CaptionExchange captions_;

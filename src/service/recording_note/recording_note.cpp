@@ -72,9 +72,10 @@ std::string write_notes(const std::vector<RecordingNote>& notes) {
       list.back()["epoch"] = note.bearings.epoch;
       list.back()["epoch_began"] = note.bearings.epoch_began.time_since_epoch().count();
     }
-    for (const auto& [until, lead] : note.bearings.former_leads)
+    for (const auto& [until, lead] : note.bearings.former_leads) {
       list.back()["former_leads"].push_back(
           {{"until", until.time_since_epoch().count()}, {"lead", lead.count()}});
+    }
     if (note.sound_digest != 0) list.back()["sound_digest"] = note.sound_digest;
     if (note.sound_bytes != 0) list.back()["sound_bytes"] = note.sound_bytes;
     if (note.upgraded_at != std::chrono::sys_seconds{})

@@ -49,6 +49,13 @@ std::filesystem::path memory_file(const RelaySettings& settings) {
   return std::filesystem::path(settings.server.state_dir) / (name_on_disk(settings) + ".encoders");
 }
 
+RecordingState recording_of(const OpenLecture& lecture, const Bulletin& bulletin) {
+  const auto is_recorder = [](const auto& each) { return each.first.kind == HostKind::kRecorder; };
+  if (!lecture.booking.record || std::ranges::none_of(bulletin.hosts, is_recorder))
+    return RecordingState::kOff;
+  return lecture.is_unrecorded ? RecordingState::kUnkept : RecordingState::kKept;
+}
+
 }  // namespace
 
 std::string name_on_disk(const RelaySettings& settings) {
@@ -105,6 +112,7 @@ void ServedStream::follow(const OpenLecture& lecture, const Bulletin& bulletin) 
   if (!carriage_) carriage_.emplace(server_.id);
   carriage_->follow(lecture, bulletin);
   end_vote_.follow(lecture, bulletin);
+  recording_ = recording_of(lecture, bulletin);
   follow_plan();
   publish_contacts(status(now()));
 }
@@ -222,6 +230,7 @@ void ServedStream::keep_house(Instant now, const std::string& contact, bool has_
   if (carriage_) end_if_run_out(now, own, time);
   if (relay_ == nullptr) return;
   due_at_ = kLongAgo;
+  relay_->set_recording(recording_);
   if (carriage_) carriage_->keep_house(now, own, keeper_);
   tell_of_holders(now);
   heartbeats_->set_certificate_lapsed(has_lapsed_certificate);

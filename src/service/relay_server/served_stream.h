@@ -96,6 +96,7 @@ class ServedStream {
   std::string contact_;
   AddressBook encoders_;
   EncoderMemory memory_;
+  RecordingState recording_ = settings_.recorders.empty() ? RecordingState::kOff : RecordingState::kUnknown;
   AddressBook recorders_;  // with no campus, they learn of the lecture from the relays
   LectureKeeper keeper_;
   // These two are of the newest lecture, while the host carries it.

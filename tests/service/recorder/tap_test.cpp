@@ -276,6 +276,20 @@ TEST_P(TappedWithSound, LosesNothingWhileItsHostTakesTwoMinutesToRestart) {
   expect_no_hole_in_the_sound();
 }
 
+TEST_P(TappedWithSound, LosesNothingThoughRecordingIsTurnedOnInItsAbsence) {
+  run(50s);
+  const Instant began = fleet.now();
+  for (const std::size_t relay : {1, 2, 3}) fleet.relay(relay).set_recording(RecordingState::kUnkept);
+  run(100s);
+  start();
+  const ArchiveWallTime date(1000h);
+  tap->set_times(Timekeeper(began, date, {.pauses = {{1, {.until = date + 3s}}}}));
+  run(8s);
+  EXPECT_THAT(missed_since(began + 6s), IsEmpty());
+  expect_no_hole_in_the_sound();
+  EXPECT_GT(std::ranges::count(entries, EntryKind::kSound, &ArchiveEntry::kind), 104s / kAudioPacketTime);
+}
+
 TEST_P(TappedWithSound, GetsTheLastTwoMinutesOfALongAbsenceFromRelaysThatNoLongerFeedIt) {
   start();
   tap->set_relays({MiniFleet::address_of(1)});

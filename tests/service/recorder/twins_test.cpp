@@ -96,7 +96,8 @@ TEST_F(TwoRecorders, OneWhoseDiskTakesNoNoteFollowsADeletionInAPauseAndDoesNotUn
   std::filesystem::create_directory(folder / "recording.json.new");
   visit();
   EXPECT_THAT(bytes_on_disk(), Not(HasSubstr("<picture 1>")));
-  EXPECT_EQ(Ledger(library->folder() / "ledger").read().value().at(id).life, 0U) << "a higher life than the stored note's means a restore";
+  EXPECT_EQ(Ledger(library->folder() / "ledger").read().value().at(id).life, 0U)
+      << "a higher life than the stored note's means a restore";
 }
 
 TEST_F(TwoRecorders, ComeToHaveTheSameThoughTheyPlaceAPauseASecondApart) {

@@ -53,7 +53,7 @@ std::uint64_t TreeNode::serve_children(Instant now) {
 }
 
 std::unique_ptr<LastFrames> TreeNode::last_frames(Instant now) const {
-  if (!backlog_.has_had_recorder() || stream_.cache.spine().empty()) return nullptr;
+  if (!backlog_.awaits_recorder() || stream_.cache.spine().empty()) return nullptr;
   return std::make_unique<LastFrames>(LastFrames{stream_.cache, backlog_, status_for_children(now)});
 }
 

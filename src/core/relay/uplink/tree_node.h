@@ -36,6 +36,7 @@ class TreeNode final : private Uplink::Listener {
 
   void set_encoders(const std::vector<Address>& named);
   void set_voters(const wire::VoterRound& planned) { voter_.follow(planned); }
+  void set_recording(RecordingState state) { backlog_.set_recording(state); }
   [[nodiscard]] const EncoderSlots& slots() const { return slots_; }
   void send_upward(Instant now, const Address& to, ByteView message);
   void describe(Instant now, RelayStatus& status) const;
