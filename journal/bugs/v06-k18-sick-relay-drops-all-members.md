@@ -13,3 +13,15 @@
 **Test.** `played.pauses_hold_all_back`, and `Root.EndsTheSessionOfASilentChildThatItNoLongerWaitsFor`.
 
 **Cost.** A relay whose breaks are all shorter can be left out of a declaration, and keeps its members. It is not lost in the sense of check 4, so check 5 forbids a key.
+
+## Short cuts in a row
+
+**Found by** the search, on seed 12000627, which fails in 0.6.0 too. At a relay's third cut of 1.3 s, a declaration left out its members, whom other relays fed.
+
+**Cause.** A parent waited for a silent child only until that one's slowest member trailed by 2.5 s. One member still trailed by 1.2 s from the cut before.
+
+**Fix.** It waits out any silence of under 1.6 s, unless the common frame is 3.3 s old.
+
+**What failed.** Waiting for as long as the session lasts let a relay with 94% loss hold the common frame 0.7 s longer. In `new_parent_in_a_handover` that cost another relay's viewer a key.
+
+**Test.** `AViewerOfACutOffRelay.StaysAMemberThroughShortCutsInARow`.

@@ -309,8 +309,10 @@ Tally Children::tally(Instant now, SourceTime source_now, wire::Holdings own, Du
     const bool holds_all_back = silence > report_due && !holdings.abstains && common_age >= kOldestHeldCommon;
     if ((is_stale || (trails && is_overdue) || holds_all_back) && !holdings.abstains &&
         child->report()->epoch == cache_.epoch()) {
+      // A short break is waited out, however far the slowest member trailed before it.
+      const bool is_short_break = silence > report_due && !is_stale;
       if (holdings.slowest != FrameId{} && common_age < kOldestHeldCommon &&
-          cache_.trail(holdings.slowest, source_now) < lag_limit + kLongestHold) {
+          (is_short_break || cache_.trail(holdings.slowest, source_now) < lag_limit + kLongestHold)) {
         tally.holdings = merge(std::move(tally.holdings), {.abstains = false});
       } else if (silence > kRootLagLimit + kReportInterval && holdings.slowest != FrameId{}) {
         tally.given_up.push_back(child.get());

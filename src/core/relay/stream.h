@@ -35,10 +35,12 @@ struct Stream : StreamState {
   [[nodiscard]] bool may_lack_lecture(Instant now) const {
     return is_starved(now) || stream_status.may_be_outdone;
   }
+  [[nodiscard]] bool lacks_frames(Instant now) const { return clock.at(now) - cache.newest_captured() > 1s; }
+
   // Its leader has a picture to send, and cannot make the key for it.
   [[nodiscard]] bool is_stopped_by_fence(Instant now) const {
     return stream_status.keys_blocked && stream_status.standing.merit.input != wire::Input::kNone &&
-           !is_starved(now) && clock.at(now) - cache.newest_captured() > 1s;
+           !is_starved(now) && lacks_frames(now);
   }
   [[nodiscard]] bool can_get_key(Instant now) const {
     return stream_status.source == SourceState::kLive && !stream_status.keys_blocked && !is_starved(now) &&

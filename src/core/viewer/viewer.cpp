@@ -339,7 +339,7 @@ class Viewer::Core {
     const bool is_fresh = now - playout_.last_displayed_at() < kStalePicture;
     if (link != nullptr) {
       const SourceState source = link->seat.notice.source;
-      if (source == SourceState::kEnded) return ViewerState::kEnded;
+      if (link->has_ended()) return ViewerState::kEnded;
       if (source == SourceState::kDisconnected) return ViewerState::kSourceDisconnected;
       if (source == SourceState::kNotStarted) {
         return has_watched ? ViewerState::kSourceDisconnected : ViewerState::kNotStarted;

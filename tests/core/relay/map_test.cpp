@@ -124,6 +124,19 @@ TEST_F(Permit, IsNotAwaitedToTheEndOfTheTimeout) {
   EXPECT_FALSE(draining().awaits_permit);
 }
 
+TEST_F(Permit, ThatNeverComesCostsNoJoinerAFreeSeat) {
+  fleet.run(13500ms);
+  ASSERT_FALSE(draining().awaits_permit);
+  fleet.answers = [](const MiniFleet::Dial& dial) { return dial.relay == 1; };
+  fleet.add_viewer(1);
+  fleet.run(3s);
+  EXPECT_EQ(fleet.relay(1).seats().size(), 3U);
+  EXPECT_TRUE(fleet.events(EventKind::kRefused).empty());
+  fleet.add_viewer(1);
+  fleet.run(1s);
+  EXPECT_EQ(fleet.relay(1).seats().size(), 3U);
+}
+
 TEST_F(Permit, ComesWithTooFewSeatsIfNoMoreAreToBeExpected) {
   fleet.tamper = [](const Packet& /*packet*/) { return true; };
   fleet.run(5s);

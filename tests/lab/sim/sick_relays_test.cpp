@@ -8,9 +8,29 @@ Scenario load(const std::string& name) {
   return load_scenario(HOLDFAST_SOURCE_DIR "/tests/lab/sim/" + name + ".json");
 }
 
-TEST(AJoiner, WhoseRelayKeepsFailingInAFullFleetIsRefused) {
-  const Scenario scenario = load("joiner_at_relays_that_blink");
+void expect_all_checks(const std::string& name) {
+  const Scenario scenario = load(name);
   SimulatedRun(scenario, scenario.seeds.front()).expect_all_checks();
+}
+
+TEST(AJoiner, WhoseRelayKeepsFailingInAFullFleetIsRefused) {
+  expect_all_checks("joiner_at_relays_that_blink");
+}
+
+TEST(AViewerOfACutOffRelay, LeavesItWhenTheSourceThatHadEndedIsBack) {
+  expect_all_checks("cut_off_while_the_source_has_ended");
+}
+
+TEST(AViewerOfACutOffRelay, StaysAMemberThroughShortCutsInARow) {
+  expect_all_checks("third_short_cut_in_a_row");
+}
+
+TEST(AViewerOfADrainingRelay, DialsTheSeatThatItIsOffered) {
+  expect_all_checks("offered_seat_is_never_dialed");
+}
+
+TEST(AViewerOfADrainingRelay, IsBackInTimeFromAfarWhenThatRestarts) {
+  expect_all_checks("far_viewer_when_a_drain_runs_out");
 }
 
 TEST(AViewerOfADrainingRelay, MovesAsSoonAsAnotherIsBack) {

@@ -49,7 +49,7 @@ std::optional<wire::Refusal> Admission::judge(Instant now, const wire::Hello& he
   const bool is_owed = is_watcher && !hello.by_choice && !is_owed_to_others;
   const std::uint32_t closed = is_watcher ? reservations_.closed_to(pass.holder) : 0;
   if (free_seats(seated) <= closed + (is_owed ? 0 : held_seats(seated)) &&
-      !may_try_link(now, hello, is_watcher, seated))
+      !may_try_link(now, hello, is_watcher, seated) && !is_last_resort(hello, is_watcher, seated))
     return hello.by_choice ? wire::Refusal{RefusalReason::kUnavailable} : turn_away(now, hello, is_watcher);
   if (!is_watcher && (must_newcomers_wait(now) || is_rush_ahead_of_gauge(seated)))
     return wire::Refusal{RefusalReason::kUnavailable, kRetryAfter};
@@ -79,6 +79,15 @@ bool Admission::may_try_link(Instant now, const wire::Hello& hello, bool is_watc
                            std::min(as_told(Ledger::Rank::kOwed),
                                     std::max(as_told(Ledger::Rank::kBooked), booked_.assured(now, seated)));
   return has_room && link_->try_one_more(now, seated_on_host(seated));
+}
+
+// Its drain is about to run out, but no other relay serves, and it is not full.
+bool Admission::is_last_resort(const wire::Hello& hello, bool is_watcher, std::size_t seated) const {
+  if (!closed_ || !is_last_to_serve_ || (hello.has_seat && !hello.stalled) || deepest_level() < kDeepestLevel)
+    return false;
+  const Capacity open = capacity_if_open(slow_link_mbps().value_or(config_.egress_mbps), children_,
+                                         is_watcher ? Ledger::Rank::kOwed : Ledger::Rank::kBooked);
+  return seated + (is_watcher ? 0 : reservations_.named()) < open.seats;
 }
 
 bool Admission::is_rush_ahead_of_gauge(std::size_t seated) const {
@@ -212,12 +221,17 @@ Capacity Admission::capacity_with(std::size_t children, Ledger::Rank yields_to) 
   return capacity_on(slow_link_mbps().value_or(config_.egress_mbps), children, yields_to);
 }
 
-// The host's limits, less what its other lectures claim.
 Capacity Admission::capacity_on(double link_mbps, std::size_t children, Ledger::Rank yields_to) const {
+  if (closed_) return {.seats = 0, .limit = RefusalReason::kSeats};
+  return capacity_if_open(link_mbps, children, yields_to);
+}
+
+// The host's limits, less what its other lectures claim.
+Capacity Admission::capacity_if_open(double link_mbps, std::size_t children, Ledger::Rank yields_to) const {
   const Ledger::Claim others = account_.others(yields_to);
   const std::uint32_t most = std::min(minus_or_zero(config_.max_viewers, others.seats), config_.most_seats);
   const double cpu_left = std::max(1 - static_cast<double>(others.cpu) / Ledger::Claim::kWholeCpu, 0.0);
-  return capacity_of({.max_viewers = closed_ ? 0 : most,
+  return capacity_of({.max_viewers = most,
                       .cpu_seats = static_cast<std::uint32_t>(cpu().seats * cpu_left),
                       .egress_mbps = link_mbps - static_cast<double>(others.bytes_per_s) / kBytesPerMbit,
                       .stream_cap_mbps = stream_cap_mbps(),

@@ -37,6 +37,7 @@ class Admission {
   void set_cpu_budget(CpuBudget budget) { cpu_ = budget; }
   void set_reachable(bool is_reachable) { is_reachable_ = is_reachable; }
   // For a drain.
+  void set_last_to_serve(bool is_last) { is_last_to_serve_ = is_last; }
   void set_closed(bool is_closed) { closed_ = is_closed; }
   [[nodiscard]] bool is_closed() const { return closed_; }
   void post_leaving(std::size_t seated, bool awaits_turn, bool gives_way);
@@ -72,6 +73,9 @@ class Admission {
   [[nodiscard]] Capacity capacity_with(std::size_t children,
                                        Ledger::Rank yields_to = Ledger::Rank::kTaken) const;
   [[nodiscard]] Capacity capacity_on(double link_mbps, std::size_t children, Ledger::Rank yields_to) const;
+  [[nodiscard]] Capacity capacity_if_open(double link_mbps, std::size_t children,
+                                          Ledger::Rank yields_to) const;
+  [[nodiscard]] bool is_last_resort(const wire::Hello& hello, bool is_watcher, std::size_t seated) const;
   [[nodiscard]] bool can_feed(std::size_t children, std::size_t seated) const;
   [[nodiscard]] CpuBudget cpu() const { return cpu_.at_cap(stream_cap_mbps()); }
   [[nodiscard]] Ledger::Claim seat_claim() const;
@@ -109,6 +113,7 @@ class Admission {
   Instant fitted_at_ = kLongAgo;
   std::uint32_t open_seats_ = 0;  // to newcomers, when it last knew
   bool closed_ = false;
+  bool is_last_to_serve_ = false;
   bool is_reachable_ = true;
   std::uint32_t refusals_ = 0;
   std::uint32_t fleet_refusals_ = 0;  // at the last review

@@ -190,6 +190,9 @@ bool Door::is_of_use(Instant now, const wire::Hello& hello) const {
   const Confirmations& confirmed = hello.report.confirmed;
   // Only a seat can tell it that no key can be made.
   if (!hello.has_seat || (hello.stalled && stream.is_stopped_by_fence(now))) return true;
+  // A leader beyond a split may never get to make its first frame.
+  if (!hello.stalled && stream.stream_status.source == SourceState::kLive && stream.lacks_frames(now))
+    return false;
   if (hello.by_choice && !is_in_same_run(stream, hello)) return false;
   const bool is_in_other_run =
       confirmed.epoch != stream.cache.epoch() || term_of(confirmed.newest) > stream.stream_status.run.term;

@@ -199,6 +199,9 @@ void Dialer::redial_counter(Instant now) {
     reset_ = {};
   } else if (alarm_.reached(now, reset_.next_at)) {
     dial(now, reset_.contact, kWebSocket);
+    // That saves a round trip, and mends a lost packet sooner.
+    if (reset_.tries_udp && !is_linked(now, reset_.contact, kWebTransport) && may_use_webtransport(now, true))
+      dial(now, reset_.contact, kWebTransport);
     reset_.next_at = now + kRace;
     alarm_.set(reset_.next_at);
   }

@@ -43,6 +43,9 @@ class Dialer {
     begin_search(now);
     guided_ = {now, until};
   }
+  [[nodiscard]] bool has_offer_to_follow(Instant now) const {
+    return now < guided_.until && search_.count == 0;
+  }
   void spare_feeder_until(Instant until) { redial_feeder_at_ = until; }
   void search(Instant now);
   // These three dial by WebSocket, which costs little if it fails.
@@ -52,7 +55,9 @@ class Dialer {
   void end_blind_probes(Instant now);
   // For when the feeder is well.
   void regain_probes(Instant now);
-  void on_counter_reset(const std::string& contact) { reset_ = {contact}; }
+  void on_counter_reset(const std::string& contact, Carrier by) {
+    reset_ = {.contact = contact, .tries_udp = by == Carrier::kWebTransport};
+  }
   // These two are in no hurry, and back off.
   // `choose` names one of the relays that could be dialed by that carrier, or none.
   using SpareChoice = std::function<std::string(const std::vector<ContactBook::Entry>&, Carrier)>;
@@ -85,6 +90,7 @@ class Dialer {
     std::string contact;  // empty if there is none
     Instant next_at = kLongAgo;
     Instant until = kNever;
+    bool tries_udp = false;
   };
 
   struct Guided {

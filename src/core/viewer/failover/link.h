@@ -38,7 +38,9 @@ struct Seating {
   std::size_t told_count = 0;
   Duration least_round_trip = Duration::max();
   bool is_left_for_home = false;  // `notice.leave` is the viewer's own wish
-  std::uint32_t asked_fps = 0;    // zero for every frame
+  Instant starved_since = kNever;
+  bool is_out_of_date = false;  // another relay has heard the encoder long since this one did
+  std::uint32_t asked_fps = 0;  // zero for every frame
   ArrivalLog arrivals;
   FeedbackTimer feedback;
   int repeats = 0;  // of the newest confirmation, still to send
@@ -118,12 +120,15 @@ struct Link {
     is_replaced = false;
   }
 
+  [[nodiscard]] bool has_ended() const {
+    return seat.notice.source == SourceState::kEnded && !seat.is_out_of_date;
+  }
+
   // Frames pause by themselves for a round trip at the gate, but only a relay that answers is given that
   // long.
   [[nodiscard]] Instant stalls_at(bool has_picture) const {
     // A starved relay may still have a key to give.
-    if (seat.notice.starved && seat.notice.source != SourceState::kEnded)
-      return has_picture ? kLongAgo : seat.fed_at + kStall;
+    if (seat.notice.starved && !has_ended()) return has_picture ? kLongAgo : seat.fed_at + kStall;
     const Duration thinned = seat.asked_fps == 0 ? Duration{} : Duration{3s} / seat.asked_fps;
     const Duration pause = has_picture ? round_trip + 50ms + thinned : kLongestKeyWait;
     // One lost report must not look like a relay that does not hear.
@@ -144,7 +149,7 @@ struct Link {
   // One that is cut off, but still has frames and the viewer's key, is only changing its parent.
   [[nodiscard]] bool is_giving_up() const {
     const bool is_lost = seat.notice.cut_off && (seat.notice.starved || !seat.notice.keyed);
-    return is_lost ? seat.notice.source != SourceState::kEnded : seat.notice.leave;
+    return is_lost ? !has_ended() : seat.notice.leave;
   }
 
   // Small packets arrive and large ones do not, as in a tunnel that drops what it would have to split.

@@ -66,7 +66,7 @@ void Links::on_closed(Instant now, Link& link) {
   const bool may_be_reset = link.carrier == Carrier::kWebSocket && link.counts_viewer && counter_.is_at(link);
   // A drain has run out of time, since no other relay had a seat. The restarted relay will have one.
   const bool had_nowhere_to_go = &link == set_.feeder() && link.seat.notice.leave;
-  if (may_be_reset || had_nowhere_to_go) dialer_.on_counter_reset(link.contact);
+  if (may_be_reset || had_nowhere_to_go) dialer_.on_counter_reset(link.contact, link.carrier);
   if (link.refused_at != kLongAgo && need_ == Need::kMove) refusals_.expect_room();
   set_.forget(link);
   alarm_.set(now);
@@ -90,6 +90,11 @@ void Links::on_wait_ack(Instant now, Link& link, const wire::WaitAck& ack) {
   link.on_answer(now);
   link.site = ack.site;
   link.is_ready = ack.ready;
+  // A source that had ended may be back, which a relay that is cut off does not hear.
+  for (Link& each : set_.all()) {
+    if (!ack.starved && each.seat.starved_since < now - link.answer_took - Link::kPatience)
+      each.seat.is_out_of_date = true;
+  }
   if (ack.cut_off || ack.starved) {
     if (queue_ == link.id) queue_ = {};
   } else if (!set_.any([&](const Link& each) { return is_queued_at(now, each); })) {
@@ -120,9 +125,11 @@ void Links::on_notice(Instant now, Link& link, const wire::Notice& notice) {
   // Until a relay has measured it, it believes in no longer round trip than this.
   if (notice.round_trip < Link::kSilence) set_.note_round_trip(notice.round_trip);
   link.round_trip = std::max(notice.round_trip, std::min(link.round_trip, set_.long_round_trip()));
+  const bool hears_no_leader = notice.starved && notice.cut_off;
+  link.seat.starved_since = hears_no_leader ? std::min(link.seat.starved_since, now) : kNever;
+  link.seat.is_out_of_date = link.seat.is_out_of_date && hears_no_leader;
   // A relay that hears no leader does not know whether there is a lecture.
-  const bool is_idle =
-      notice.starved ? notice.source == SourceState::kEnded : notice.source != SourceState::kLive;
+  const bool is_idle = notice.starved ? link.has_ended() : notice.source != SourceState::kLive;
   // The wait for a key begins only when the relay can get one.
   if (is_idle || (has_resumed && !choice_.has_picture_of(link))) link.seat.fed_at = now;
   if (notice.source != SourceState::kLive || notice.starved) link.seat.on_passage(now);
@@ -339,7 +346,9 @@ void Links::poll(Instant now) {
       begin_search(now);
     if (!refusals_.makes_do(now)) {
       ask_next(now);
-      if (restraint_.may_search(now)) dialer_.search(now);
+      // The request that brought the offer has paid for this dial, or requests would use up every turn.
+      const bool is_sent_on = need_ == Need::kMove && dialer_.has_offer_to_follow(now);
+      if (is_sent_on || restraint_.may_search(now)) dialer_.search(now);
     }
     if (need_ == Need::kFrames) dialer_.probe_silence(now);
   } else {

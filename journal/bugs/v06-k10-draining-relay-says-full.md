@@ -1,0 +1,15 @@
+# The last relay that served said "Full" with seats free
+
+**Found by** `search --wide`, on seeds 11000232, 11000948, 11000997 and 11001173.
+
+**How it showed.** A relay drained while the only other was down, cut off or draining too. In the last 5 s of its timeout it told joiners that the lecture was full. In 11001173 it also turned away 13 of its own watchers, who had tried a relay beyond a split, and so evicted them.
+
+**Cause.** It closes at the last call whatever the map says, and a closed relay has no seats.
+
+**Fix.** While no other relay serves, it still seats a viewer who has no frames from elsewhere. It goes on asking all to leave. And a relay whose leader makes no frames takes no viewer who only wants to move.
+
+**What failed.** Staying open at the last call is simpler, but its viewers then do not try a relay that the map has lost (`Permit.IsNotAwaitedToTheEndOfTheTimeout`).
+
+**Test.** `Permit.ThatNeverComesCostsNoJoinerAFreeSeat`.
+
+**Cost.** Such a joiner has its picture for under 5 s before the relay restarts.
