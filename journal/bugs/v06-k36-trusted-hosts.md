@@ -1,10 +1,21 @@
-# Every host can learn a camera's password and a presenter's key (open)
+# Every host could learn a camera's password and a presenter's key
 
 **Found by** a review of the manual.
 
-**Cause.** All hosts but control's have one file, and a host joins by starting. An agent must learn the input, and an ingest host must know the key, which is SRT's passphrase.
+**Cause.** All hosts but control's had one file and one bulletin. So a relay, which is the host that strangers reach, kept every `input` on its disk, and its `fleet.secret` gave every presenter's key.
 
-**What was weighed.** Sealing the input for the lecture's agents, and deriving keys from a secret that control gives only to ingest hosts. Neither was built, since neither helps: whoever has a relay's file can start an agent or an ingest with it, and is told the same.
-So no fix is possible while 0.6.0's files keep working. It takes a credential for each kind of host, and new files everywhere.
+**A wrong guess.** This was first called impossible to fix, since whoever has a relay's file could start an agent with it. That holds only while an agent needs no more than a relay does.
 
-**Test.** `operations.open_holes`, marked `trusted-hosts`.
+**Fix.** `control.input_secret` is in the files of pool, ingest and control hosts alone, and `init` writes a third file without it.
+
+- Control seals the inputs as it signs a bulletin, with AES-SIV, so that all control hosts sign the same bytes. It opens them again in one that is handed back.
+- Presenters' keys follow from both secrets. So a new `fleet.secret` still changes them, and a campus with no input secret keeps the keys that it had.
+- Control refuses the reports of an agent or an ingest host that does not prove it. A wrong file then gets no lecture, and its log says why.
+
+`hosts.toml` has the secret, so the steps of 0.6.0's manual still give a campus that works.
+
+**Test.** `test_a_relays_host_has_no_cameras_password_and_no_presenters_key` in `operations.campus_status`, and `operations.manual`.
+
+**Cost.** One more file. A campus of 0.6.0 stays as it was until its operator adds the key, since nothing in its files tells a pool host from a relay's.
+
+**What a relay's host can still do.** It reads the streams, takes captions, speaks for a server, and serves the presenter's page. So it must still be one that you trust.

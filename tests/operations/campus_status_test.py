@@ -3,11 +3,13 @@
 import json
 import re
 import signal
+import socket
 import subprocess
+import tomllib
 import unittest
 
-from control_rig import in_seconds, own_loopback
-from rig import HOLDFAST, ProcessTest, free_port, get, until
+from control_rig import derive, in_seconds, own_loopback
+from rig import HOLDFAST, PATIENCE_S, ProcessTest, free_port, get, until
 
 
 class CampusTest(ProcessTest):
@@ -104,7 +106,29 @@ class CampusTest(ProcessTest):
                               (self.changed(self.config, "admin_token", "t" * 32), "API .*another fleet.admin_token")):
             self.assertRegex(self.holdfast("doctor", code=1, config=config), f"FAIL +control 1 +{cause}")
 
-    def test_init_writes_both_files_or_neither(self):
+    def test_a_relays_host_has_no_cameras_password_and_no_presenters_key(self):
+        relays_config, disk = self.folder / "relays.toml", self.folder / "relay-1.bulletin"
+        self.serve("control", config=self.config)
+        self.serve("relay", "--id", 1, "--admin-listen", "127.0.0.1:0", config=relays_config)
+        for role in ("agent", "ingest"):
+            log = self.serve(role, "--id", 1, config=relays_config).log
+            until("its refusal", lambda log=log: "another control.input_secret" in log.read_text())
+        self.serve("agent", "--id", 2, "--max-leaders", 4)
+        until("the hosts", lambda: self.holdfast("host", "list").count(" up ") == 2)
+        server = self.enterContext(socket.create_server(("127.0.0.1", free_port())))
+        camera = f"rtsp://127.0.0.1:{server.getsockname()[1]}/its-password"
+        lecture = self.holdfast("lecture", "add", "--stream", "botany", "--from", in_seconds(0), "--until",
+                                in_seconds(3600), "--class-size", 5, "--input", camera).split()[0]
+        until("the lecture on its disk", lambda: disk.exists() and lecture in disk.read_text())
+        secrets = tomllib.loads(self.config.read_text())
+        for secret in (secrets["control"]["signing_keys"][0], secrets["control"]["input_secret"], "its-password"):
+            self.assertNotIn(secret, relays_config.read_text() + disk.read_text())
+        keys = self.holdfast("lecture", "keys", "botany")
+        self.assertNotIn(derive(secrets["fleet"]["secret"], f"presenter {lecture}")[:32], keys)
+        server.settimeout(PATIENCE_S)
+        self.assertIn(b"its-password", self.enterContext(server.accept()[0]).recv(4096))
+
+    def test_init_writes_all_files_or_none(self):
         self.assertNotRegex(self.hosts_config.read_text(), "signing_keys|\ntoken")
         self.assertEqual(self.hosts_config.stat().st_mode & 0o777, 0o640)
         other, before = self.folder / "other.toml", self.hosts_config.read_text()

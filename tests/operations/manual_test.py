@@ -120,7 +120,7 @@ class ManualTest(ProcessTest):
         until("the student to watch on", lambda: watchers() == [("live", 1)])
         self.assertIn("1 members", self.on("pool2", "holdfast status --stream physics --wait 30"))
         self.assertIn("encoder adopted", self.on("pool1", "cat /run/units/*.log"))
-        self.assertNotRegex(self.on("relay1", "cat /etc/holdfast/*.toml"), r"signing_keys|\ntoken")
+        self.assertNotRegex(self.on("relay1", "cat /etc/holdfast/*.toml"), r"signing_keys|input_secret|\ntoken")
         self.assertNotRegex(self.on("relay1", "holdfast doctor --id 1"), "warn")
         self.assertIn("1 presenter on the line", output)
         self.presenter.kill()

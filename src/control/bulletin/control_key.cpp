@@ -3,6 +3,7 @@
 #include <nettle/base16.h>
 #include <nettle/eddsa.h>
 #include <nettle/hmac.h>
+#include <nettle/siv-cmac.h>
 
 #include <algorithm>
 #include <stdexcept>
@@ -33,14 +34,53 @@ std::string from_hex(std::string_view text) {
   return is_read && 2 * size == text.size() ? bytes : "";
 }
 
-}  // namespace
-
-ControlKey::ControlKey(std::string_view secret) {
-  constexpr std::string_view kPurpose = "control";
+std::array<std::uint8_t, 32> derive_key(std::string_view secret, std::string_view purpose) {
+  std::array<std::uint8_t, 32> key{};
   hmac_sha256_ctx mac{};
   hmac_sha256_set_key(&mac, secret.size(), bytes_at(secret));
-  hmac_sha256_update(&mac, kPurpose.size(), bytes_at(kPurpose));
-  hmac_sha256_digest(&mac, private_.size(), private_.data());
+  hmac_sha256_update(&mac, purpose.size(), bytes_at(purpose));
+  hmac_sha256_digest(&mac, key.size(), key.data());
+  return key;
+}
+
+// AES-SIV draws no nonce, so all control hosts sign the same bytes.
+class InputSeal {
+ public:
+  explicit InputSeal(std::string_view secret) { siv_cmac_aes128_set_key(&cipher_, derive_key(secret, "inputs").data()); }
+
+  void seal(BookedLecture& booking) const {
+    if (booking.input.empty() || booking.input == kTestInput) return;
+    Bytes sealed(booking.input.size() + SIV_DIGEST_SIZE);
+    siv_cmac_aes128_encrypt_message(&cipher_, sizeof booking.id, nonce_of(booking), 0, nonce_of(booking), sealed.size(), sealed.data(), bytes_at(booking.input));
+    booking.input = std::string(kMark) + to_hex(sealed);
+  }
+
+  void open(BookedLecture& booking) const {
+    const std::string sealed = booking.input.starts_with(kMark) ? from_hex(booking.input.substr(kMark.size())) : "";
+    if (sealed.size() <= SIV_DIGEST_SIZE) return;
+    Bytes plain(sealed.size() - SIV_DIGEST_SIZE);
+    if (siv_cmac_aes128_decrypt_message(&cipher_, sizeof booking.id, nonce_of(booking), 0, nonce_of(booking), plain.size(), plain.data(), bytes_at(sealed)) == 1)
+      booking.input.assign(plain.begin(), plain.end());
+  }
+
+ private:
+  static constexpr std::string_view kMark = "sealed:";
+
+  static const std::uint8_t* nonce_of(const BookedLecture& booking) { return reinterpret_cast<const std::uint8_t*>(&booking.id); }
+
+  siv_cmac_aes128_ctx cipher_{};
+};
+
+void change_inputs(Bulletin& bulletin, std::string_view secret, void (InputSeal::*change)(BookedLecture&) const) {
+  if (secret.empty()) return;
+  const InputSeal seal(secret);
+  for (auto& [id, lecture] : bulletin.lectures) (seal.*change)(lecture.booking);
+  for (auto& [id, booking] : bulletin.closed) (seal.*change)(booking);
+}
+
+}  // namespace
+
+ControlKey::ControlKey(std::string_view secret) : private_(derive_key(secret, "control")) {
   ed25519_sha512_public_key(public_.data(), private_.data());
 }
 
@@ -69,19 +109,22 @@ bool is_signed_by_any(std::span<const std::string> public_keys, std::string_view
          });
 }
 
-std::string sign_bulletin(const Bulletin& bulletin, const ControlKey& key) {
+std::string sign_bulletin(Bulletin bulletin, const ControlKey& key, std::string_view input_secret) {
+  change_inputs(bulletin, input_secret, &InputSeal::seal);
   const std::string json = write_bulletin(bulletin);
   const std::string signature = key.sign(json);
   return to_hex({bytes_at(signature), signature.size()}) + '\n' + json;
 }
 
-Bulletin open_bulletin(std::string_view signed_text, std::span<const std::string> public_keys) {
+Bulletin open_bulletin(std::string_view signed_text, std::span<const std::string> public_keys, std::string_view input_secret) {
   const std::size_t line_end = signed_text.find('\n');
   if (line_end == std::string_view::npos) throw std::invalid_argument("it is no bulletin");
   const std::string_view json = signed_text.substr(line_end + 1);
   if (!is_signed_by_any(public_keys, json, from_hex(signed_text.substr(0, line_end))))
     throw std::invalid_argument("no key of control.public_keys has signed the bulletin");
-  return read_bulletin(json);
+  Bulletin bulletin = read_bulletin(json);
+  change_inputs(bulletin, input_secret, &InputSeal::open);
+  return bulletin;
 }
 
 }  // namespace holdfast::inline control

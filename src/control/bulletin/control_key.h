@@ -31,8 +31,9 @@ bool is_signed_by_any(std::span<const std::string> public_keys, std::string_view
                       std::string_view signature);
 
 // A line with the signature in hexadecimal, and then the JSON. Hosts store these very bytes.
-std::string sign_bulletin(const Bulletin& bulletin, const ControlKey& key);
-// Throws std::invalid_argument with the cause.
-Bulletin open_bulletin(std::string_view signed_text, std::span<const std::string> public_keys);
+// With an `input_secret` the bookings' inputs are sealed, since they may hold cameras' passwords.
+std::string sign_bulletin(Bulletin bulletin, const ControlKey& key, std::string_view input_secret = {});
+// Throws std::invalid_argument with the cause. Inputs that the secret does not open stay sealed.
+Bulletin open_bulletin(std::string_view signed_text, std::span<const std::string> public_keys, std::string_view input_secret = {});
 
 }  // namespace holdfast::inline control

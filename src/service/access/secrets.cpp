@@ -31,10 +31,10 @@ std::string prove(std::string_view secret, const std::string& purpose) {
 constexpr std::size_t kKeyDigits = 32;
 constexpr std::size_t kIdDigits = 16;
 
-std::string page_key(std::string_view fleet_secret, LectureId lecture, const std::vector<RevocationId>& ids) {
+std::string page_key(std::string_view secret, LectureId lecture, const std::vector<RevocationId>& ids) {
   std::string tail;
   for (const RevocationId id : ids) tail += format_lecture_id(LectureId{raw(id)});
-  return prove(fleet_secret, "presenter " + format_lecture_id(lecture) + tail).substr(0, kKeyDigits) + tail;
+  return prove(secret, "presenter " + format_lecture_id(lecture) + tail).substr(0, kKeyDigits) + tail;
 }
 
 }  // namespace
@@ -65,22 +65,26 @@ std::string host_proof(std::string_view fleet_secret) {
   return prove(fleet_secret, "host reports");
 }
 
-std::string presenter_key(std::string_view fleet_secret, LectureId lecture) {
-  return page_key(fleet_secret, lecture, {});
+std::string input_proof(std::string_view input_secret) {
+  return input_secret.empty() ? "" : host_proof(input_secret);
 }
 
-std::string presenter_link(std::string_view url, std::string_view fleet_secret, LectureId lecture,
+std::string presenter_key(std::string_view secret, LectureId lecture) {
+  return page_key(secret, lecture, {});
+}
+
+std::string presenter_link(std::string_view url, std::string_view secret, LectureId lecture,
                            const std::vector<RevocationId>& ids) {
   return std::string(url) + (url.ends_with('/') ? "" : "/") + "present#" + format_lecture_id(lecture) + '.' +
-         page_key(fleet_secret, lecture, ids);
+         page_key(secret, lecture, ids);
 }
 
-std::optional<std::vector<RevocationId>> ids_in_page_key(std::string_view fleet_secret, LectureId lecture,
+std::optional<std::vector<RevocationId>> ids_in_page_key(std::string_view secret, LectureId lecture,
                                                          std::string_view key) {
   std::vector<RevocationId> ids;
   for (std::size_t at = kKeyDigits; at < key.size(); at += kIdDigits)
     ids.push_back(RevocationId{parse_hex_id(key.substr(at, kIdDigits)).value_or(0)});
-  if (!same_secret(key, page_key(fleet_secret, lecture, ids))) return std::nullopt;
+  if (!same_secret(key, page_key(secret, lecture, ids))) return std::nullopt;
   return ids;
 }
 

@@ -27,17 +27,19 @@ std::string lecture_proof(std::string_view fleet_secret, std::string_view verb, 
 
 // What the control service demands of a host that reports to it.
 std::string host_proof(std::string_view fleet_secret);
+// What it also demands of an agent or an ingest host. Empty if the secret is.
+std::string input_proof(std::string_view input_secret);
 // What a recorder demands before it gives out its archive, or deletes a recording.
 std::string archive_proof(std::string_view fleet_secret);
-// On a campus, the SRT passphrase of one lecture's presenter, and the token of its captioner.
-std::string presenter_key(std::string_view fleet_secret, LectureId lecture);
+// On a campus, the SRT passphrase of one lecture's presenter, and the token of its captioner. `secret` is ServerSettings::presenters_secret().
+std::string presenter_key(std::string_view secret, LectureId lecture);
 std::string caption_key(std::string_view fleet_secret, LectureId lecture);
 // The presenter's page for that lecture. `url` is fleet.url. With the `ids` by which an instructor can be
 // revoked, its key is one that holds those, and from which the lecture's own does not follow.
-std::string presenter_link(std::string_view url, std::string_view fleet_secret, LectureId lecture,
+std::string presenter_link(std::string_view url, std::string_view secret, LectureId lecture,
                            const std::vector<RevocationId>& ids = {});
 // Those of such a link's key. Nothing if it does not open that lecture.
-std::optional<std::vector<RevocationId>> ids_in_page_key(std::string_view fleet_secret, LectureId lecture,
+std::optional<std::vector<RevocationId>> ids_in_page_key(std::string_view secret, LectureId lecture,
                                                          std::string_view key);
 
 // What a platform must sign to finish one LTI login.

@@ -18,6 +18,7 @@ Bulletin excerpt_for(const OpenLecture& lecture, const Bulletin& bulletin) {
 
 std::string write_duty(const Duty& duty) {
   nlohmann::json json{{"fleet_secret", duty.server.fleet_secret},
+                      {"input_secret", duty.server.input_secret},
                       {"admin_token", duty.server.admin_token},
                       {"records", duty.server.records},
                       {"log_level", duty.server.log_level},
@@ -33,6 +34,7 @@ Duty read_duty(std::string_view json) try {
   const nlohmann::json read = nlohmann::json::parse(json);
   Duty duty;
   read.at("fleet_secret").get_to(duty.server.fleet_secret);
+  duty.server.input_secret = read.value("input_secret", "");
   read.at("admin_token").get_to(duty.server.admin_token);
   read.at("records").get_to(duty.server.records);
   read.at("log_level").get_to(duty.server.log_level);

@@ -32,6 +32,7 @@ std::vector<Key> bind_fleet_keys(Settings& settings) {
 
       {"control", "address", &relay.server.control, kPeer, "HOST:PORT of each control host, with commas"},
       {"control", "public_keys", &relay.server.control_keys, kPublicKey},
+      {"control", "input_secret", &relay.server.input_secret, kSecret},
       {"control", "listen", &settings.control.server.admin_listen, kListen,
        "HOST:PORT for hosts and operators; by default the first address"},
       {"control", "signing_keys", &settings.control.signing_keys, kSecret},

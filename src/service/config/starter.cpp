@@ -81,8 +81,9 @@ admin_listen = "127.0.0.1:7402"
 constexpr std::string_view kControlHead =
     "# A Holdfast campus, for its control hosts alone: whoever has this file can sign students' links.\n";
 constexpr std::string_view kHostsHead =
-    "# A Holdfast campus, for every host but the control hosts. It holds secrets, so keep it from "
-    "students.\n";
+    "# A Holdfast campus, for its pool and ingest hosts: whoever has this file can make presenters' keys.\n";
+constexpr std::string_view kRelaysHead =
+    "# A Holdfast campus, for its relays and recorders. It holds secrets, so keep it from students.\n";
 
 constexpr std::string_view kCampusTemplate =
     R"(# HOLDFAST_SECTION_KEY variables and flags override it. A relative path starts from this file's folder.
@@ -111,6 +112,10 @@ admin_listen = "127.0.0.1:7402"
 address = [{addresses}]
 # Hosts follow the plans, and relays take the links, that one of these keys has signed.
 public_keys = ["{public_key}"]
+)";
+
+constexpr std::string_view kInputSecret = R"(# Opens the lectures' inputs, and goes into presenters' keys.
+input_secret = "{}"
 )";
 
 constexpr std::string_view kControlKeys = R"(listen = {listen}
@@ -350,13 +355,23 @@ void write_starter_config(const std::filesystem::path& file, const FleetPlan& pl
     return write_new_file(file, starter_text(plan));
   }
   const auto [shared, of_control] = campus_texts(plan);
-  write_new_file(file, std::string(kControlHead) + shared + of_control);
+  const std::string of_pool = shared + fmt::format(kInputSecret, make_secret());
+  std::vector<std::filesystem::path> written;
   try {
-    write_new_file(hosts_file_beside(file), std::string(kHostsHead) + shared);
+    for (const auto& [path, text] : {std::pair{file, std::string(kControlHead) + of_pool + of_control},
+                                     {hosts_file_beside(file), std::string(kHostsHead) + of_pool},
+                                     {relays_file_beside(file), std::string(kRelaysHead) + shared}}) {
+      write_new_file(path, text);
+      written.push_back(path);
+    }
   } catch (const std::system_error&) {
-    std::filesystem::remove(file);
+    for (const std::filesystem::path& path : written) std::filesystem::remove(path);
     throw;
   }
+}
+
+std::filesystem::path relays_file_beside(const std::filesystem::path& file) {
+  return file.parent_path() / "relays.toml";
 }
 
 std::filesystem::path hosts_file_beside(const std::filesystem::path& file) {

@@ -25,7 +25,8 @@ struct FleetPlan {
 
 // Writes a commented config with fresh credentials, which others cannot read. It never replaces a file.
 void write_starter_config(const std::filesystem::path& file, const FleetPlan& plan);
-// A campus has this second file, with nothing that signs, for all but its control hosts.
+// A campus has two more files: one with nothing that signs, and one that also lacks `control.input_secret`.
 std::filesystem::path hosts_file_beside(const std::filesystem::path& file);
+std::filesystem::path relays_file_beside(const std::filesystem::path& file);
 
 }  // namespace holdfast::inline service

@@ -36,7 +36,7 @@ class Board {
     bool is_time_agreed = false;  // or else it errs on the early side
   };
 
-  explicit Board(const ControlKey& key);
+  Board(const ControlKey& key, std::string input_secret);
 
   // Nothing if it would be one host too many.
   std::optional<Posted> hear(HostReport report, const Address& sender = {});
@@ -55,6 +55,7 @@ class Board {
 
  private:
   const ControlKey key_;
+  const std::string input_secret_;
   const std::string machine_;
   std::atomic<bool> are_standbys_behind_ = false;
   std::atomic<std::uint64_t> changes_ = 0;

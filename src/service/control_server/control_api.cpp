@@ -103,6 +103,9 @@ HttpResponse ControlApi::hear(const HttpRequest& request) try {
   const std::string signature = report.signature;
   const bool is_agent = report.offer.id.kind == HostKind::kAgent;
   const bool is_recorder = report.offer.id.kind == HostKind::kRecorder;
+  if ((is_agent || report.offer.id.kind == HostKind::kIngest) &&
+      !same_secret(request.header("x-holdfast-inputs"), input_proof(settings_.server.input_secret)))
+    return plain(403, "this host has another control.input_secret");
   const std::optional<Board::Posted> posted = board_.hear(std::move(report), request.peer);
   if (!posted) return plain(429, "the campus has 1000 hosts already");
   if (posted->revision < theirs) return plain(409, "this host has the newer bulletin");

@@ -58,7 +58,7 @@ ControlServer::ControlServer(const ControlSettings& settings, ServerClock& clock
               [this](int signal) {
                 if (signal == SIGTERM) basics_.loop().stop();
               }),
-      board_(std::make_shared<Board>(ControlKey(settings.signing_keys.at(0)))),
+      board_(std::make_shared<Board>(ControlKey(settings.signing_keys.at(0)), settings.server.input_secret)),
       clock_note_(basics_.loop(), kHostReportPeriod,
                   [note = std::make_shared<ClockNote>(settings.server.state_dir, board_)](bool /*is_asked*/) {
                     note->keep();

@@ -97,17 +97,17 @@ ordered_json Descriptions::lecture(const BookedLecture& booking) const {
 }
 
 ordered_json Descriptions::keys(const BookedLecture& booking, const ControlSettings& settings) const {
-  const std::string& fleet_secret = settings.server.fleet_secret;
+  const std::string secret = settings.server.presenters_secret();
   const std::string id = format_lecture_id(booking.id);
-  const std::string key = presenter_key(fleet_secret, booking.id);
+  const std::string key = presenter_key(secret, booking.id);
   return {{"lecture", id},
           {"stream", booking.stream},
           {"input", booking.input},
           {"presenter_key", key},
-          {"presenter_page", presenter_link(settings.page_url, fleet_secret, booking.id)},
+          {"presenter_page", presenter_link(settings.page_url, secret, booking.id)},
           {"presenter_urls", ways_in(view_, id, key)},
           {"backup_urls", ways_in(view_, id + "-backup", key)},
-          {"caption_token", caption_key(fleet_secret, booking.id)}};
+          {"caption_token", caption_key(settings.server.fleet_secret, booking.id)}};
 }
 
 ordered_json Descriptions::host(const HeardHost& host) const {

@@ -65,7 +65,7 @@ class SignInDesk {
  public:
   SignInDesk(EventLoop& loop, const ControlSettings& settings, const std::string& database,
              const std::shared_ptr<const Board>& board)
-      : fleet_secret_(settings.server.fleet_secret),
+      : presenters_secret_(settings.server.presenters_secret()),
         key_(settings.signing_keys.front()),
         tool_(settings.lti, settings.page_url, settings.server.fleet_secret),
         platform_keys_(loop, settings.lti.keys_url),
@@ -268,7 +268,7 @@ class SignInDesk {
     for (const BookedLecture& lecture : coming) {
       if (!lecture.input.empty() || links.size() == kLecturesOffered) continue;
       links.push_back({"Present " + (lecture.title.empty() ? stream : lecture.title),
-                       presenter_link(tool_.url(), fleet_secret_, lecture.id, ids),
+                       presenter_link(tool_.url(), presenters_secret_, lecture.id, ids),
                        format_time(lecture.from)});
     }
     const char* advice =
@@ -278,7 +278,7 @@ class SignInDesk {
     return choice_page("Your lectures in " + stream, advice, links);
   }
 
-  std::string fleet_secret_;
+  std::string presenters_secret_;
   ControlKey key_;
   LtiTool tool_;
   PlatformKeys platform_keys_;

@@ -20,6 +20,7 @@ int accept_agent() {
 // An encoder takes these only at its start.
 bool needs_restart(const Duty& own, const Duty& next) {
   return own.server.fleet_secret != next.server.fleet_secret ||
+         own.server.input_secret != next.server.input_secret ||
          own.server.admin_token != next.server.admin_token ||
          (own.lecture().booking.input != next.lecture().booking.input &&
           next.bulletin.revision >= own.bulletin.revision);
@@ -38,7 +39,7 @@ EncoderSettings settings_for(const Duty& duty) {
   settings.encoders = {format_address(plan.encoders[0].address), format_address(plan.encoders[1].address)};
   if (lecture.booking.input.empty()) {
     settings.input = "srt://" + format_address(source_port_of(own.address)) + "?mode=listener";
-    settings.input_passphrase = presenter_key(duty.server.fleet_secret, plan.id);
+    settings.input_passphrase = presenter_key(duty.server.presenters_secret(), plan.id);
   } else if (lecture.booking.input != kTestInput) {
     settings.input = lecture.booking.input;
   }

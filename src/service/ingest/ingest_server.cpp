@@ -60,7 +60,7 @@ IngestServer::IngestServer(const IngestSettings& settings, ServerClock& clock)
                 if (signal == SIGTERM) basics_.loop().stop();
               }),
       // Two hosts may both have been left with no number.
-      reception_(settings.id ? format_host_id(offer_.id) : "", settings.server.fleet_secret),
+      reception_(settings.id ? format_host_id(offer_.id) : "", settings.server.presenters_secret()),
       fleet_(basics_.loop(), fleet_address(settings), settings.server.fleet_secret,
              [this](const Address& from, ByteView datagram) { on_datagram(from, datagram); }),
       control_(basics_.loop(), settings.server, offer_.id,

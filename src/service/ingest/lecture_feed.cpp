@@ -59,7 +59,7 @@ std::shared_ptr<const Bulletin> Reception::bulletin() const {
 }
 
 std::string Reception::key_of(LectureId lecture) const {
-  return presenter_key(fleet_secret_, lecture);
+  return presenter_key(presenters_secret_, lecture);
 }
 
 std::optional<Reception::Refusal> Reception::screen(LectureId lecture) const {

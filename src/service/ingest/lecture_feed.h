@@ -27,8 +27,8 @@ class Reception {
   static std::string_view explain(Refusal refusal);
 
   // `copier` is as for draw_copy_name().
-  Reception(std::string copier, std::string fleet_secret)
-      : copier_(std::move(copier)), fleet_secret_(std::move(fleet_secret)) {}
+  Reception(std::string copier, std::string presenters_secret)
+      : copier_(std::move(copier)), presenters_secret_(std::move(presenters_secret)) {}
 
   void follow(std::shared_ptr<const Bulletin> bulletin);
   [[nodiscard]] std::shared_ptr<const Bulletin> bulletin() const;
@@ -47,7 +47,7 @@ class Reception {
   friend class LectureFeed;
 
   std::string copier_;
-  std::string fleet_secret_;
+  std::string presenters_secret_;
   mutable std::mutex mutex_;
   std::shared_ptr<const Bulletin> bulletin_ = std::make_shared<Bulletin>();
   std::multiset<LectureId> calls_;

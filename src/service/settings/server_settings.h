@@ -10,9 +10,12 @@ namespace holdfast::inline service {
 
 struct ServerSettings {
   [[nodiscard]] bool is_of_campus() const { return !control.empty(); }
+  // What presenters' keys follow from.
+  [[nodiscard]] std::string presenters_secret() const { return fleet_secret + input_secret; }
 
   std::string stream = "lecture";
   std::string fleet_secret;  // needed beyond loopback
+  std::string input_secret;  // a campus's relays and recorders lack it
   std::string admin_listen;  // HOST:PORT
   std::string admin_token;   // needed beyond loopback
   std::string records;       // a folder
