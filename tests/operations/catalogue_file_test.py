@@ -28,14 +28,14 @@ class CatalogueFileTest(CourseTest):
         self.serve_control()
         self.assertEqual(len(self.api("/revocations", {"students": list(range(10_000))})["changed"]), 10_000)
 
-    def test_other_users_can_read_no_state_not_even_what_was_open_before(self):
+    def test_the_group_and_no_other_user_can_read_the_state_even_what_was_open_before(self):
         self.addCleanup(os.umask, os.umask(0o022))
         self.kill(self.serve_control())
         os.chmod(self.database(), 0o644)
         self.serve_course()
         until("the relay's bulletin", self.disk(1).exists)
         files = (Path(self.database()), self.folder / "state", self.disk(1), self.disk(1).parent)
-        self.assertEqual([each for each in files if each.stat().st_mode & 0o007], [])
+        self.assertEqual([each for each in files if each.stat().st_mode & 0o047 != 0o040], [])
 
     def test_the_manuals_backup_waits_for_a_commit(self):
         self.serve_control()

@@ -22,12 +22,13 @@ class ShuttingOutTest(CourseTest):
         self.serve_course()
         ids = ("\ufeffada\r", "grace\r", "mary\r")
         # These have the ids just as they were given, as the links of 0.6.0 do.
-        tickets = self.tickets(*ids) + [platform_token("algebra", sub=each) for each in ids]
+        tickets = self.tickets(*ids, "\r") + [platform_token("algebra", sub=each) for each in ids]
         self.holdfast("revoke", "--student", "ada")
         self.assertEqual([self.door(each) for each in tickets], ["revoked", "open", "open"] * 2)
-        self.holdfast("revoke", "--student", "grace\r")
+        self.holdfast("revoke", "--student", "grace\r", "\r")
         self.assertEqual([self.door(each) for each in tickets], ["revoked", "revoked", "open"] * 2)
-        self.assertIn("line end", self.holdfast("ticket", "--bare", "--stream", "algebra", "--for", "a\nb", code=2))
+        for bad in ("a\nb", "\r"):
+            self.assertIn("line end", self.holdfast("ticket", "--bare", "--stream", "algebra", "--for", bad, code=2))
         self.assertEqual([self.door(platform_token("algebra", sub=each)) for each in ("x" * 256, "\r")],
                          ["malformed"] * 2)
 
@@ -73,6 +74,11 @@ class ShuttingOutTest(CourseTest):
         for start in ("", "https://lecture.example.edu/#ticket="):
             links = "\n".join(start + platform_token("algebra", sub=each) for each in ("ada", "grace"))
             self.assertIn("by itself", self.holdfast("revoke", "--link", links, code=2))
+
+    def test_an_undoing_fails_while_the_file_has_the_revocation(self):
+        self.config.write_text(self.config.read_text().replace("access = {", f'access = {{revoked = ["{7:016x}"], '))
+        self.serve_control()
+        self.assertIn("revoked = []", self.holdfast("revoke", "--undo", "--id", f"{7:016x}", code=1))
 
     def test_two_links_of_a_hall_with_the_same_times_differ(self):
         hall = ("--config", self.folder / "hall.toml")

@@ -36,8 +36,9 @@ std::function<int()> declare_init(CLI::App& app) {
     if (!plan->controls.empty()) {
       std::cout << "Wrote " << *file
                 << " with new credentials. It signs links, so keep it on the control hosts.\n"
-                << "Copy " << hosts_file_beside(*file).string() << " to each pool and ingest host, and " << relays_file_beside(*file).string() << " to every other host, as "
-                << kInstalledConfig << ".\n";
+                << "Copy " << hosts_file_beside(*file).string() << " to each pool and ingest host, and "
+                << relays_file_beside(*file).string() << " to every other host, as " << kInstalledConfig
+                << ".\n";
       return 0;
     }
     std::cout << "Wrote " << *file << " with new credentials. Read it, and copy it to every server.\n";

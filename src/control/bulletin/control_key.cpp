@@ -46,32 +46,40 @@ std::array<std::uint8_t, 32> derive_key(std::string_view secret, std::string_vie
 // AES-SIV draws no nonce, so all control hosts sign the same bytes.
 class InputSeal {
  public:
-  explicit InputSeal(std::string_view secret) { siv_cmac_aes128_set_key(&cipher_, derive_key(secret, "inputs").data()); }
+  explicit InputSeal(std::string_view secret) {
+    siv_cmac_aes128_set_key(&cipher_, derive_key(secret, "inputs").data());
+  }
 
   void seal(BookedLecture& booking) const {
     if (booking.input.empty() || booking.input == kTestInput) return;
     Bytes sealed(booking.input.size() + SIV_DIGEST_SIZE);
-    siv_cmac_aes128_encrypt_message(&cipher_, sizeof booking.id, nonce_of(booking), 0, nonce_of(booking), sealed.size(), sealed.data(), bytes_at(booking.input));
+    siv_cmac_aes128_encrypt_message(&cipher_, sizeof booking.id, nonce_of(booking), 0, nonce_of(booking),
+                                    sealed.size(), sealed.data(), bytes_at(booking.input));
     booking.input = std::string(kMark) + to_hex(sealed);
   }
 
   void open(BookedLecture& booking) const {
-    const std::string sealed = booking.input.starts_with(kMark) ? from_hex(booking.input.substr(kMark.size())) : "";
+    const std::string sealed =
+        booking.input.starts_with(kMark) ? from_hex(booking.input.substr(kMark.size())) : "";
     if (sealed.size() <= SIV_DIGEST_SIZE) return;
     Bytes plain(sealed.size() - SIV_DIGEST_SIZE);
-    if (siv_cmac_aes128_decrypt_message(&cipher_, sizeof booking.id, nonce_of(booking), 0, nonce_of(booking), plain.size(), plain.data(), bytes_at(sealed)) == 1)
+    if (siv_cmac_aes128_decrypt_message(&cipher_, sizeof booking.id, nonce_of(booking), 0, nonce_of(booking),
+                                        plain.size(), plain.data(), bytes_at(sealed)) == 1)
       booking.input.assign(plain.begin(), plain.end());
   }
 
  private:
   static constexpr std::string_view kMark = "sealed:";
 
-  static const std::uint8_t* nonce_of(const BookedLecture& booking) { return reinterpret_cast<const std::uint8_t*>(&booking.id); }
+  static const std::uint8_t* nonce_of(const BookedLecture& booking) {
+    return reinterpret_cast<const std::uint8_t*>(&booking.id);
+  }
 
   siv_cmac_aes128_ctx cipher_{};
 };
 
-void change_inputs(Bulletin& bulletin, std::string_view secret, void (InputSeal::*change)(BookedLecture&) const) {
+void change_inputs(Bulletin& bulletin, std::string_view secret,
+                   void (InputSeal::*change)(BookedLecture&) const) {
   if (secret.empty()) return;
   const InputSeal seal(secret);
   for (auto& [id, lecture] : bulletin.lectures) (seal.*change)(lecture.booking);
@@ -116,7 +124,8 @@ std::string sign_bulletin(Bulletin bulletin, const ControlKey& key, std::string_
   return to_hex({bytes_at(signature), signature.size()}) + '\n' + json;
 }
 
-Bulletin open_bulletin(std::string_view signed_text, std::span<const std::string> public_keys, std::string_view input_secret) {
+Bulletin open_bulletin(std::string_view signed_text, std::span<const std::string> public_keys,
+                       std::string_view input_secret) {
   const std::size_t line_end = signed_text.find('\n');
   if (line_end == std::string_view::npos) throw std::invalid_argument("it is no bulletin");
   const std::string_view json = signed_text.substr(line_end + 1);

@@ -34,6 +34,7 @@ bool is_signed_by_any(std::span<const std::string> public_keys, std::string_view
 // With an `input_secret` the bookings' inputs are sealed, since they may hold cameras' passwords.
 std::string sign_bulletin(Bulletin bulletin, const ControlKey& key, std::string_view input_secret = {});
 // Throws std::invalid_argument with the cause. Inputs that the secret does not open stay sealed.
-Bulletin open_bulletin(std::string_view signed_text, std::span<const std::string> public_keys, std::string_view input_secret = {});
+Bulletin open_bulletin(std::string_view signed_text, std::span<const std::string> public_keys,
+                       std::string_view input_secret = {});
 
 }  // namespace holdfast::inline control

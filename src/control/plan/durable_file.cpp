@@ -10,7 +10,7 @@ namespace {
 
 // With no bytes it only syncs what is at `path`.
 void write_and_sync(const std::filesystem::path& path, int flags, ByteView bytes) {
-  const int file = open(path.c_str(), flags | O_CLOEXEC, 0600);  // NOLINT(*-vararg)
+  const int file = open(path.c_str(), flags | O_CLOEXEC, 0640);  // NOLINT(*-vararg)
   errno = file < 0 ? errno : ENOSPC;                             // a short write sets none
   const bool is_done = file >= 0 &&
                        (bytes.empty() || write(file, bytes.data(), bytes.size()) == std::ssize(bytes)) &&

@@ -45,8 +45,7 @@ std::vector<NamedRevocation> revocations_of(const RevocationOrder& order) {
     require_stream_name(order.stream);
   }
   std::vector<NamedRevocation> all;
-  for (const std::string& given : order.students) {
-    const std::string holder = require_student_id(given);
+  for (const std::string& holder : require_student_ids(order.students)) {
     const std::string student = student_named_by(holder);
     // Relays and revocations of 0.6.0 go by the very bytes.
     if (holder != student)

@@ -31,7 +31,8 @@ std::string host_proof(std::string_view fleet_secret);
 std::string input_proof(std::string_view input_secret);
 // What a recorder demands before it gives out its archive, or deletes a recording.
 std::string archive_proof(std::string_view fleet_secret);
-// On a campus, the SRT passphrase of one lecture's presenter, and the token of its captioner. `secret` is ServerSettings::presenters_secret().
+// On a campus, the SRT passphrase of one lecture's presenter, and the token of its captioner. `secret` is
+// ServerSettings::presenters_secret().
 std::string presenter_key(std::string_view secret, LectureId lecture);
 std::string caption_key(std::string_view fleet_secret, LectureId lecture);
 // The presenter's page for that lecture. `url` is fleet.url. With the `ids` by which an instructor can be

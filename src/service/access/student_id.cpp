@@ -44,4 +44,13 @@ std::string require_student_id(std::string_view given) {
   return holder;
 }
 
+std::vector<std::string> require_student_ids(std::vector<std::string> words) {
+  const auto is_blank = [](const std::string& word) {
+    return word == "\r" || word == "\ufeff" || word == "\ufeff\r";
+  };
+  if (!std::ranges::all_of(words, is_blank)) std::erase_if(words, is_blank);
+  std::ranges::transform(words, words.begin(), require_student_id);
+  return words;
+}
+
 }  // namespace holdfast::inline service

@@ -2,6 +2,7 @@
 
 #include <string>
 #include <string_view>
+#include <vector>
 
 namespace holdfast::inline service {
 
@@ -14,5 +15,8 @@ std::string student_named_by(std::string_view holder);
 // and the like, since 0.6.0 may have revoked the id with all its other bytes. Throws std::invalid_argument
 // with the cause.
 std::string require_student_id(std::string_view given);
+// The same for the words of a roster. A shell makes a word of a CR or a byte order mark that stands alone,
+// and those are passed over unless there is no other.
+std::vector<std::string> require_student_ids(std::vector<std::string> words);
 
 }  // namespace holdfast::inline service

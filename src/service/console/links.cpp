@@ -59,9 +59,9 @@ std::vector<std::string> make_links(const Settings& settings, const LinkOrder& o
       !is_loopback(parse_page_url(settings.url).value())) {
     throw std::invalid_argument("fleet.url must be https://, or the link's ticket would travel in the clear");
   }
+  std::vector<std::string> holders = require_student_ids(order.holders);
   // A course link names nobody.
-  std::vector<std::string> holders(std::max<std::size_t>(order.holders.size(), 1));
-  std::ranges::transform(order.holders, holders.begin(), require_student_id);
+  if (order.holders.empty()) holders.emplace_back();
 
   Ticket ticket{.stream = settings.relay.server.stream, .lecture = order.lecture};
   if (!order.from.empty()) ticket.starts = parse_time("--from", order.from);

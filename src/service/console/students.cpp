@@ -57,8 +57,7 @@ void print_line_for_file(const AccessSettings& access, const std::vector<NamedRe
     ids.insert(format_revocation_id(each.word.id));
     if (each.word.is_undone) ids.erase(format_revocation_id(each.word.id));
   }
-  out << "Nothing has changed yet, since this fleet has no control service.\n"
-         "Put this line under [access] in this file and in every host's, since the next line is made from "
+  out << "Put this line under [access] in this file and in every host's, since the next line is made from "
          "it.\n"
          "Then reload the relays and any recorders:\n"
       << "revoked = " << json(ids).dump() << '\n';
@@ -70,6 +69,7 @@ bool revoke(const Sources& sources, const RevocationOrder& order, std::ostream& 
   const std::vector<NamedRevocation> wanted = revocations_of(order);
   const Settings settings = load_settings(sources);
   if (!settings.control.server.is_of_campus()) {
+    out << "Nothing has changed yet, since this fleet has no control service.\n";
     print_line_for_file(settings.relay.access, wanted, out);
     return false;
   }
@@ -93,6 +93,14 @@ bool revoke(const Sources& sources, const RevocationOrder& order, std::ostream& 
     out << "That is stored, but has not reached " << host.get<std::string>() << " yet.\n";
   for (const json& host : pending.at("lost"))
     out << "Control does not hear " << host.get<std::string>() << ", so cannot tell whether it knows.\n";
+  const auto is_in_file = [&](const NamedRevocation& each) {
+    return std::ranges::count(settings.relay.access.revoked, format_revocation_id(each.word.id)) > 0;
+  };
+  if (order.undoes && std::ranges::any_of(wanted, is_in_file)) {
+    out << "But what access.revoked has stays revoked.\n";
+    print_line_for_file(settings.relay.access, wanted, out);
+    return false;
+  }
   return is_in_force && pending.at("lost").empty();
 }
 

@@ -55,7 +55,8 @@ struct ControlLink::Shared {
     if (!std::filesystem::exists(file)) return;
     std::ostringstream text;
     text << std::ifstream(file, std::ios::binary).rdbuf();
-    newest = std::make_shared<Bulletin>(open_bulletin(text.str(), settings.control_keys, settings.input_secret));
+    newest =
+        std::make_shared<Bulletin>(open_bulletin(text.str(), settings.control_keys, settings.input_secret));
     set_recalled(true);
     newest_text = stored_text = std::make_shared<std::string>(text.str());
     stored = followed = newest->revision;
@@ -141,7 +142,8 @@ struct ControlLink::Shared {
   }
 
   bool take(std::string text, Poster& control) {
-    auto bulletin = std::make_shared<const Bulletin>(open_bulletin(text, settings.control_keys, settings.input_secret));
+    auto bulletin =
+        std::make_shared<const Bulletin>(open_bulletin(text, settings.control_keys, settings.input_secret));
     // A recorder that begins late has lost the lecture's start.
     return !hands_back(*bulletin, control) &&
            take(std::move(text), std::move(bulletin),
@@ -278,8 +280,8 @@ std::pair<std::uint64_t, std::shared_ptr<const std::string>> ControlLink::signed
 }
 
 void ControlLink::take_from_peer(std::string signed_text) try {
-  const auto bulletin =
-      std::make_shared<Bulletin>(open_bulletin(signed_text, shared_->settings.control_keys, shared_->settings.input_secret));
+  const auto bulletin = std::make_shared<Bulletin>(
+      open_bulletin(signed_text, shared_->settings.control_keys, shared_->settings.input_secret));
   bulletin->set_recalled(true);
   if (!forgets_lectures(*bulletin, *bulletin_) && shared_->take(std::move(signed_text), bulletin, {}))
     follow();

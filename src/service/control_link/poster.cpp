@@ -72,7 +72,8 @@ Poster::Poster(const std::string& address, const ServerSettings& settings) : lin
   line_->request.set(http::field::host, address);
   line_->request.set(http::field::authorization, "Bearer " + settings.admin_token);
   line_->request.set("X-Holdfast-Command", host_proof(settings.fleet_secret));
-  if (!settings.input_secret.empty()) line_->request.set("X-Holdfast-Inputs", input_proof(settings.input_secret));
+  if (!settings.input_secret.empty())
+    line_->request.set("X-Holdfast-Inputs", input_proof(settings.input_secret));
   if (is_loopback(line_->place)) return;
   line_->tls.add_certificate_authority(
       asio::buffer(derive_certificate(settings.admin_token, kAdminCertificateName).certificate.chain_pem));

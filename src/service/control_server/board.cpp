@@ -10,7 +10,10 @@
 namespace holdfast::inline service {
 
 Board::Board(const ControlKey& key, std::string input_secret)
-    : key_(key), input_secret_(std::move(input_secret)), machine_(boost::asio::ip::host_name()), roll_(monotonic_now(), machine_) {}
+    : key_(key),
+      input_secret_(std::move(input_secret)),
+      machine_(boost::asio::ip::host_name()),
+      roll_(monotonic_now(), machine_) {}
 
 std::optional<Board::Posted> Board::hear(HostReport report, const Address& sender) {
   const bool is_own = is_loopback(sender) || source_toward(sender).value_or(Address{}).ip == sender.ip;
@@ -27,7 +30,8 @@ void Board::expect_time(sys_seconds time) {
 void Board::post(CampusView view) {
   Posted posted = posted_;
   if (view.bulletin != view_.bulletin) {
-    posted = {view.bulletin->revision, std::make_shared<std::string>(sign_bulletin(*view.bulletin, key_, input_secret_)),
+    posted = {view.bulletin->revision,
+              std::make_shared<std::string>(sign_bulletin(*view.bulletin, key_, input_secret_)),
               view.bulletin->revocations.newest_stamp()};
   }
   if (view.database_fault.empty()) posted.read_at = monotonic_now();

@@ -223,7 +223,8 @@ class Exchange {
   }
 
   HttpResponse catch_up() {
-    const Bulletin theirs = open_bulletin(request_.body, settings_.server.control_keys, settings_.server.input_secret);
+    const Bulletin theirs =
+        open_bulletin(request_.body, settings_.server.control_keys, settings_.server.input_secret);
     if (catalogue_.catch_up(theirs)) {
       log_event(
           LogLevel::kWarn, "catalogue was behind",

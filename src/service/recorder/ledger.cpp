@@ -45,7 +45,7 @@ void Ledger::replace(const Marks& marks) const {
 
 void Ledger::add(LectureId lecture, const Mark& mark) const {
   const Descriptor file(
-      check_system(::open(file_.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0600), file_));
+      check_system(::open(file_.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0640), file_));
   const std::string line = line_of(lecture, mark);
   errno = ENOSPC;  // a short write sets none
   check_system(::write(file.get(), line.data(), line.size()) == std::ssize(line) ? 0 : -1, file_);
