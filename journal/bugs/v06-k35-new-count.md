@@ -12,6 +12,8 @@ Numbering by the clock would have broken `--lecture next`, and servers that end 
 
 **Test.** `operations.hall_doors`.
 
-**What cannot be fixed.** A link of 0.6.0 does not say when it was made, nor does a platform's token with no `iat` (`undated-link`). A fleet with no `fleet.state_dir` cannot tell a restart from a loss, and goes on as before.
+**Links of 0.6.0** have no date. But 0.6.0 dated no count either, so such a link is older than any count that has one, and is now refused there (`TicketVerifierTest.AnUndatedLinkOpensALaterLectureOnlyOfAnUndatedCount`).
+
+**What cannot be fixed** (`undated-link`). A hall that is upgraded before its first lecture has the same empty disks as one that has lost them, and its links for lecture 1 must go on working. A platform's token with no `iat` may have been made at any time. A fleet with no `fleet.state_dir` cannot tell a restart from a loss, and goes on as before.
 
 **A bug of the fix,** found by an independent test: clocks that were ahead at the first start made good links `ended` later. A server now lowers a count's time that lies in its future, so a slow clock can only let old links in again. The `LectureKeeper` tests show it.

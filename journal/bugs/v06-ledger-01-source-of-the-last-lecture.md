@@ -15,8 +15,13 @@
 **A call that the outage breaks.** A program that then called again began the next lecture. A call is now as old as the last if that fell silent with no goodbye under 5 minutes ago, it comes from the same address, and its timestamps have gone on by about the time between, or not at all (`test_one_whose_stream_carries_on_begins_no_lecture` in `operations.redial`).
 At first any step up to that time would do, from any address, and an independent test showed a next presenter to nobody with that (`input.ABrokenCall.*`).
 
-**Open: `redial-after-the-end`.** A program that starts its timestamps anew sends the very bytes that the next presenter would at the same desk, after the last had pulled the cable or killed the program. No rule can show the one and withhold the other. Going by the address was not built, since it would leave that next class dark.
+**A restart, and timestamps that start anew.** Both still began the next lecture, and were first called impossible to fix: such a call has the very bytes of the next presenter at the same desk. That shows only that one of the two must wait. A class that waits for a command loses minutes, and a private screen that was shown cannot be taken back.
 
-**Open: `restart-after-the-end`.** An encoder takes any source for new at its start (`plan.Plans.ASourceThatOutlastsAnEndIsLeftOverAfterARestartToo`). For a copy, `is_left_over` could go by the call's age alone. That was not built: the manual gives a restart as a way to begin a lecture, and a direct call breaks with the encoder and comes anew.
+- A copy says how old its call is, so an encoder's restart no longer makes a call new. It still does a camera or a file, as 0.6.0's manual says. A server that the encoder calls looks like a camera.
+- An encoder notes the address of a call that is on after the end, also on its disk. Calls from there are left over too, until one ends with a goodbye, none has come for 5 minutes, or the lecture begins. `status` is red while a newer call is withheld.
+- A sender that is killed says no goodbye, and to kill one and start the next is plain use. So the encoder sends empty datagrams to a left-over call's port. A refusal within 3 s of its last packet counts as its goodbye, since no refusal comes through an outage.
+- A call that broke before the end is not noted. To end a lecture that has no source is the manual's way to say that the next call is new.
 
-**Cost.** A display or a capture card that comes back no longer begins a lecture.
+**Tests.** `plan.AStayer.*`, `plan.Plans.ASourceThatOutlastsAnEndIsLeftOverAfterARestartToo` and `operations.redial`.
+
+**Cost.** A display or a capture card that comes back no longer begins a lecture. If a presenter pulls the plug after the end, the next one at that address needs `lecture start` or a second call within the next 5 minutes.

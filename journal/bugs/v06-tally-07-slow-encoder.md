@@ -12,4 +12,7 @@
 
 **Test.** `operations.hall_doors`.
 
-**What remains** (`pass-from-an-outage`). A pass from an outage of the source, within the clock's error of the end, still counts as having waited. To try next: put the plan's revision in the pass, in place of a time.
+**A pass from an outage of the source** still counted as having waited, if it was given within the clock's error of the end. Each revision of a plan now has the leader's time. With the plan's age, which every server counts, that gives them all one clock for the lecture. Relays date passes by it, and either encoder dates the end by it.
+A clock that is over a minute from a server's own is not followed, so that one which was far off does not outlast its mending. The plan's revision in the pass was weighed too. It would have needed a new field in recordings' notes, and says nothing at a relay that has lost the stream.
+
+**Tests.** `TicketVerifierTest.APassFromALastOutageOfTheSourceOpensNoLaterLecture` and `plan.Plans.EveryServerKeepsToTheClockOfTheEncoderThatBeganTheLecture`.

@@ -4,7 +4,6 @@ import signal
 import time
 import unittest
 
-from known_issue import known_issue
 from rig import HOLDFAST, free_port, until
 from split_fleet import SplitFleetTest
 
@@ -13,9 +12,9 @@ class RedialTest(SplitFleetTest):
     def lecture(self, command):
         return self.run_to_end(HOLDFAST, "lecture", command, "--config", self.config)
 
-    def call_again_after_the_end(self, *stamping):
+    def call_again_after_the_end(self, breaking, *stamping):
         """Gives the process that holds the new call."""
-        encoders = [self.serve("encoder", number) for number in (1, 2)]
+        encoders = self.encoders = [self.serve("encoder", number) for number in (1, 2)]
         self.serve("relay", 1)
         self.present(to=(capture := f"udp://127.0.0.1:{free_port()}"))
 
@@ -28,16 +27,15 @@ class RedialTest(SplitFleetTest):
         self.await_sources("live")
         until("the lecture", lambda: "has begun" in self.lecture("list"))
         self.lecture("end")
-        broken.kill()
+        broken.send_signal(breaking)
         until("its end", lambda: all("has dropped" in each.log.read_text() for each in encoders))
         caller = call(2)
         time.sleep(4)  # for two keys
         self.assertIn("has not begun", self.lecture("list"), "the last presenter is on the air")
         return caller
 
-    def test_one_whose_stream_carries_on_begins_no_lecture(self):
-        caller = self.call_again_after_the_end("-copyts")
-        caller.send_signal(signal.SIGINT)
+    def present_next_after(self, caller, ending):
+        caller.send_signal(ending)
         caller.wait()
         calls = [self.present()]
 
@@ -47,9 +45,19 @@ class RedialTest(SplitFleetTest):
             return "02 of lecture has begun" in self.lecture("list")
         until("the next lecture", has_begun)
 
-    @known_issue("redial-after-the-end", "the last presenter is on the air")
-    def test_nor_does_one_whose_stream_starts_anew(self):
-        self.call_again_after_the_end()
+    def test_one_whose_stream_carries_on_begins_no_lecture(self):
+        self.present_next_after(self.call_again_after_the_end(signal.SIGKILL, "-copyts"), signal.SIGINT)
+
+    def test_nor_does_one_whose_stream_starts_anew_even_if_the_encoders_restart(self):
+        caller = self.call_again_after_the_end(signal.SIGSTOP)
+        for number, encoder in enumerate(self.encoders, 1):
+            encoder.kill()
+            encoder.wait()
+            self.serve("encoder", number)
+        until("the verdicts", lambda: "has begun" in self.lecture("list")
+              or all("never hung up" in str(self.status(each)) for each in (1, 2)))
+        self.assertIn("has not begun", self.lecture("list"))
+        self.present_next_after(caller, signal.SIGKILL)
 
 
 if __name__ == "__main__":

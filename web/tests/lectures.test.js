@@ -155,8 +155,10 @@ scopedTest(
     const pass = await tab.page.evaluate(() => history.state.pass);
     const devtools = await tab.page.createCDPSession();
     await devtools.send("Page.setWebLifecycleState", { state: "frozen" });
+    await presenter.stop("SIGINT");
+    await until("the hang-up", async () => (await hall.status()).source === "disconnected");
     await hall.command("lecture", "end");
-    await Promise.all([hall.kill(), presenter.stop()]);
+    await hall.kill();
 
     await hall.start();
     hall.present("blue");

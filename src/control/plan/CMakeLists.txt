@@ -1,1 +1,1 @@
-holdfast_library(holdfast_wire)
+holdfast_library(holdfast_source holdfast_wire)

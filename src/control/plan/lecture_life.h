@@ -1,6 +1,7 @@
 #pragma once
 
 #include "control/plan/plan_exchange.h"
+#include "core/source/source.h"
 
 namespace holdfast::inline control {
 
@@ -19,28 +20,47 @@ class LectureLife {
   };
 
   // With an `ends_after` of zero, no absence ends a lecture.
-  LectureLife(Instant now, Duration ends_after, std::function<std::chrono::sys_seconds()> wall)
-      : started_at_(now), ends_after_(ends_after), wall_(std::move(wall)) {}
+  LectureLife(Instant now, Duration ends_after, std::function<std::chrono::system_clock::time_point()> clock)
+      : started_at_(now), ends_after_(ends_after), clock_(std::move(clock)) {}
 
   // By what this server knows, which others have then to confirm.
   [[nodiscard]] bool seems_over(Instant now, const PlanExchange& plans) const;
   // Whether all that the source has, or says of itself, is left over from an earlier lecture.
   [[nodiscard]] bool is_left_over(const PlanExchange& plans, SourceState source, Instant presented_since,
-                                  bool is_called = true) const;
+                                  const std::optional<SourceCaller>& caller = SourceCaller{}) const;
   // To be called before that.
   void follow(Instant now, const PlanExchange& plans);
+  // The same. A presenter who stays on after the end keeps their host's calls off the air, until one of those
+  // ends with a goodbye or none has come for some minutes.
+  void watch_caller(Instant now, const PlanExchange& plans, SourceState source, Instant presented_since,
+                    const SourceCaller& caller);
+  // What that has found, for the next process to restore.
+  [[nodiscard]] std::string stayer() const;
+  void restore_stayer(Instant now, const std::string& text);
   // When the lecture last had a live source. It errs on the late side, unless this encoder saw that.
   [[nodiscard]] std::chrono::sys_seconds last_live(Instant now, const PlanExchange& plans) const;
   // Gives the next plan, if one is due.
   std::optional<LecturePlan> judge(Instant now, const PlanExchange& plans, const Encoder& encoder);
 
  private:
+  [[nodiscard]] std::chrono::sys_seconds wall() const {
+    return std::chrono::floor<std::chrono::seconds>(clock_());
+  }
   [[nodiscard]] Duration renewal_period() const { return ends_after_ / 10; }
   [[nodiscard]] bool is_abandoned(Instant now, const PlanExchange& plans) const;
 
+  struct Stayer {
+    LectureId awaited{};
+    std::string host;
+    Instant seen_at;
+    std::chrono::sys_seconds seen_by_clock;
+  };
+
+  std::optional<Stayer> stayer_;
+  Instant withheld_call_ = kNever;  // when the stayer's latest began. Its last pictures follow its goodbye.
   Instant started_at_;
   Duration ends_after_;
-  std::function<std::chrono::sys_seconds()> wall_;
+  std::function<std::chrono::system_clock::time_point()> clock_;
   Instant live_at_ = kLongAgo;  // if it has led ever since
   LectureId followed_{};
   Instant last_ended_at_ = kLongAgo;  // of the lecture before that one

@@ -7,6 +7,9 @@ namespace {
 
 // Any more would say nothing new, and sums stay far from overflow.
 constexpr Duration kGreatestAge = 24h * 365;
+constexpr Duration kRounding = 1s;
+// Each of two clocks may be 30 s off.
+constexpr Duration kGreatestSkew = 1min;
 
 }  // namespace
 
@@ -30,6 +33,14 @@ PlanExchange::PlanExchange(Instant now, const std::string& stream, Send send)
 
 bool PlanExchange::gives_way_to(const LecturePlan& plan) const {
   return are_of_one_stream(plan.id, plan_.id) && plan.is_newer_than(plan_);
+}
+
+std::chrono::seconds PlanExchange::clock_ahead(Instant now,
+                                               std::chrono::system_clock::time_point wall) const {
+  if (plan_.revised_ms == 0 || plan_.revised_ms / 1000 > UINT32_MAX) return {};
+  const std::chrono::sys_time<Duration> revised{std::chrono::milliseconds(plan_.revised_ms)};
+  const auto ahead = std::chrono::round<std::chrono::seconds>(revised + (now - revised_at_) - wall);
+  return abs(ahead) > kRounding && abs(ahead) <= kGreatestSkew ? ahead : 0s;
 }
 
 void PlanExchange::adopt(Instant revised_at, const LecturePlan& plan) {

@@ -44,6 +44,10 @@ class PlanExchange {
   [[nodiscard]] const LecturePlan& plan() const { return plan_; }
   [[nodiscard]] const Bytes& written_plan() const { return written_; }
   [[nodiscard]] Instant revised_at() const { return revised_at_; }
+  // How far the clock that will date this lecture's end is ahead of `wall`. A difference that may be only
+  // rounding counts as none, and so does one that no sound clock has.
+  [[nodiscard]] std::chrono::seconds clock_ahead(Instant now,
+                                                 std::chrono::system_clock::time_point wall) const;
   // When it asked the last question that was answered. Its plan was then no older than the other's.
   [[nodiscard]] Instant confirmed_at() const { return confirmed_at_; }
   [[nodiscard]] PlanNews news(Instant now) const {

@@ -75,6 +75,7 @@ struct EncoderStatus {
   std::uint64_t keys = 0;
   RecordingMark recording;           // its server fills in these two
   bool is_source_in_doubt = false;   // it may be of this lecture or of the next, so nobody is shown it
+  bool is_call_in_doubt = false;     // the same, between lectures
   bool has_other_recording = false;  // than the leader, so it has no source
   std::uint64_t wrong_pictures = 0;  // that the source's own check kept from being sent
   std::uint64_t frame_bytes = 0;

@@ -62,6 +62,14 @@ struct SourceFormat {
   int fps = 30;
 };
 
+// Who has called a source last.
+struct SourceCaller {
+  [[nodiscard]] std::string host() const { return place.substr(0, place.rfind(':')); }
+
+  std::string place;         // IP:PORT, or empty if the input does not tell
+  bool has_hung_up = false;  // with a goodbye, where a broken call may come back
+};
+
 // A screen and its codec, as the encoder core sees them. No call blocks. At most one encode() and one
 // encode_join_key() are unfinished at a time, and they do not delay each other.
 class Source {
@@ -77,8 +85,8 @@ class Source {
   [[nodiscard]] virtual Instant live_since() const { return kLongAgo; }
   // When its presenter connected. An outage does not change that.
   [[nodiscard]] virtual Instant presented_since() const { return live_since(); }
-  // Its presenter has called it. Any other input may be a camera or an image that serves every lecture.
-  [[nodiscard]] virtual bool is_called() const { return false; }
+  // An input with none may be a camera or an image that serves every lecture.
+  [[nodiscard]] virtual std::optional<SourceCaller> caller() const { return std::nullopt; }
   // The lecture has had no presenter, so none can be on their way back to this encoder.
   virtual void await_nobody() {}
   // Its sender could still be reached at this time. A buffer goes on giving pictures after it is cut off.

@@ -38,6 +38,7 @@ struct LecturePlan {
   std::uint64_t last_end = 0;     // the same: when the stream last had a lecture on, before this one
   std::uint64_t began = 0;        // the same: its first picture, if that is known
   std::uint64_t counted_since = 0;  // the same: when the fleet began to count from lecture 1
+  std::uint64_t revised_ms = 0;  // since 1970: when an encoder made this revision of a lecture that has begun
   // The rest is not in the message. It comes from control's bulletin, or from a server's own config file.
   std::uint32_t max_kbps = 0;
   std::uint32_t booked_seats = 0;
@@ -73,6 +74,7 @@ struct LecturePlan {
     io.tagged(10, self.last_end);
     io.tagged(11, self.began);
     io.tagged(12, self.counted_since);
+    io.tagged(13, self.revised_ms);
   }
 };
 

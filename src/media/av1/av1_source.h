@@ -38,7 +38,10 @@ class Av1Source : public Source {
   // For an input that comes over a network: its sender could be reached at that time.
   void hear(Instant sent_at) { heard_until_ = sent_at; }
   void set_presented_since(Instant since) { presented_since_ = since; }
-  void set_called() { is_called_ = true; }
+  void set_caller(SourceCaller caller) {
+    const std::scoped_lock lock(caller_mutex_);
+    caller_ = std::move(caller);
+  }
   [[nodiscard]] bool may_await_presenter() const { return may_await_presenter_; }
   // No picture will follow the one shown.
   void hold_still();
@@ -54,7 +57,10 @@ class Av1Source : public Source {
   [[nodiscard]] bool is_still_image() const override { return is_still_image_; }
   [[nodiscard]] Instant live_since() const override { return capturer_.live_since(); }
   [[nodiscard]] Instant presented_since() const override { return presented_since_; }
-  [[nodiscard]] bool is_called() const override { return is_called_; }
+  [[nodiscard]] std::optional<SourceCaller> caller() const override {
+    const std::scoped_lock lock(caller_mutex_);
+    return caller_;
+  }
   void await_nobody() override { may_await_presenter_ = false; }
   [[nodiscard]] Instant heard_until() const override { return heard_until_; }
   [[nodiscard]] Duration played(Instant now) const override;
@@ -96,9 +102,10 @@ class Av1Source : public Source {
   std::atomic<Instant> next_part_at_ = kNever;
   std::atomic<Duration> last_encode_time_{};
   std::atomic<PictureSize> coded_size_;
-  std::atomic<bool> is_called_ = false;
   std::atomic<bool> may_await_presenter_ = true;
   std::atomic<bool> is_still_image_ = false;
+  mutable std::mutex caller_mutex_;
+  std::optional<SourceCaller> caller_;
 
   RecordingStep step_;
   RecordingPrints prints_;

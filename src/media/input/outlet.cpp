@@ -81,12 +81,13 @@ void Outlet::disconnect() {
 
 void Outlet::note_break(Instant heard_at, std::string presenter) {
   broke_at_ = heard_at;
-  broken_presenter_ = std::move(presenter);
+  has_broken_ = true;
+  broken_presenter_ = SourceCaller{std::move(presenter)}.host();
 }
 
 void Outlet::note_first_stamp(Instant now, const std::string& presenter, std::int64_t stamp) {
   const Instant broke_at = std::exchange(broke_at_, kLongAgo);
-  if (broke_at < now - kLongestOutage || presenter != broken_presenter_) return;
+  if (broke_at < now - kLongestOutage || SourceCaller{presenter}.host() != broken_presenter_) return;
   const Duration step = Duration{1s} * ((stamp - last_stamp_) & kLastTsStamp) / kTsTicksASecond;
   const Duration lag = now - broke_at - step;
   if (step <= kStampSlack || (lag >= -kStampSlack && lag <= kSendersBacklog)) note_call(last_called_at_);
@@ -94,8 +95,10 @@ void Outlet::note_first_stamp(Instant now, const std::string& presenter, std::in
 
 void Outlet::note_call(Instant at) {
   if (at != kNever) last_called_at_ = std::exchange(called_at_, at);
-  if (const Instant since = switch_->note_call(output_, at); since != kNever)
-    source_.set_presented_since(since);
+  const Instant since = switch_->note_call(output_, at);
+  if (since != kNever) source_.set_presented_since(since);
+  if (!std::exchange(has_broken_, false) && since == kNever && source_.caller())
+    source_.set_caller({.has_hung_up = true});
 }
 
 void Outlet::note_damage() {

@@ -66,7 +66,7 @@ class Outlet {
   void note_damage();
   SenderClock& sender_clock() { return *sender_clock_; }
   [[nodiscard]] bool is_on_air() const { return switch_->is_on_air(output_); }
-  void set_called() { source_.set_called(); }
+  void note_caller(std::string place) { source_.set_caller({std::move(place)}); }
   [[nodiscard]] bool may_await_presenter() const { return source_.may_await_presenter(); }
   void end() { source_.end(); }
   void hold_still() { source_.hold_still(); }
@@ -86,6 +86,7 @@ class Outlet {
   Instant last_called_at_ = kLongAgo;
   Instant broke_at_ = kLongAgo;
   std::string broken_presenter_;
+  bool has_broken_ = false;  // its latest call
 };
 
 }  // namespace holdfast::inline media

@@ -67,7 +67,11 @@ void read_own_claims(const json& claims, bool is_of_control, Ticket& ticket) {
   ticket.link_ends = to_time(claims.value("ends", json(0)));
   if (ticket.is_pass || ticket.lecture == LectureId{})
     ticket.given_at = to_time(claims.value("iat", json(0)));
-  if (ticket.is_pass || ticket.lecture != LectureId{} || is_of_control) return;
+  if (ticket.is_pass || is_of_control) return;
+  // 0.6.0 dated neither links nor counts. So its link is older than a dated count, unless the hall was
+  // upgraded before its first lecture.
+  if (number_of(ticket.lecture) > 1 && ticket.made_at == sys_seconds{}) ticket.made_at = sys_seconds(1s);
+  if (ticket.lecture != LectureId{}) return;
   ticket.link_ends = ticket.expires;
   if (ticket.starts == sys_seconds{}) ticket.made_at = ticket.given_at;
 }

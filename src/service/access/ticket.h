@@ -48,6 +48,7 @@ struct CurrentLecture {
   // When a newcomer counts as having come, unless the last picture may have passed. That is compared with the
   // end by an encoder's clock, so a relay's own will not do.
   std::optional<std::chrono::sys_seconds> arrival;
+  std::chrono::seconds clock_ahead{};  // as PlanExchange's, for when it may have
 
   // Whoever came after the last lecture was on has been waiting for this one, whatever id it was told.
   [[nodiscard]] bool is_awaited_by(LectureId told, std::chrono::sys_seconds came_at) const;

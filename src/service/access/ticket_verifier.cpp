@@ -33,7 +33,7 @@ std::optional<std::string> pass_for(const VerifiedTicket& verified, const Curren
   pass.is_pass = true;
   pass.starts = {};
   // A link for one lecture must not gain the next by way of its pass.
-  if (pass.lecture == LectureId{}) pass.given_at = lecture.arrival.value_or(second);
+  if (pass.lecture == LectureId{}) pass.given_at = lecture.arrival.value_or(second + lecture.clock_ahead);
   // A recorder may not know when the last lecture ended.
   if (lecture.arrival && pass.latest_start(lecture) == sys_seconds::max()) pass.made_at = pass.link_ends = {};
   pass.lecture = lecture.id;

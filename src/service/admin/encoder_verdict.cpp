@@ -261,6 +261,12 @@ EncoderVerdict judge_encoders(const FleetWatch& watch, std::vector<RelayVerdict>
         "It shows nothing, since too few servers answer to tell whether its source is of the last lecture. "
         "If it is, run `holdfast lecture start`. If not, run `holdfast lecture end` first.");
   }
+  if (watch.encoders().status().is_call_in_doubt) {
+    add(finding, kBad,
+        "It shows nothing, since the call comes from the address of the last presenter, who never hung up. "
+        "If it is the next presenter's, run `holdfast lecture start`, or have them stop and start their "
+        "stream.");
+  }
   judge_keys(watch, finding);
   judge_stops(watch, finding);
   judge_link(watch, relays, finding);

@@ -36,10 +36,10 @@ std::optional<Address> only_address(const AddressBook& book) {
   return book.addresses().empty() ? std::nullopt : std::optional(book.addresses().front());
 }
 
-std::filesystem::path file_about_peer(const EncoderSettings& settings) {
-  if (settings.server.state_dir.empty() || settings.ends_after_s == 0) return {};
+std::filesystem::path state_file(const EncoderSettings& settings, const char* extension) {
+  if (settings.server.state_dir.empty()) return {};
   return std::filesystem::path(settings.server.state_dir) /
-         ("encoder-" + std::to_string(settings.index() + 1) + '.' + settings.server.stream + ".paired");
+         ("encoder-" + std::to_string(settings.index() + 1) + '.' + settings.server.stream + extension);
 }
 
 EncoderConfig core_config(const EncoderSettings& settings, const AddressBook& peer,
@@ -76,8 +76,7 @@ EncoderServer::EncoderServer(const EncoderSettings& settings, ServerClock& clock
              [this](const Address& from, ByteView datagram) { on_datagram(from, datagram); }),
       lecture_(basics_.loop(), settings.server, "encoder-" + std::to_string(settings.index() + 1), fleet_,
                lecture_hooks()),
-      life_(monotonic_now(), from_seconds(settings.ends_after_s),
-            [this] { return std::chrono::floor<std::chrono::seconds>(basics_.clock().wall()); }),
+      life_(monotonic_now(), from_seconds(settings.ends_after_s), [this] { return basics_.clock().wall(); }),
       sound_(settings.input.empty() ? std::nullopt : std::optional<SoundMeter>(std::in_place)),
       source_(open_source(basics_.loop(), [this](ByteView opus) { sound_->add(monotonic_now(), opus); })),
       peer_(basics_.loop(), other_encoders(settings), AddressBook::Start::kAtOnce,
@@ -88,7 +87,8 @@ EncoderServer::EncoderServer(const EncoderSettings& settings, ServerClock& clock
                 [this] { encoder_.set_namesake(own_name_.addresses().front()); }),
       witnesses_(basics_.loop(), settings.witnesses, AddressBook::Start::kOnlyOnce,
                  [this] { encoder_.set_witnesses(witnesses_.addresses()); }),
-      peer_may_have_lecture_(basics_.loop(), file_about_peer(settings)),
+      peer_may_have_lecture_(basics_.loop(),
+                             settings.ends_after_s == 0 ? "" : state_file(settings, ".paired")),
       vote_file_(basics_.loop(), basics_.clock().now(), settings.server.state_dir,
                  "encoder-" + std::to_string(settings.index() + 1) + '.' + settings.server.stream),
       encoder_(basics_.clock().now(),
@@ -152,7 +152,11 @@ bool EncoderServer::follow_plan(Instant now) {
     source_->await_nobody();
   const SourceState source = source_->state();
   life_.follow(monotonic_now(), lecture_.plans());
-  if (life_.is_left_over(lecture_.plans(), source, source_->presented_since(), source_->is_called())) {
+  const Instant since = source_->presented_since();
+  std::optional<SourceCaller> caller = source_->caller();
+  if (caller && sender_watch_.has_died(caller->place, source_->heard_until())) caller->has_hung_up = true;
+  if (caller) life_.watch_caller(monotonic_now(), lecture_.plans(), source, since, *caller);
+  if (life_.is_left_over(lecture_.plans(), source, since, caller)) {
     encoder_.withhold(Withholding::kSource);
   } else {
     // Not one frame of a new source may go out as part of the old lecture.
@@ -163,6 +167,15 @@ bool EncoderServer::follow_plan(Instant now) {
   return true;
 }
 
+bool EncoderServer::watch_stayer() {
+  if (stayer_) stayer_->keep(life_.stayer());
+  const std::optional<SourceCaller> caller = source_->caller();
+  const Instant since = source_->presented_since();
+  if (!caller || !life_.is_left_over(lecture_.plans(), SourceState::kLive, since, caller)) return false;
+  sender_watch_.probe(monotonic_now(), caller->place, source_->heard_until());
+  return source_->state() == SourceState::kLive && since > lecture_.plans().revised_at();
+}
+
 void EncoderServer::judge_lecture(const EncoderStatus& status) {
   if (is_core_stale_) return;
   const LectureLife::Encoder encoder{status.leads, status.speaks_for_fleet, status.source};
@@ -170,6 +183,8 @@ void EncoderServer::judge_lecture(const EncoderStatus& status) {
 }
 
 EncoderHooks EncoderServer::admin_hooks(const EncoderSettings& settings) {
+  if (const std::filesystem::path file = state_file(settings, ".stayer"); !file.empty())
+    life_.restore_stayer(monotonic_now(), stayer_.emplace(basics_.loop(), file).kept());
   // The first answer must be true too.
   follow_plan(basics_.clock().now());
   keep_house(basics_.clock().now());
@@ -245,6 +260,7 @@ void EncoderServer::keep_house(Instant now) {
   status.has_begun = lecture_.plan().phase == LecturePhase::kBegun;
   status.is_source_in_doubt = status.leads && status.source == SourceState::kLive &&
                               life_.seems_over(monotonic_now(), lecture_.plans());
+  status.is_call_in_doubt = watch_stayer();
   status.has_other_recording =
       source_->refuse_if_other_than(status.leads ? RecordingMark{} : heartbeats_.leaders_recording());
   status.recording = source_->recording();
@@ -264,7 +280,8 @@ void EncoderServer::keep_house(Instant now) {
   published_.publish(
       {std::move(status),
        fleet_.refused_datagrams(),
-       {source_->state() == SourceState::kLive, life_.last_live(monotonic_now(), lecture_.plans())}});
+       {source_->state() == SourceState::kLive, life_.last_live(monotonic_now(), lecture_.plans()),
+        lecture_.plans().clock_ahead(monotonic_now(), basics_.clock().wall())}});
 }
 
 }  // namespace holdfast::inline service

@@ -39,22 +39,24 @@ struct LectureRoutes {
     const LectureId id{parse_hex_id(named).value_or(0)};
     if (!are_of_one_stream(id, plan.id) || id > plan.id)
       return plain(409, "this stream has had no such lecture");
+    const SourceSight seen = source();
+    const auto now = std::chrono::system_clock::now() + seen.clock_ahead;
     if (ends) {
       if (id == plan.id) {
         // Whoever has come since its last picture is waiting for the next lecture.
-        auto end = std::chrono::floor<std::chrono::seconds>(std::chrono::system_clock::now());
-        if (const SourceSight seen = source(); !seen.is_live && plan.phase != LecturePhase::kAwaited)
-          end = std::min(end, seen.last_live);
+        auto end = std::chrono::floor<std::chrono::seconds>(now);
+        if (!seen.is_live && plan.phase != LecturePhase::kAwaited) end = std::min(end, seen.last_live);
         plan = successor_of(plan, /*is_cut_off=*/true, end);
       }
     } else if (id < plan.id) {
       return plain(409, "that lecture has ended");
-    } else if (source().is_live) {
+    } else if (seen.is_live) {
       // The operator's word that this source is of this lecture.
       if (plan.phase == LecturePhase::kAwaited) plan.began = static_cast<std::uint64_t>(std::time(nullptr));
       plan.phase = LecturePhase::kBegun;
       plan.needs_new_source = false;
       ++plan.revision;
+      plan.revised_ms = static_cast<std::uint64_t>(now.time_since_epoch() / 1ms);
     } else if (plan.phase == LecturePhase::kAwaited) {
       return plain(409, "it has no source; the lecture starts by itself when one comes");
     }

@@ -8,6 +8,7 @@ namespace holdfast::inline service {
 struct SourceSight {
   bool is_live = false;  // even if it is left over from the last lecture
   std::chrono::sys_seconds last_live;
+  std::chrono::seconds clock_ahead{};  // as PlanExchange's
 };
 
 // Adds GET /lecture, POST /lecture/start and POST /lecture/end to an encoder's admin listener.

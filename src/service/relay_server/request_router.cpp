@@ -142,9 +142,11 @@ RequestRouter::RequestRouter(const RelaySettings& settings, const ServerClock& c
   lecture_.publish({first_lecture_of(stream_)});
 }
 
-void RequestRouter::set_lecture(const LecturePlan& plan, std::optional<SourceState> heard) {
+void RequestRouter::set_lecture(const LecturePlan& plan, std::optional<SourceState> heard,
+                                std::chrono::seconds clock_ahead) {
   const auto time = [](std::uint64_t seconds) { return sys_seconds(std::chrono::seconds(seconds)); };
   CurrentLecture lecture{plan.id, time(plan.last_end), time(plan.began), time(plan.counted_since)};
+  lecture.clock_ahead = clock_ahead;
   if (heard == SourceState::kLive) {
     lecture.arrival.emplace();
   } else if (plan.phase == LecturePhase::kAwaited && !is_of_campus_) {

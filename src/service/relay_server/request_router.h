@@ -49,7 +49,8 @@ class RequestRouter {
   // Only the join endpoint can tell a student with no seat that the lecture has not started, or has ended.
   void set_source(SourceState source) { source_ = source; }
   // The stream's earlier lectures have then ended. `heard` is from the leader, if the relay hears that.
-  void set_lecture(const LecturePlan& plan, std::optional<SourceState> heard = {});
+  void set_lecture(const LecturePlan& plan, std::optional<SourceState> heard = {},
+                   std::chrono::seconds clock_ahead = {});
   [[nodiscard]] sys_seconds began() const { return lecture_.get().began; }
   [[nodiscard]] LectureId lecture() const { return lecture_.get().id; }
   [[nodiscard]] TicketVerifier& verifier() { return verifier_; }

@@ -271,14 +271,16 @@ void ServedStream::follow_source(const RelayStatus& status) {
   // The plan may tell of the start before the stream does.
   if (keeper_.plan().revision == 1 && monotonic_now() < keeper_.plans().revised_at() + 2s)
     source = SourceState::kLive;
-  router_->set_lecture(keeper_.plan(), source);
+  const auto ahead = keeper_.plans().clock_ahead(monotonic_now(), server_.basics.clock().wall());
+  router_->set_lecture(keeper_.plan(), source, ahead);
   const auto second = std::chrono::floor<std::chrono::seconds>(server_.basics.clock().wall());
   server_.ports->expel_for_start_after(std::min(router_->began(), second));
   last_picture_.reset();
   if (!is_live && keeper_.plan().phase != LecturePhase::kAwaited) {
     // The plan is revised only while there is a source, and a restart does not forget that.
     const Duration age = monotonic_now() - std::max(live_at_, keeper_.plans().revised_at());
-    last_picture_ = std::chrono::ceil<std::chrono::seconds>(server_.basics.clock().wall() - age);
+    last_picture_ =
+        std::chrono::ceil<std::chrono::seconds>(server_.basics.clock().wall() - age + std::min(ahead, 0s));
   }
   if (!is_between_lectures()) return;
   using enum CaptionDesk::Hour;

@@ -5,7 +5,6 @@
 #include "control/plan/lecture_life.h"
 #include "control/plan/plan_file.h"
 #include "core/wire/lecture_id.h"
-#include "kits/known_kit/known_issue.h"
 
 namespace holdfast {
 namespace {
@@ -181,13 +180,52 @@ TEST_F(Plans, ASourceThatOutlastsAnEndIsLeftOverUntilItComesAnew) {
 }
 
 TEST_F(Plans, ASourceThatOutlastsAnEndIsLeftOverAfterARestartToo) {
-  const KnownIssue issue("restart-after-the-end", "the last presenter is on the air");
   run(1s, kLive);
   encoder.adopt(now, successor_of(encoder.plan(), true, {}));
   now += 5s;
   EXPECT_TRUE(life.is_left_over(encoder, SourceState::kLive, kStart));
   life = LectureLife(now, kEndsAfter, wall);
   EXPECT_TRUE(life.is_left_over(encoder, SourceState::kLive, kStart)) << "the last presenter is on the air";
+  EXPECT_FALSE(life.is_left_over(encoder, SourceState::kLive, kStart, /*caller=*/std::nullopt)) << "a camera";
+}
+
+class AStayer : public Plans {
+ protected:
+  AStayer() {
+    run(1s, kLive);
+    encoder.adopt(now, successor_of(encoder.plan(), true, {}));
+    life.watch_caller(now, encoder, SourceState::kLive, kStart, {"desk"});
+  }
+
+  bool withholds_new_call(const std::string& host) {
+    now += 1s;
+    life.watch_caller(now, encoder, SourceState::kLive, now, {host});
+    return life.is_left_over(encoder, SourceState::kLive, now, SourceCaller{host});
+  }
+
+  void restart_after(Duration pause) {
+    const std::string kept = life.stayer();
+    now += pause;
+    life = LectureLife(now, kEndsAfter, wall);
+    life.restore_stayer(now, kept);
+  }
+};
+
+TEST_F(AStayer, IsWithheldThroughNewCallsAndRestartsUntilItsGoodbye) {
+  EXPECT_TRUE(withholds_new_call("desk"));
+  EXPECT_FALSE(withholds_new_call("laptop"));
+  restart_after(4min);
+  EXPECT_TRUE(withholds_new_call("desk"));
+  const SourceCaller gone{.has_hung_up = true};
+  life.watch_caller(now, encoder, SourceState::kLive, now, gone);
+  EXPECT_TRUE(life.is_left_over(encoder, SourceState::kLive, now, gone)) << "its last pictures";
+  restart_after(1s);
+  EXPECT_FALSE(withholds_new_call("desk"));
+}
+
+TEST_F(AStayer, KeepsNobodyOffAfterALongSilence) {
+  restart_after(7min);
+  EXPECT_FALSE(withholds_new_call("desk"));
 }
 
 TEST_F(Plans, AnEncoderThatSleptThroughAnEndWithholdsTheLastPresenter) {
@@ -199,7 +237,17 @@ TEST_F(Plans, AnEncoderThatSleptThroughAnEndWithholdsTheLastPresenter) {
   life.follow(now, encoder);
   EXPECT_TRUE(life.is_left_over(encoder, SourceState::kLive, now - 25s));
   EXPECT_FALSE(life.is_left_over(encoder, SourceState::kLive, now - 15s));
-  EXPECT_FALSE(life.is_left_over(encoder, SourceState::kLive, kStart, /*is_called=*/false));
+  EXPECT_FALSE(life.is_left_over(encoder, SourceState::kLive, kStart, /*caller=*/std::nullopt));
+}
+
+TEST_F(Plans, EveryServerKeepsToTheClockOfTheEncoderThatBeganTheLecture) {
+  run(100s, kLive);
+  EXPECT_EQ(relay.clock_ahead(now, wall() + 25s), -25s);
+  EXPECT_EQ(relay.clock_ahead(now, wall() + 1h), 0s);
+  life = LectureLife(now, kEndsAfter, [this] { return wall() - 25s; });
+  run(1h, kLive);
+  EXPECT_EQ(relay.clock_ahead(now, wall()), 0s);
+  EXPECT_EQ(life.last_live(now, encoder), wall() + 1s);
 }
 
 class StoredPlans : public Plans {

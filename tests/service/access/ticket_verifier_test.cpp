@@ -108,8 +108,17 @@ TEST_F(TicketVerifierTest, NoTicketForOneLectureOpensThatOfANewCount) {
   EXPECT_EQ(judge(sign_ticket(undated, key)), kEnded);
 }
 
+TEST_F(TicketVerifierTest, AnUndatedLinkOpensALaterLectureOnlyOfAnUndatedCount) {
+  lecture.id = next_lecture(lecture.id);
+  const std::string undated =
+      sign_ticket({.stream = "lecture", .expires = kNow + 1h, .lecture = lecture.id}, key);
+  EXPECT_EQ(judge(undated), kNone);
+  lecture.counted_since = kNow - 1min;
+  EXPECT_EQ(judge(undated), kEnded);
+}
+
 TEST_F(TicketVerifierTest, APassFromALastOutageOfTheSourceOpensNoLaterLecture) {
-  const KnownIssue issue("pass-from-an-outage", "by a slow clock");
+  lecture.clock_ahead = -25s;
   const std::string pass = TicketVerifier(settings).join(kNow, lecture, link()).pass;
   lecture = {next_lecture(lecture.id), kNow + 10s};
   EXPECT_EQ(judge(pass, kNow + 1min), kEnded);
