@@ -70,7 +70,11 @@ await withScope(async (scope) => {
   );
   const setting = (key) => new RegExp(`\\n${key} = "(.*)"`).exec(readFileSync(config, "utf8"))[1];
   const proof = (key) => createHmac("sha256", setting(key)).update("host reports").digest("hex");
-  const headers = { Authorization: `Bearer ${setting("admin_token")}`, "X-Holdfast-Command": proof("secret"), "X-Holdfast-Inputs": proof("input_secret") };
+  const headers = {
+    Authorization: `Bearer ${setting("admin_token")}`,
+    "X-Holdfast-Command": proof("secret"),
+    "X-Holdfast-Inputs": proof("input_secret"),
+  };
   const call = async (path, body) =>
     (
       await fetch(`http://127.0.0.1:${port}${path}`, {

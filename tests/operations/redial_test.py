@@ -16,7 +16,7 @@ class RedialTest(SplitFleetTest):
         """Gives the process that holds the new call."""
         encoders = self.encoders = [self.serve("encoder", number) for number in (1, 2)]
         self.serve("relay", 1)
-        self.present(to=(capture := f"udp://127.0.0.1:{free_port()}"))
+        self.present(to=(capture := f"udp://127.0.0.1:{free_port()}?reuse=1"))
 
         def call(count):
             caller = self.start("ffmpeg", "-v", "quiet", "-analyzeduration", "3M", "-i", capture, "-c", "copy",

@@ -358,9 +358,10 @@ void write_starter_config(const std::filesystem::path& file, const FleetPlan& pl
   const std::string of_pool = shared + fmt::format(kInputSecret, make_secret());
   std::vector<std::filesystem::path> written;
   try {
-    for (const auto& [path, text] : {std::pair{file, fmt::format("{}{}{}", kControlHead, of_pool, of_control)},
-                                     {hosts_file_beside(file), std::string(kHostsHead) + of_pool},
-                                     {relays_file_beside(file), std::string(kRelaysHead) + shared}}) {
+    for (const auto& [path, text] :
+         {std::pair{file, fmt::format("{}{}{}", kControlHead, of_pool, of_control)},
+          {hosts_file_beside(file), std::string(kHostsHead) + of_pool},
+          {relays_file_beside(file), std::string(kRelaysHead) + shared}}) {
       write_new_file(path, text);
       written.push_back(path);
     }

@@ -13,7 +13,12 @@ function hostOf(scope, folder, name, ...args) {
   const own =
     role === "control"
       ? ["--config", join(folder, "holdfast.toml")]
-      : ["--config", join(folder, ["agent", "ingest"].includes(role) ? "hosts.toml" : "relays.toml"), "--id", id];
+      : [
+          "--config",
+          join(folder, ["agent", "ingest"].includes(role) ? "hosts.toml" : "relays.toml"),
+          "--id",
+          id,
+        ];
   const command = [role, ...own, "--state-dir", folder, ...args];
   const host = {
     name,

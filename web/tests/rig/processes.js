@@ -64,7 +64,9 @@ function endGroupWith(scope, leader) {
 /** A server gets its unit's restrictions, if the program was built with its tests. */
 function asPackaged(program, args) {
   const unit = ["", "@"]
-    .map((mark) => join(fileURLToPath(import.meta.url), `../../../../packaging/holdfast-${args[0]}${mark}.service`))
+    .map((mark) =>
+      join(fileURLToPath(import.meta.url), `../../../../packaging/holdfast-${args[0]}${mark}.service`),
+    )
     .find(existsSync);
   const isServer = basename(program) === "holdfast" && unit && existsSync(underUnit);
   return [...(isServer ? [underUnit, unit, folders] : []), program, ...args.map(String)];
