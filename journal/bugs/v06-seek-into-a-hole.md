@@ -4,12 +4,10 @@
 
 **How it showed.** A paused seek to 12 s never ended. The picture's size changes at 10 s.
 
-**Cause, in part.** We repeated "open the copy later, go to the start, pause, and seek" with nine browsers on four cores. 6 of 209 rounds hung, all at 10 or 12 s. Each had a hole in the browser's buffer after the change, of 40 ms or of nearly a whole segment, which hls.js did not load again. We guess that it places a size by whichever segment comes first, so that two can overlap. That was not traced. An earlier try on idle cores showed nothing in 582 rounds.
+We repeated "open the copy later, go to the start, pause, and seek" with nine browsers on four cores. 6 of 209 rounds hung, all at 10 or 12 s. Each had a hole in the browser's buffer after the change, of 40 ms or of nearly a whole segment, which hls.js did not load again.
 
-**Fix.** If a seek goes on while hls.js has been idle for a second, the player opens the copy again at that place, once. Then none of 214 rounds hung, all of them at those two places.
+**Cause.** hls.js gives each side of a discontinuity an offset of its own, by the first segment that it loads there. A segment's sound begins about 43 ms before its pictures, except in the first of each size. So the later size, if it is opened in its middle, lies 43 ms apart from the earlier. With a copy that changes size at 5 s, opening at 9 s and seeking to 0.5 s left Chromium a hole from 5.3 to 8 s. Firefox had none.
 
-**Test.** Only `browser.recording`, which shows it seldom. The loop is not kept, since it needs minutes on saturated cores.
+**Fix.** The timestamps do run on, so the player hides the discontinuity from hls.js, which then has one offset. That mends old copies too, and the playlist stays as other players want it. Our first fix opened the copy again when a seek hung, which left the hole for one who played into it. It is deleted.
 
-**What remains.** The hole can still form. By reading, a student who plays into it loses up to 3 s, and can seek back to them.
-
-**Cost.** Such a seek takes 2 s more.
+**Test.** `browser.recording` loads the later size first.

@@ -139,6 +139,19 @@ async function killLeader(campus, id) {
   process.kill(JSON.parse(log.findLast((line) => line.includes('"encoder launched"'))).pid, "SIGKILL");
 }
 
+async function loadTheLaterSizeFirst(tab) {
+  await tab.untilAt(0, 1000);
+  await tab.seek(20);
+  await tab.untilAt(21);
+  await tab.page.reload();
+  await tab.untilAt(18, 40);
+  await tab.seek(1);
+  await tab.page.$eval("#replay", (video) => video.pause());
+  await tab.until("no hole at the change of size", () =>
+    tab.page.$eval("#replay", ({ buffered }) => buffered.start(0) < 9 && buffered.end(0) > 15),
+  );
+}
+
 async function watchAfterwards(browser, link, isPhone, note) {
   const late = await Rewinder.open(
     browser,
@@ -167,6 +180,8 @@ async function watchAfterwards(browser, link, isPhone, note) {
   await late.untilState("ended");
   await late.page.waitForSelector("#transcript-toggle[hidden]");
   await late.screenshot("replay-offered");
+  await press("#recordings button");
+  await loadTheLaterSizeFirst(late);
   assert.deepEqual(await late.seen("errors"), []);
 }
 

@@ -1,5 +1,6 @@
 // Plays one copy of a recording in a video element.
 import type Hls from "hls.js";
+import type { Loader, PlaylistLoaderConstructor, PlaylistLoaderContext } from "hls.js";
 import { element } from "../page/dom";
 import { download } from "../worker/download";
 
@@ -15,6 +16,24 @@ export function loadLibrary(): Promise<typeof Hls> {
   return library;
 }
 
+/**
+ * A copy's timestamps run on through a change of size. Told of a discontinuity, hls.js would place each size
+ * by itself, and Chromium then drops most of a segment where the two do not meet.
+ */
+function seamlessLoader(Library: typeof Hls): PlaylistLoaderConstructor {
+  return class extends (Library.DefaultConfig.loader as PlaylistLoaderConstructor) {
+    override load(...[context, config, callbacks]: Parameters<Loader<PlaylistLoaderContext>["load"]>): void {
+      super.load(context, config, {
+        ...callbacks,
+        onSuccess(response, ...rest): void {
+          const data = (response.data as string).replaceAll("#EXT-X-DISCONTINUITY\n", "");
+          callbacks.onSuccess({ ...response, data }, ...rest);
+        },
+      });
+    }
+  };
+}
+
 export class Reel {
   readonly video = element("replay", HTMLVideoElement);
   /** Of the copy that is open. */
@@ -24,7 +43,6 @@ export class Reel {
   /** Where it will be once it has loaded. */
   private startS: number | undefined;
   private openings = 0;
-  private seekWatch: ReturnType<typeof setTimeout> | undefined;
 
   constructor() {
     this.video.onerror = () => (this.hasFailed = true);
@@ -54,21 +72,6 @@ export class Reel {
     const firstS = (this.hls?.latestLevelDetails?.fragmentStart ?? 0) + 0.01;
     if (this.startS === undefined) this.video.currentTime = Math.max(toS, firstS);
     else this.startS = toS;
-    this.watchSeek();
-  }
-
-  /**
-   * Segments that come out of order can leave a hole at a change of the picture's size, which hls.js takes
-   * for loaded. A seek into it never ends, but a copy that is opened at that place has none there.
-   */
-  private watchSeek(wasIdle = false): void {
-    clearTimeout(this.seekWatch);
-    this.seekWatch = setTimeout(() => {
-      if (!this.hls || this.url === undefined || !this.video.seeking) return;
-      const isIdle = ["IDLE", "ENDED"].includes(this.hls.inFlightFragments.main.state);
-      if (isIdle && wasIdle) void this.open(this.url, this.positionS());
-      else this.watchSeek(isIdle);
-    }, 1000);
   }
 
   async open(url: string, atS: number): Promise<void> {
@@ -83,6 +86,7 @@ export class Reel {
       this.hls = new Library({
         startPosition: this.positionS(),
         enableWorker: false,
+        pLoader: seamlessLoader(Library),
         backBufferLength: 60,
         maxMaxBufferLength: 30,
       });
