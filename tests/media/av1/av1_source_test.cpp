@@ -5,6 +5,7 @@
 #include "kits/av1_kit/pictures.h"
 #include "kits/av1_kit/planning.h"
 #include "kits/av1_kit/station.h"
+#include "kits/known_kit/known_issue.h"
 #include "media/av1/obu.h"
 
 namespace holdfast {
@@ -47,6 +48,25 @@ TEST(Av1Source, ReplaysNoFrameOfTheSenderBeforeInAJoinKey) {
       {.id = spine, .kind = FrameKind::kSpine, .reference = key, .read_slot = 0, .refresh_slot = 1});
   station.result();
   EXPECT_FALSE(join_key_replays_it(spine));
+}
+
+TEST(Av1Source, PutsNothingThatHasLeftTheScreenInACheckpoint) {
+  const KnownIssue issue("earlier-page-in-a-key", "was taken off");
+  Station station;
+  const SharedPicture picture = varied_pictures({640, 360}).front();
+  const FrameId key = station.capture(picture).id;
+  station.encode(monotonic_now(), {.id = key, .kind = FrameKind::kSharedKey});
+  const Bytes first = station.result().payload;
+  const auto covered = std::make_shared<Picture>(*picture);
+  for (int y = 96; y < 128; ++y) std::fill_n(covered->row(0, y) + 96, 64, 16);
+  const FrameId spine = station.capture(covered).id;
+  station.encode(
+      monotonic_now(),
+      {.id = spine, .kind = FrameKind::kSpine, .reference = key, .read_slot = 0, .refresh_slot = 1});
+  station.result();
+  station.encode_join_key(monotonic_now(), spine);
+  const Bytes checkpoint = station.result().payload;
+  EXPECT_TRUE(std::ranges::search(checkpoint, first).empty()) << "it has what was taken off the screen";
 }
 
 TEST(Av1Source, MarksALatePictureItsKeysAndItsRepeatsUntilItIsConfirmed) {
