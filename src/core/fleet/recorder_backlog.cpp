@@ -69,7 +69,7 @@ void RecorderBacklog::poll(Instant now, const FrameCache& cache,
     if (!owed.is_empty() && child->backlog() < kAudioPacketTime) send_some(now, *child, owed, cache);
     const bool stays = child->age(child->echoed_at()) > kStaysAfter;
     has_had_recorder_ = has_had_recorder_ || stays;
-    is_recorded = is_recorded || (stays && owed.is_empty());
+    is_recorded = is_recorded || (stays && owed.is_empty() && !child->progress().value().underfed);
   }
   recorders_ = std::move(recorders);
   if ((has_had_recorder_ || now < awaited_until_) && !is_recorded) {

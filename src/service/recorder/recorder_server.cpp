@@ -328,6 +328,9 @@ void RecorderServer::publish_news() {
 
 void RecorderServer::keep_time(Instant now) {
   if (control_) {
+    // A stored bulletin's pause may be over, and relays give their backlog only once.
+    if (control_->is_current() && !std::exchange(has_heard_control_, true))
+      follow_bulletin(/*is_start=*/true);
     const Instant answered_at = now - control_->silence();
     if (control_->is_current()) current_at_ = answered_at - kControlLag;
     for (auto& [id, times] : times_) {
@@ -351,9 +354,6 @@ void RecorderServer::keep_time(Instant now) {
 
 void RecorderServer::keep_house(Instant now) {
   if (keeper_) follow_own_fleet(now);
-  // A stored bulletin's pause may be over, and relays give their backlog only once.
-  if (control_ && control_->is_current() && !std::exchange(has_heard_control_, true))
-    follow_bulletin(/*is_start=*/true);
   revocations_.keep_house(now, !control_ || control_->is_current());
   std::erase_if(fed_to_the_end_, [now](const auto& each) { return each.second < now - 1h; });
   for (auto& [id, tape] : tapes_) {
@@ -389,6 +389,7 @@ void RecorderServer::keep_house(Instant now) {
       }
     }
     std::string fault = tape.spool.fault();
+    tape.tap.set_unwritten(!fault.empty());
     tape.has_hole = tape.has_hole || tape.dropped > 0;
     dropped_ += std::exchange(tape.dropped, 0);
     if (!fault.empty()) {

@@ -279,7 +279,8 @@ void Tap::send_receipt(Instant now, Feed& feed) {
   wire::Progress progress{
       .run = {status.run.epoch},
       .newest_key = term_of(line.newest_key()) <= status.run.term ? line.newest_key() : FrameId{},
-      .newest_spine = status.run.epoch == feed.epoch ? feed.settled : FrameId{}};
+      .newest_spine = status.run.epoch == feed.epoch ? feed.settled : FrameId{},
+      .underfed = is_unwritten_};
   if (status.source_now != SourceTime{}) {
     // Whatever the relay still has, and not only what could be played.
     const SourceTime from =

@@ -30,6 +30,8 @@ class Tap {
   void on_message(Instant now, const Address& from, ByteView datagram);
   // Returns when to call it again if no message comes first.
   Instant poll(Instant now);
+  // While what it gives waits in memory, it has its relays keep that too.
+  void set_unwritten(bool is_unwritten) { is_unwritten_ = is_unwritten; }
   // Some of what it gave was lost, so it gets a new picture to go on from.
   void mend();
   // For some seconds it also calls at each other relay, which may have what its own lack.
@@ -119,6 +121,7 @@ class Tap {
   std::map<Address, Instant> failed_at_;
   std::map<Address, Feed> feeds_;
   Round round_;
+  bool is_unwritten_ = false;
   Run run_;  // the newest that it has heard of
   Instant old_entry_at_ = kLongAgo;
   Assembler assembler_;

@@ -290,6 +290,20 @@ TEST_P(TappedWithSound, LosesNothingThoughRecordingIsTurnedOnInItsAbsence) {
   EXPECT_GT(std::ranges::count(entries, EntryKind::kSound, &ArchiveEntry::kind), 104s / kAudioPacketTime);
 }
 
+TEST_P(TappedWithSound, LosesNothingThatWaitedForItsDiskWhenItRestarted) {
+  start();
+  run(10s);
+  const std::size_t written = entries.size();
+  run(1s);
+  tap->set_unwritten(true);
+  run(50s);
+  entries.resize(written);
+  start();
+  run(8s);
+  EXPECT_THAT(missed_since(kLongAgo), IsEmpty());
+  expect_no_hole_in_the_sound();
+}
+
 TEST_P(TappedWithSound, GetsTheLastTwoMinutesOfALongAbsenceFromRelaysThatNoLongerFeedIt) {
   start();
   tap->set_relays({MiniFleet::address_of(1)});
