@@ -80,6 +80,15 @@ async function watchThePastLecture(tab) {
   await tab.page.waitForFunction(() => window.beganAtS >= 4);
 }
 
+async function reloadWithNoRecordingToReturnTo(tab) {
+  await tab.page.evaluateOnNewDocument(() =>
+    history.replaceState({ ...history.state, place: { lecture: "00000000000000ff", atS: 4 } }, ""),
+  );
+  await tab.page.reload();
+  await tab.watch(1);
+  await tab.page.waitForFunction(() => history.state.place === undefined);
+}
+
 scopedTest("a course's link leads from one lecture to the next, and back", async (scope) => {
   const [campus, input, browser] = await Promise.all([
     startCampus(scope, { recorders: 1, relays: 1 }),
@@ -117,5 +126,7 @@ scopedTest("a course's link leads from one lecture to the next, and back", async
   await tab.watch(1);
   await tab.page.waitForSelector("#earlier:not([hidden])");
   await watchThePastLecture(tab);
+  assert.deepEqual(await tab.seen("errors"), []);
+  await reloadWithNoRecordingToReturnTo(tab);
   assert.deepEqual(await tab.seen("errors"), []);
 });

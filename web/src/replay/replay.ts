@@ -2,6 +2,7 @@
 import type { Captions } from "../page/captions";
 import { sleep, spread } from "../page/dom";
 import { recall, remember } from "../page/memory";
+import { isPlaying } from "../page/notice";
 import type { PlayerState, Situation } from "../page/notice";
 import type { Speaker } from "../page/speaker";
 import type { Surface } from "../page/surface";
@@ -67,6 +68,8 @@ export class Replay implements Moves {
     if (state === "ticketRevoked") this.leave();
     this.shelf.update(state, invitation);
     if (state !== "joining") void this.resume();
+    // It may not have found the recording. A reload is then for the live lecture.
+    if (isPlaying(state) && !this.watched && recall().place) remember({ place: undefined });
     if (this.reel.hasFailed && this.watched && !this.isReopening) void this.reopen(this.watched);
     this.reflect();
     if (!this.watched) return state;
