@@ -108,6 +108,30 @@ class KeptChangesTest(ControlTest):
         self.until_door(ticket, "not_yet_valid")
         self.assertAlmostEqual(self.join(1, f"ticket={ticket}")[1].get("starts", 0), time.time() + 86_400, delta=300)
 
+    def test_an_emptied_catalogue_gives_no_answer_before_the_hosts_have_handed_theirs_back(self):
+        lecture, _ = self.open_hall()
+        self.kill(self.control)
+        self.relay.send_signal(signal.SIGSTOP)
+        os.remove(self.database())
+        self.serve_control()
+        with ThreadPoolExecutor() as threads:
+            began, answer = time.time(), threads.submit(self.call, f"/lectures/{lecture}")
+            time.sleep(0.2)
+            self.relay.send_signal(signal.SIGCONT)
+            self.assertTrue(answer.result()[0] == 200 or time.time() - began > 0.5)
+
+    def test_a_host_that_lacks_the_new_key_is_named_though_there_is_no_new_bulletin(self):
+        self.open_hall()
+        keys = tomllib.loads(self.run_to_end(HOLDFAST, "secret", "--pair"))
+        text = self.config.read_text().replace("public_keys = [", f"public_keys = {keys['public_keys']}"[:-1] + ", ")
+        self.config.write_text(text.replace(str(self.keys["signing_keys"]), str(keys["signing_keys"])))
+        with contextlib.closing(sqlite3.connect(self.database(), timeout=60)) as database:
+            database.execute("CREATE TRIGGER stays BEFORE UPDATE ON revisions WHEN old.name = 'bulletin' "
+                             "BEGIN SELECT RAISE(IGNORE); END")
+        self.kill(self.control)
+        self.serve_control()
+        until("its fault", lambda: "control.public_keys" in self.call("/hosts")[1])
+
     def test_a_row_does_not_swallow_another_of_its_stream_and_start(self):
         row = ",".join(self.hall.values())
         answer = self.api("/timetable", f"stream,from,until,class_size\n{row},20\n{row},2\n{row},20\n")

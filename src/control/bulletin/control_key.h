@@ -8,6 +8,8 @@
 
 namespace holdfast::inline control {
 
+inline constexpr const char* kTakesNoPlan = "It takes no plan. Compare its control.public_keys.";
+
 struct Bulletin;
 
 // The Ed25519 key with which control signs bulletins and students' links. Other hosts have only its public

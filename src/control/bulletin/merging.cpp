@@ -62,7 +62,8 @@ void take_lectures(Bulletin& next, const Bulletin& other) {
 
 void take_pauses(Bulletin& next, const Bulletin& other) {
   for (const auto& [id, pauses] : other.pauses) {
-    if (!next.lectures.contains(id)) continue;
+    const bool was_turned_off = !pauses.empty() && pauses.back().from != sys_seconds{};
+    if (!next.lectures.contains(id) && !(was_turned_off && next.ended.contains(id))) continue;
     std::vector<RecordingPause>& own = next.pauses[id];
     for (const RecordingPause& pause : pauses) {
       const auto place = std::ranges::lower_bound(own, pause.revision, {}, &RecordingPause::revision);

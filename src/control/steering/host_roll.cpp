@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "control/bulletin/control_key.h"
 #include "core/fleet/key_vote.h"
 
 namespace holdfast::inline control {
@@ -9,6 +10,7 @@ namespace {
 
 // When nobody at all is heard for so long, the fault is this host's.
 constexpr Duration kDeafAfter = 2s;
+constexpr std::uint64_t kUsualDelayMs = 100;
 constexpr Duration kPastAKey = 2 * kConsentLife + kKeySpacing;
 // It may have restarted since it was last heard, and clocks drift.
 constexpr Duration kPastTrust = kVoterTrustedFor + kPastAKey + kDeafAfter;
@@ -20,7 +22,7 @@ bool is_relay_or_agent(HostId id) {
 }  // namespace
 
 std::string HeardHost::fault() const {
-  if (takes_no_plan) return "It takes no plan. Compare its control.public_keys.";
+  if (takes_no_plan) return kTakesNoPlan;
   if (!report.fault.empty() || unrecorded.empty()) return report.fault;
   return "It writes nothing of a live lecture. Check that UDP passes between it and the relays.";
 }
@@ -58,6 +60,17 @@ void HostRoll::Entry::note_progress(Instant now, const HostReport& next, std::ui
     live_since[encoder.lecture] =
         goes_on && before.contains(encoder.lecture) ? before.at(encoder.lecture) : now;
   }
+}
+
+// A report that has waited on its way looks like a clock that was set back, until a prompt one follows.
+void HostRoll::Entry::allow_for_delay(Instant now, HostReport& next) {
+  if (report.clock_ms == 0 || next.clock_ms == 0) return;
+  const std::uint64_t expected = report.clock_ms + static_cast<std::uint64_t>((now - heard_at) / 1ms);
+  const bool is_behind = next.life == report.life && next.clock_ms + kUsualDelayMs < expected;
+  if (!is_behind || now - heard_at > 2 * kHostReportPeriod) clock_behind_since = kNever;
+  if (!is_behind) return;
+  clock_behind_since = std::min(clock_behind_since, now);
+  if (now - clock_behind_since < kDeafAfter) next.clock_ms = expected;
 }
 
 void HostRoll::note_clock(Instant now, const HostReport& report, Entry& entry) const {
@@ -103,6 +116,7 @@ bool HostRoll::hear(Instant now, HostReport report, const std::string& origin) {
   if (entry.kept_since.empty() || report.kept != entry.report.kept) entry.kept_since[now] = report.kept;
   if (const auto later = entry.kept_since.upper_bound(now - kPastTrust); later != entry.kept_since.begin())
     entry.kept_since.erase(entry.kept_since.begin(), std::prev(later));
+  entry.allow_for_delay(now, report);
   note_clock(now, report, entry);
   entry.origin = origin;
   if (report.offer.machine.empty()) entry.presumed_machine = machine_at(origin);

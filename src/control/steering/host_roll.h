@@ -66,11 +66,13 @@ class HostRoll {
     Instant twin_heard_at = kLongAgo;
     std::map<Instant, std::uint64_t> kept_since;
     Duration leapt{};
+    Instant clock_behind_since = kNever;
     std::string origin;
     std::string presumed_machine;
     Instant behind_since = kNever;
     std::map<LectureId, Instant> live_since;  // of an agent's encoders
 
+    void allow_for_delay(Instant now, HostReport& next);
     void note_progress(Instant now, const HostReport& next, std::uint64_t posted);
     [[nodiscard]] std::uint64_t kept_for(Instant now, Duration time) const;
   };

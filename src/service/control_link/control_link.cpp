@@ -4,6 +4,7 @@
 #include <condition_variable>
 #include <fstream>
 #include <mutex>
+#include <set>
 #include <sstream>
 
 #include "control/bulletin/control_key.h"
@@ -173,6 +174,7 @@ struct ControlLink::Shared {
     next->signature = newest_text->substr(0, newest_text->find('\n'));
     next->kept = std::min(stored, followed);
     if (next->fault.empty()) next->fault = disk_fault;
+    if (next->fault.empty() && !unreadable.empty()) next->fault = kTakesNoPlan;
     if (next->fault.empty() && storing_since < monotonic_now() - kDiskFailsAfter)
       next->fault = "Its disk is too slow to store its plans in fleet.state_dir.";
     if (next->fault.empty()) next->fault = certificate_fault(*next);
@@ -192,6 +194,9 @@ struct ControlLink::Shared {
     const bool is_newer = reply.status == 200 && take(std::move(reply.body), control);
     note(address, "");
     return is_newer || set_recalled(false);
+  } catch (const std::invalid_argument& error) {
+    note(address, error.what(), /*is_unreadable=*/true);
+    return false;
   } catch (const std::exception& error) {
     note(address, error.what());
     return false;
@@ -212,8 +217,10 @@ struct ControlLink::Shared {
     return *newest_text;
   }
 
-  void note(const std::string& address, const std::string& trouble) {
+  void note(const std::string& address, const std::string& trouble, bool is_unreadable = false) {
     const std::scoped_lock lock(mutex);
+    unreadable.erase(address);
+    if (is_unreadable) unreadable.insert(address);
     const bool is_news = !troubles.contains(address) || troubles[address].empty() != trouble.empty();
     troubles[address] = trouble;
     if (trouble.empty()) answered_at = monotonic_now();
@@ -247,6 +254,7 @@ struct ControlLink::Shared {
   std::optional<std::chrono::sys_time<Duration>> campus_origin;  // its time when the monotonic clock began
   Instant answered_at = monotonic_now();
   std::map<std::string, std::string> troubles;  // by control host
+  std::set<std::string> unreadable;             // the control hosts whose last bulletin it could not open
 };
 
 ControlLink::ControlLink(EventLoop& loop, const ServerSettings& settings, HostId id,

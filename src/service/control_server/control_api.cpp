@@ -130,6 +130,7 @@ HttpResponse ControlApi::hear(const HttpRequest& request) try {
 }
 
 HttpResponse ControlApi::operator()(const HttpRequest& request) {
+  first_asked_at_ = std::min(first_asked_at_, monotonic_now());
   if (request.path() == "/healthz") return plain(200, "ok");
   if (request.path() == "/readyz")
     return board_.view().database_fault.empty() ? plain(200, "ok") : plain(503, "its database fails");
@@ -143,6 +144,8 @@ HttpResponse ControlApi::operator()(const HttpRequest& request) {
 }
 
 HttpResponse ControlApi::pass_to_clerk(HttpRequest request) {
+  // An empty catalogue lists none of the hosts that are about to hand their bulletins back.
+  const Instant not_before = is_from_host(request) ? kLongAgo : first_asked_at_ + kLongestCatchingUp;
   Clerk* clerk = is_change(request) ? for_changes_.get() : for_questions_.get();
   if (is_from_host(request)) clerk = for_hosts_.get();
   if (clerk->waiting >= kMostWaiting) return plain(503, "64 requests wait for the database already");
@@ -154,9 +157,12 @@ HttpResponse ControlApi::pass_to_clerk(HttpRequest request) {
   request.is_abandoned = [has_hung_up = request.is_abandoned, deadline = came_at + patience] {
     return monotonic_now() >= deadline || has_hung_up();
   };
-  std::packaged_task<HttpResponse()> task([this, clerk, came_at, hosts_deadline, asked = std::move(request)] {
+  std::packaged_task<HttpResponse()> task([this, clerk, came_at, not_before, hosts_deadline,
+                                           asked = std::move(request)] {
     --clerk->waiting;
     if (is_from_host(asked) && asked.is_abandoned()) return plain(503, "its caller has given up");
+    while (monotonic_now() < not_before && board_.view().bulletin->revision == 0)
+      std::this_thread::sleep_for(10ms);
     while (is_change(asked) && monotonic_now() < came_at + kLongestCatchingUp && may_be_behind(board_.view()))
       std::this_thread::sleep_for(10ms);
     HttpResponse response = route(settings_, clerk->catalogue, board_.view(), asked);

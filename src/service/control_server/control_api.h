@@ -29,6 +29,7 @@ class ControlApi {
   Board& board_;
   std::function<void()> on_change_;
   HttpHandler sign_in_;
+  Instant first_asked_at_ = kNever;
   // Apart, so that no question waits behind a change, and no operator behind the hosts.
   std::unique_ptr<Clerk> for_questions_;
   std::unique_ptr<Clerk> for_changes_;

@@ -73,6 +73,23 @@ TEST(CampusTime, IsKeptByTheHostsWhileControlIsDown) {
   EXPECT_EQ(time_heard(0s, {{"a", "a", 3h}, {"b", "b", 3h}}, kTrue, true), kTrue);
 }
 
+TEST(CampusTime, IsNotSetBackByReportsThatHaveWaited) {
+  const Instant start{1h};
+  HostRoll roll(start, "own");
+  const auto time_at = [&](Duration since, Duration sent) {
+    for (const std::uint32_t number : {1U, 2U}) {
+      roll.hear(start + since,
+                {.offer = {.id = {HostKind::kRelay, number}, .machine = std::to_string(number)},
+                 .clock_ms = static_cast<std::uint64_t>((kTrue + sent).time_since_epoch() / 1ms)});
+    }
+    return campus_time(kTrue + since, roll.hosts(start + since, {}), "own");
+  };
+  time_at(0s, 0s);
+  for (const Duration sent : {500ms, 4000ms, 7500ms, 14'000ms}) EXPECT_EQ(time_at(14s, sent), kTrue + 14s);
+  for (Duration since = 15s; since < 18s; since += kHostReportPeriod) time_at(since, since - 1h);
+  EXPECT_EQ(time_at(18s, 18s - 1h), kTrue + 18s - 1h) << "clocks that stay behind count";
+}
+
 TEST(CampusTime, CountsAClockAgainOnceItIsPutRight) {
   const Instant now{1h};
   HostRoll roll(now, "own");

@@ -2,8 +2,20 @@
 
 #include <gmock/gmock.h>
 
+#include "control/bulletin/merging.h"
+
 namespace holdfast {
 namespace {
+
+TEST(RecordingPauses, OfAnEndedLectureComeBackToARestoredControlHostThatHasGoneOn) {
+  constexpr sys_seconds kNoon{1'800'000'000s};
+  const LectureId id = lecture_id_at("hall", kNoon);
+  Bulletin of_a_host{
+      .revision = 9, .made_at = kNoon + 1h, .pauses = {{id, {{5, kNoon + 1min, kNoon + 2min}}}}};
+  of_a_host.end(kNoon + 1h, id);
+  const Bulletin restored{.revision = 3, .made_at = kNoon + 2h, .ends_listed_from = kNoon - 1h};
+  EXPECT_EQ(merged(restored, of_a_host).pauses, of_a_host.pauses);
+}
 
 TEST(RecordingPauses, AreListedFromTheOpeningAndForSomeDaysAfterTheEnd) {
   constexpr LectureId kLecture{5};
