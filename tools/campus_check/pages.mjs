@@ -38,4 +38,9 @@ await withScope(async (scope) => {
     note("presenter", await presenter.status());
     for (const [who, tab] of students) note("page", { who, ...(await tab.page.evaluate(takeNews)) });
   }
+  const { page } = students.get("ada");
+  await page.$eval("#transcript-toggle", (button) => button.click());
+  note("transcript", {
+    lines: await page.$$eval("#transcript li span", (all) => all.map((row) => row.textContent)),
+  });
 });

@@ -62,6 +62,7 @@ DAMAGE: dict[str, tuple[str, Change]] = {
     "page.told_the_end": ("page", lambda look: {"states": [*look["states"], "live"]}),
     "page.presenter_live": ("presenter", lambda _: {"state": "reconnecting"}),
     "captions.once": ("page", lambda look: {"captions": 2 * look["captions"]}),
+    "captions.transcript": ("transcript", cut_out("lines", 5, 9)),
     "captions.in_order": ("page", lambda look: {"captions": ["page 5", *look["captions"]]}),
     "recording.pictures": ("archive", thin_archive),
     "recording.sound": ("archive", thin_archive),
