@@ -8,4 +8,4 @@ It was found by reading.
 
 **Fix.** A recording's clock never runs back, and fetched entries are moved to it by an epoch that both recorders have. Two archives that share no epoch, and two folders that are exported together, still go by their own clocks.
 
-**Tests.** `Timekeeper.NeverRunsBackWithinARecording` and `OffTheRecord.IsNotFetchedFromATwinWhateverItsClock`.
+**Tests.** `Timekeeper.NeverRunsBackWithinARecording` and `OffTheRecord.IsNotFetchedFromATwinWhateverItsClock`. `clock_set_back` in `tests/finds/review` holds on real processes.

@@ -116,10 +116,16 @@ tests:
       - { series: 'holdfast_relay_certificate_expiry_timestamp_seconds{instance="d"}', values: 31536000x40 }
       - { series: 'holdfast_relay_certificate_pinned{instance="a"}', values: 0x40 }
       - { series: 'holdfast_relay_certificate_pinned{instance="c"}', values: 1x40 }
+      - { series: 'holdfast_recorder_certificate_start_timestamp_seconds{instance="e"}', values: -950400x40 }
+      - { series: 'holdfast_recorder_certificate_expiry_timestamp_seconds{instance="e"}', values: 172800x40 }
+      - { series: 'holdfast_recorder_certificate_start_timestamp_seconds{instance="f"}', values: 0x40 }
+      - { series: 'holdfast_recorder_certificate_expiry_timestamp_seconds{instance="f"}', values: 0x40 }
     alert_rule_test:
       - alertname: HoldfastCertificateExpiring
         eval_time: 9m
         exp_alerts:
+          - exp_labels: { instance: e, severity: warning }
+            exp_annotations: { summary: "The certificate of e has under a quarter of its life left." }
           - exp_labels: { instance: a, severity: warning }
             exp_annotations: { summary: "The certificate of a has under a quarter of its life left." }
   - interval: 15s

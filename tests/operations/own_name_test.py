@@ -94,17 +94,19 @@ class OwnNameTest(ControlTest):
         self.assertEqual(self.told("fault"), {"relay-1": ""})
 
     def test_doctor_names_each_closed_port(self):
-        self.serve_relay(1)
+        self.serve_relay(1, "--fleet-listen", "127.0.0.1:7403")
         self.serve_host("agent", "--address", "127.0.0.1:7500")
         self.serve_host("ingest", "--listen", "127.0.0.1:9000")
         self.until_hosts(3)
         self.holdfast("status", "--wait", 60)
         self.assertIn("those of 2 agents and ingest hosts answer", self.holdfast("doctor"))
         self.run_to_end("nft", "add table ip wall; add chain ip wall in { type filter hook input priority 0; }; "
-                        "add rule ip wall in udp dport {7500-7755, 9000} drop; add rule ip wall in tcp dport 9000 drop")
+                        "add rule ip wall in udp dport {7403, 7500-7755, 9000} drop; "
+                        "add rule ip wall in tcp dport 9000 drop")
         self.addCleanup(self.run_to_end, "nft", "delete table ip wall")
         told = self.holdfast("doctor", code=1)
-        for door in ("agent-1 at UDP 127.0.0.1:7500", "ingest-1 at UDP 127.0.0.1:9000", "ingest-1 at http://"):
+        for door in ("agent-1 at UDP 127.0.0.1:7500", "ingest-1 at UDP 127.0.0.1:9000", "ingest-1 at http://",
+                     "relay-1 at UDP 127.0.0.1:7403"):
             self.assertRegex(told, f"FAIL .*{door}")
 
 

@@ -50,6 +50,7 @@ json describe(const HostVerdict& verdict) {
       {"site", host.site},
       {"address", host.address},
       {"page", host.page},
+      {"fleet_address", host.fleet_address},
       {"present", verdict.is_present},
       {"state", verdict.state},
       {"level", kLevelNames.at(raw(verdict.level))},

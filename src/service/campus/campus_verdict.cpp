@@ -79,6 +79,11 @@ Finding judge_lectures(Lectures lectures) {
   return finding;
 }
 
+bool has_one_present(Hosts hosts, Role role) {
+  return std::ranges::any_of(
+      hosts, [role](const HostVerdict& each) { return each.host->role == role && each.is_present; });
+}
+
 Finding judge_role(std::string_view area, Hosts hosts, Role role, std::string_view noun) {
   std::size_t all = 0;
   std::size_t serving = 0;
@@ -96,6 +101,8 @@ Finding judge_role(std::string_view area, Hosts hosts, Role role, std::string_vi
     finding.level = std::max(finding.level, each.level);
     if (each.state != "good") troubled.push_back(fmt::format("{} is {}", name_of(*each.host), each.state));
   }
+  if (all == 0 && has_one_present(hosts, role))
+    return {area, kWarning, fmt::format("Every {} is retired. `holdfast host admit` takes that back.", noun)};
   if (all == 0) return {area, kWarning, fmt::format("No {} has reported yet.", noun)};
   if (awaited == all) return {area, kUnknown, fmt::format("Waiting for {}.", count_of(all, noun))};
   add(finding, missing * 2 > all ? kBad : kGood,
@@ -222,7 +229,9 @@ CampusVerdict judge_campus(const CampusWatch& watch) {
     return std::ranges::any_of(
         campus.hosts, [&](const HostVerdict& each) { return each.host->role == role && each.serves(); });
   };
-  campus.is_well = has_any(Role::kRelay) && has_any(Role::kAgent) && campus.students.level != kBad &&
+  const bool lacks_ingest = has_one_present(campus.hosts, Role::kIngest) && !has_any(Role::kIngest);
+  campus.is_well = !lacks_ingest && has_any(Role::kRelay) && has_any(Role::kAgent) &&
+                   campus.students.level != kBad &&
                    std::ranges::count(campus.findings, kBad, &Finding::level) == 0 &&
                    std::ranges::none_of(campus.hosts, &HostVerdict::is_ailing) &&
                    std::ranges::all_of(campus.lectures, &LectureVerdict::are_servers_well);

@@ -115,10 +115,12 @@ LectureVerdict judge_lecture(const CampusWatch& watch, const RosterLecture& lect
   LectureVerdict verdict{&lecture, State::kPlanned};
   if (lecture.state == RosterLecture::State::kOpen) judge_open(watch, verdict);
   if (lecture.is_unrecorded) verdict.troubles.push_back({"recording", kBad, "No recorder keeps it."});
-  if (lecture.fault.starts_with("it has no standby") && has_lone_agent(watch)) {
+  const bool lacks_standby = lecture.fault.starts_with("it has no standby");
+  if (lacks_standby && has_lone_agent(watch)) {
     verdict.troubles.push_back({"encoder", kWarning, lecture.fault});
   } else if (!lecture.fault.empty()) {
-    const bool cannot_begin = verdict.state == State::kWaiting;
+    const bool cannot_begin = verdict.state == State::kWaiting && !lacks_standby &&
+                              !lecture.fault.starts_with("No relay of its site");
     verdict.troubles.push_back({"capacity", cannot_begin ? kBad : kWarning, lecture.fault});
   }
   std::ranges::stable_sort(verdict.troubles, std::greater{}, [](const Finding& each) {

@@ -141,6 +141,22 @@ void check_doors(Checkup& checkup, const json& hosts, const std::string& fleet_s
     checkup.ok("ports", fmt::format("those of {} agents and ingest hosts answer this machine", tries.size()));
 }
 
+void check_fleet_ports(Checkup& checkup, const json& hosts, const std::string& fleet_secret) {
+  std::vector<std::pair<const json*, std::future<ProbeResult>>> tries;
+  for (const json& host : hosts) {
+    const auto place = parse_host_port(host.value("fleet_address", ""));
+    if (place && host.at("present") == true)
+      tries.emplace_back(&host, std::async(std::launch::async, probe_fleet_port, *place, fleet_secret));
+  }
+  for (auto& [host, each] : tries) {
+    const ProbeResult answer = each.get();
+    if (answer) continue;
+    const std::string line = fill("{name} at UDP {fleet_address}: ", *host) + answer.error();
+    host->at("role") == "relay" ? checkup.fail("ports", line)
+                                : checkup.warn("ports", line + "; only the relays must reach it");
+  }
+}
+
 void check_lectures(Checkup& checkup, const json& status) {
   for (const json& finding : status.at("findings")) {
     const std::string area = finding.at("area");
@@ -209,6 +225,7 @@ Checkup check_campus(const Sources& sources, const Settings& settings, const std
     check_hosts(checkup, status.at("hosts"), listed_hosts(sources));
     check_spares(checkup, status["hosts"]);
     check_pool_ports(checkup, status["hosts"]);
+    check_fleet_ports(checkup, status["hosts"], settings.control.server.fleet_secret);
     check_doors(checkup, status["hosts"], settings.control.server.fleet_secret, ca_file);
     check_lectures(checkup, status);
   } catch (const ServerError&) {

@@ -82,6 +82,12 @@ std::optional<Contact> check_join_at(Checkup& checkup, const Door& door,
   const json body = json::parse(reply->body, nullptr, /*allow_exceptions=*/false);
   const bool is_of_campus = relay.server.is_of_campus();
   const char* good_refusal = !is_of_campus ? "" : door.ticket.empty() ? "missing" : "not_yet_valid";
+  if (!is_of_campus && body.contains("code") && body["code"] == "ended") {
+    checkup.fail(
+        "tickets",
+        name + " refuses this check's ticket, as 0.6.0 does after a hall's first lecture; upgrade it");
+    return std::nullopt;
+  }
   if (body.contains("code") && body["code"] != good_refusal && !is_in_the_clear) {
     checkup.fail("tickets", fmt::format("a fresh ticket is refused as {} by {}; compare its config and its "
                                         "clock with this machine's",

@@ -148,6 +148,7 @@ json miss_unknown_servers(json status, const std::vector<RelaySettings>& listed,
 json ask_recorders(json status, const RecorderSettings& settings) {
   if (status.value("protocol", 0) != kFleetProtocolVersion || status.at("role") != "encoder") return status;
   const std::regex is_fed("\nholdfast_recorder_unfed_lectures\\S* 0\n");
+  const std::regex expiry("\nholdfast_recorder_certificate_expiry\\S* ([1-9]\\S*)\n");
   for (const ListedRecorder& recorder : settings.listed) {
     const auto reply = fetch(AdminPort(recorder.address, settings.server.admin_token).call("/metrics"));
     if (!reply || reply->status != 200) {
@@ -156,6 +157,12 @@ json ask_recorders(json status, const RecorderSettings& settings) {
                             reply ? first_line_of(*reply) : reply.error()));
     } else if (status.at("source") == "live" && !std::regex_search(reply->body, is_fed)) {
       add_fault(status, "encoder", fmt::format("Recorder {} writes nothing of the lecture.", recorder.id));
+    } else if (std::smatch time;
+               std::regex_search(reply->body, time, expiry) &&
+               std::strtod(time.str(1).c_str(), nullptr) < static_cast<double>(std::time(nullptr))) {
+      add_fault(
+          status, "encoder",
+          fmt::format("Recorder {}'s certificate has expired, so no recording plays from it.", recorder.id));
     }
   }
   return status;

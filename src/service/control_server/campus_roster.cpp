@@ -57,12 +57,14 @@ RosterHost describe(const HeardHost& host, const Taken& taken) {
   const HostOffer& offer = report.offer;
   constexpr std::array kRoles{Role::kRelay, Role::kAgent, Role::kIngest, Role::kRecorder};
   const double seats = taken.part > 0 ? taken.amount / taken.part : seats_of(offer, kLeastDefaultMbps);
+  const bool has_fleet_port = offer.id.kind == HostKind::kRelay || offer.id.kind == HostKind::kRecorder;
   return {.role = kRoles.at(raw(offer.id.kind)),
           .id = offer.id.number,
           .site = offer.site,
           .address = offer.contact.empty() ? format_address(offer.address)
                                            : offer.contact.substr(0, offer.contact.find('#')),
           .page = offer.entrances.page,
+          .fleet_address = has_fleet_port ? format_address(offer.address) : "",
           .is_retired = host.is_retired,
           .silence = host.has_reported ? std::optional(host.silence) : std::nullopt,
           .life = report.life,

@@ -352,6 +352,30 @@ void RecorderServer::keep_time(Instant now) {
   }
 }
 
+void RecorderServer::publish_figures(std::size_t fed, std::size_t unfed) {
+  const auto figure = [](const char* name, const char* help, auto value) {
+    return Figure{name, help, static_cast<double>(value)};
+  };
+  figures_.publish(
+      {figure("recorder_lectures", "Lectures that relays feed it", fed),
+       figure("recorder_unfed_lectures", "Lectures that it should record, and is not fed or does not write",
+              unfed),
+       figure("recorder_failing", "1 if its disk is full, slow or failing, or a copy cannot be made",
+              !fault_.empty()),
+       figure("recorder_certificate_start_timestamp_seconds",
+              "When its certificate began, or 0 if it has none",
+              certificate_starts_.time_since_epoch().count()),
+       figure("recorder_certificate_expiry_timestamp_seconds", "When that expires",
+              certificate_expires_.time_since_epoch().count()),
+       figure("recorder_free_bytes", "What is left on its disk", shelves_.free_bytes),
+       figure("recorder_recordings", "Recordings that it keeps", shelves_.recordings),
+       figure("recorder_lone_recordings", "Those of them that no other recorder has whole", lone_recordings_),
+       figure("recorder_dropped_entries_total", "Frames, packets and captions that its disk did not take",
+              dropped_),
+       figure("recorder_filled_entries_total", "Those that it got from another recorder", filled_),
+       refused_datagrams_figure(fleet_.refused_datagrams())});
+}
+
 void RecorderServer::keep_house(Instant now) {
   if (keeper_) follow_own_fleet(now);
   revocations_.keep_house(now, !control_ || control_->is_current());
@@ -403,22 +427,7 @@ void RecorderServer::keep_house(Instant now) {
     log_event(fault_.empty() ? LogLevel::kInfo : LogLevel::kError,
               fault_.empty() ? "recorder well" : "recorder failing", {{"cause", fault_}});
   }
-  const auto figure = [](const char* name, const char* help, auto value) {
-    return Figure{name, help, static_cast<double>(value)};
-  };
-  figures_.publish(
-      {figure("recorder_lectures", "Lectures that relays feed it", report.carried.size()),
-       figure("recorder_unfed_lectures", "Lectures that it should record, and is not fed or does not write",
-              unfed),
-       figure("recorder_failing", "1 if its disk is full, slow or failing, or a copy cannot be made",
-              !fault_.empty()),
-       figure("recorder_free_bytes", "What is left on its disk", shelves_.free_bytes),
-       figure("recorder_recordings", "Recordings that it keeps", shelves_.recordings),
-       figure("recorder_lone_recordings", "Those of them that no other recorder has whole", lone_recordings_),
-       figure("recorder_dropped_entries_total", "Frames, packets and captions that its disk did not take",
-              dropped_),
-       figure("recorder_filled_entries_total", "Those that it got from another recorder", filled_),
-       refused_datagrams_figure(fleet_.refused_datagrams())});
+  publish_figures(report.carried.size(), unfed);
   if (control_) control_->report(std::move(report));
   publish_news();
 }

@@ -55,6 +55,7 @@ class RecorderServer {
   void keep_time(Instant now);
   void keep_house(Instant now);
   void publish_news();
+  void publish_figures(std::size_t fed, std::size_t unfed);
   void start_side_threads(const std::filesystem::path& program, Reload reload);
   [[nodiscard]] HttpResponse answer_student(const HttpRequest& request) const;
   [[nodiscard]] HttpResponse answer_operator(const HttpRequest& request) const;

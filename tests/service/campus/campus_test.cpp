@@ -382,6 +382,27 @@ TEST_F(CampusTest, APoolOfOneHostIsWellWithNoStandby) {
   EXPECT_EQ(all()["well"], false);
 }
 
+TEST_F(CampusTest, AWaitingLectureThatLacksOnlyASpareCanBeJoined) {
+  roster.lectures[0].from = wall + 4min;
+  roster.lectures[0].encoders = {};
+  for (const char* fault : {"it has no standby, since the pool is full",
+                            "No relay of its site is in service and has room for it."}) {
+    roster.lectures[0].fault = fault;
+    run(5s);
+    EXPECT_THAT(campus_card("capacity"), AllOf(StartsWith("warning"), Not(HasSubstr("cannot join"))));
+  }
+}
+
+TEST_F(CampusTest, IsNotWellWhileItsOnlyIngestHostRunsRetired) {
+  RosterHost ingest = host(Role::kAgent, 0);
+  ingest.role = Role::kIngest;
+  ingest.is_retired = true;
+  roster.hosts.push_back(ingest);
+  run(5s);
+  EXPECT_EQ(all()["well"], false);
+  EXPECT_THAT(campus_card("encoders"), HasSubstr("Every ingest host is retired."));
+}
+
 TEST_F(CampusTest, ALectureThatWaitsForItsHourAgainIsInNoTrouble) {
   roster.lectures[0].from = wall + 4min;
   roster.lectures[0].encoders = {};
