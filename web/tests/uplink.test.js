@@ -5,8 +5,12 @@ import { test } from "node:test";
 import { fileURLToPath } from "node:url";
 import { runInNewContext } from "node:vm";
 
-const source = fileURLToPath(new URL("../src/presenter/sender/uplink.ts", import.meta.url));
-const script = execFileSync("esbuild", [source, "--bundle", "--global-name=exported", "--log-level=error"]);
+const bundle = (file) =>
+  execFileSync("esbuild", [
+    fileURLToPath(new URL(`../src/presenter/${file}`, import.meta.url)),
+    ...["--bundle", "--global-name=exported", "--log-level=error"],
+  ]);
+const script = bundle("sender/uplink.ts");
 const chunk = (type, pieces) => ({ type, byteLength: 1166 * pieces, copyTo() {} });
 
 /** Two paths to one encoder, which has no picture yet. */
@@ -108,4 +112,17 @@ test("a computer that has slept sends nothing more", () => {
     [],
   );
   assert.ok(uplink.hasSlept);
+});
+
+test("a link is bad only if no host takes it", async () => {
+  const fetch = async (url) =>
+    url.startsWith("https://new")
+      ? Response.json({ hosts: [], time_ms: 0 })
+      : new Response("", { status: 403 });
+  const { Lecture } = runInNewContext(`${bundle("lecture.ts")}; exported`, { fetch, AbortSignal });
+  for (const other of ["https://new", "https://older"]) {
+    const lecture = new Lecture(`#${"a".repeat(16)}.${"b".repeat(48)}`);
+    await Object.assign(lecture, { news: {}, hosts: ["https://old", other] }).refresh();
+    assert.equal(lecture.trouble, other === "https://new" ? undefined : "bad-link");
+  }
 });

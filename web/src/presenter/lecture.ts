@@ -53,11 +53,15 @@ export class Lecture {
   async refresh(): Promise<void> {
     if (!this.id) return;
     if (this.trouble ?? !this.news) await this.findHosts().catch(() => (this.trouble = "unreachable"));
+    let trouble: Trouble = "unreachable";
     for (const host of this.hosts) {
-      if (await this.hearFrom(host).catch(() => false)) return;
+      const its = await this.hearFrom(host).catch(() => "unreachable" as const);
+      if (its === undefined) return;
+      // A host of an earlier version does not know an instructor's own link.
+      if (its === "bad-link") trouble = its;
       this.hosts = [...this.hosts.filter((other) => other !== host), host];
     }
-    if (this.hosts.length > 0) this.trouble = "unreachable";
+    if (this.hosts.length > 0) this.trouble = trouble;
   }
 
   /** A later refresh tells whether it has ended. */
@@ -77,18 +81,20 @@ export class Lecture {
     if (this.hosts.length === 0) this.trouble = response.status < 500 ? "no-host" : "unreachable";
   }
 
-  private async hearFrom(host: string): Promise<boolean> {
+  /** Gives nothing if no other host need be asked. */
+  private async hearFrom(host: string): Promise<Trouble | undefined> {
     const response = await ask(`${host}/lecture${this.query}`);
-    if (response.status === 403 || response.status === 410) {
-      this.trouble = response.status === 403 ? "bad-link" : "revoked";
-      return true;
+    if (response.status === 403) return "bad-link";
+    if (response.status === 410) {
+      this.trouble = "revoked";
+      return undefined;
     }
     this.news = (await response.json()) as News;
     this.until = this.news.until ?? this.until;
     this.trouble = undefined;
     this.clockAheadMs = this.news.time_ms - Date.now();
     if (this.news.hosts.length > 0) this.setHosts(this.news.hosts);
-    return true;
+    return undefined;
   }
 
   private setHosts(listed: string[]): void {
