@@ -8,6 +8,6 @@
 
 **Fix.** The ingest host keeps each presenter's start, also in the file `ingest-N.places`, and names it in the copies of their next call. A page keeps it through an outage of 15 s.
 
-**Test.** `ingest.APresentersPlace.OutlastsARestartOfTheirHostOrAPagesOutage`. Only the finds' scripts cover the wiring.
+**Test.** `ingest.APresentersPlace.*`.
 
-**Limits.** The second presenter is shown while the first is away. With no campus, the place over a relay's restart is still only in the encoders' memory.
+**Limits.** The second presenter is shown while the first is away. A hall's relay [keeps places too](v06-rostrum-01-02-places.md).

@@ -6,6 +6,7 @@
 
 #include "transport/net/clock.h"
 #include "transport/net/wait.h"
+#include "transport/srt/call_kind.h"
 
 namespace holdfast::inline media {
 namespace {
@@ -15,8 +16,6 @@ constexpr std::uint64_t kMaxSoundBeforeVideo = 500;
 // Sound never pauses, so a sender that has sound and sends nothing has gone. It is hung up on only later.
 constexpr Duration kDisconnectedSilence = 1s;
 constexpr Duration kLiveSilence = 3s;
-// A goodbye comes sooner after the last packet.
-constexpr Duration kSilenceOfABreak = 2500ms;
 constexpr Duration kRecordingSilence = 30s;
 constexpr Duration kLongestStill = 24h;
 // So much sound with no picture is a screen that stands still.

@@ -68,10 +68,9 @@ IngestServer::IngestServer(const IngestSettings& settings, ServerClock& clock)
                  informed_reception();
                  shut_out_revoked(monotonic_now());
                }),
-      calls_(basics_.loop(), settings.server.state_dir + '/' + format_host_id(offer_.id) + ".calls"),
-      places_(basics_.loop(), settings.server.state_dir + '/' + format_host_id(offer_.id) + ".places"),
+      calls_(basics_.loop(), settings.server.state_dir + '/' + format_host_id(offer_.id)),
       srt_(parse_host_port(settings.listen).value(), informed_reception(), calls_.kept()) {
-  reception_.places().read(places_.kept());
+  reception_.places().read(calls_.kept_places());
   route_srt_log(log_input);
   const HttpsIdentity identity = watch_certificate(settings);
   if (!settings.rtmp_listen.empty())
@@ -146,8 +145,7 @@ void IngestServer::run() {
                      .carried = reception_.lectures_with_a_call(),
                      .certificate_starts = reported_time(certificate_.starts),
                      .certificate_expires = reported_time(certificate_.expires)});
-    calls_.keep(srt_.served());
-    places_.keep(reception_.places().write(wall_us_now()));
+    calls_.keep(srt_.served(), reception_.places().write(wall_us_now()));
     return house_at;
   });
   log_event(LogLevel::kInfo, "ingest stopped");

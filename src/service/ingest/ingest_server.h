@@ -38,7 +38,6 @@ class IngestServer {
   RevocationKeeper revocations_{offer_.id, fleet_};
   ControlLink control_;
   CallFile calls_;
-  KeptText places_;
   SrtEntrance srt_;
   std::optional<RtmpEntrance> rtmp_;
   std::optional<RtmpEntrance> rtmps_;

@@ -28,10 +28,11 @@ bool is_full(const std::multiset<LectureId>& calls, LectureId lecture) {
 
 std::optional<CalledName> parse_called_name(std::string_view name) {
   const std::size_t dash = name.find('-');
-  const bool has_mark = dash != std::string_view::npos;
   const std::optional<std::uint64_t> id = parse_hex_id(name.substr(0, dash));
-  if (!id || (has_mark && name.substr(dash + 1) != kBackupMark)) return std::nullopt;
-  return CalledName{LectureId{*id}, {.is_backup = has_mark}};
+  const std::optional<CallKind> kind =
+      dash == std::string_view::npos ? CallKind{} : read_backup_mark(name.substr(dash + 1));
+  if (!id || !kind) return std::nullopt;
+  return CalledName{LectureId{*id}, *kind};
 }
 
 void log_call(LectureId lecture, const std::string& notice) {
@@ -90,10 +91,8 @@ LectureFeed::LectureFeed(Reception& reception, LectureId lecture, const Address&
     : reception_(reception),
       lecture_(lecture),
       key_(reception.key_of(lecture)),
-      presenter_(format_lecture_id(lecture) + '/' +
-                 (kind.is_page() ? std::to_string(kind.page_run) : format_ip(presenter))),
-      copies_({presenter, std::bind_front(log_call, lecture), reception.copier_, kind,
-               reception.places_.start_of(wall_us_now(), presenter_, kind.is_page()), latency_ms * 1ms}) {
+      copies_({presenter, std::bind_front(log_call, lecture), reception.copier_, kind, &reception.places_,
+               format_lecture_id(lecture) + '/', latency_ms * 1ms}) {
   const std::scoped_lock lock(reception_.mutex_);
   if (is_full(reception_.calls_, lecture)) refusal_ = kTooManyCalls;
   reception_.calls_.insert(lecture);
@@ -116,7 +115,6 @@ std::optional<Reception::Refusal> LectureFeed::pass_on(ByteView bytes) {
     if (!refusal_ && copies_.has_lapsed()) refusal_ = reception_.screen(lecture_);
     aim(*bulletin);
     note_lapse(copies_.has_lapsed());
-    if (!has_lapsed_) reception_.places_.note(wall_us_now(), presenter_, copies_.start().wall_us);
   }
   if (!refusal_ && !bytes.empty()) copies_.put(bytes);
   return refusal_;

@@ -4,12 +4,11 @@
 #include <set>
 
 #include "control/bulletin/bulletin.h"
-#include "service/ingest/call_places.h"
 #include "transport/srt/call_copies.h"
 
 namespace holdfast::inline service {
 
-// What a hall calls: a lecture's id, to which its second output adds "-backup".
+// What a hall calls: a lecture's id, to which its second output adds a dash and a backup's mark.
 struct CalledName {
   LectureId lecture{};
   CallKind kind;
@@ -84,7 +83,6 @@ class LectureFeed {
   Reception& reception_;
   LectureId lecture_;
   std::string key_;
-  std::string presenter_;  // as CallPlaces knows them
   bool has_lapsed_ = false;
   CallCopies copies_;
   std::optional<Reception::Refusal> refusal_;

@@ -17,8 +17,7 @@ std::string copier_of(const RelaySettings& settings) {
 std::unique_ptr<CallFile> open_call_file(const RelaySettings& settings, EventLoop& loop) {
   const ServerSettings& server = settings.server;
   if (settings.input.empty() || server.state_dir.empty() || !settings.id) return nullptr;
-  return std::make_unique<CallFile>(
-      loop, server.state_dir + '/' + server.stream + '.' + copier_of(settings) + ".calls");
+  return std::make_unique<CallFile>(loop, server.state_dir + '/' + server.stream + '.' + copier_of(settings));
 }
 
 std::unique_ptr<SrtSplitter> open_splitter(const RelaySettings& settings, const AddressBook& encoders,
@@ -31,7 +30,8 @@ std::unique_ptr<SrtSplitter> open_splitter(const RelaySettings& settings, const 
   }
   route_srt_log(log_input);
   auto splitter = SrtSplitter::open(settings.input, targets, log_input, copier_of(settings),
-                                    calls == nullptr ? ServedCalls{} : calls->kept());
+                                    calls == nullptr ? ServedCalls{} : calls->kept(),
+                                    calls == nullptr ? "" : calls->kept_places());
   if (!splitter) throw std::runtime_error("relay.input: " + splitter.error());
   (*splitter)->set_hosts(encoders.addresses());
   return *std::move(splitter);
@@ -221,7 +221,7 @@ void ServedStream::keep_house(Instant now, const std::string& contact, bool has_
     std::ranges::copy(recorders_.addresses(), std::back_inserter(servers));
     keeper_.remind(servers);
   }
-  if (calls_) calls_->keep(splitter_->served());
+  if (calls_) calls_->keep(splitter_->served(), splitter_->places());
   if (splitter_)
     splitter_->set_hosts(encoders(), relay_ == nullptr ? std::vector<Address>{} : relay_->successors(now));
   const RelayStatus own = status(now);

@@ -16,7 +16,8 @@ ServedCalls CallFile::kept() const {
   return calls;
 }
 
-void CallFile::keep(const ServedCalls& calls) {
+void CallFile::keep(const ServedCalls& calls, std::string places) {
+  places_.keep(std::move(places));
   std::string text;
   for (const auto& [caller, socket_id] : calls)
     text += format_address(caller) + ' ' + std::to_string(socket_id) + '\n';

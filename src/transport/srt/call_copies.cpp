@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "transport/net/addresses.h"
 #include "transport/net/clock.h"
 
 namespace holdfast::inline transport {
@@ -16,14 +17,52 @@ constexpr Duration kLongestOpening = 4s;
 
 CallCopies::CallCopies(CopiedCall call) : call_(std::move(call)), called_at_(monotonic_now()) {
   start_anew();
-  if (call_.started_wall_us == 0 || call_.started_wall_us > started_wall_us_) return;
-  started_at_ -= Duration(started_wall_us_ - call_.started_wall_us);
-  started_wall_us_ = call_.started_wall_us;
+  place_.presenter = call_.lecture + (call_.kind.is_page() ? std::to_string(call_.kind.page_run)
+                                                           : format_ip(call_.presenter));
+  const auto [kept, is_recalled] =
+      call_.places == nullptr ? CallPlaces::Claim{} : call_.places->claim(place_.started, place_.presenter);
+  if (kept == 0 || kept > place_.started) return;
+  started_at_ -= Duration(place_.started - kept);
+  place_.started = kept;
+  // After any other break, this may be the next lecture's presenter at the same desk.
+  if (is_recalled) first_called_at_ = started_at_;
+}
+
+CallCopies::~CallCopies() {
+  const Instant now = monotonic_now();
+  notice_own_stall(now);
+  keep_place(now);
+  if (call_.places != nullptr && !may_be_broken(now)) call_.places->give_up(place_);
+}
+
+Duration CallCopies::silence(Instant now) const {
+  return now - std::max({heard_at_, called_at_, woken_at_});
+}
+
+// A goodbye comes just after the last bytes. So does the end of a call that gave up during a stall.
+bool CallCopies::may_be_broken(Instant now) const {
+  return call_.kind.is_page() || heard_at_ < now - kSilenceOfABreak || woken_at_ > now - kLongSilence;
+}
+
+void CallCopies::notice_own_stall(Instant now) {
+  const Duration stall = now - std::exchange(awake_at_, now);
+  if (stall > kSilenceOfABreak) woken_at_ = now;
+  if (stall > kPlaceIsKept) start_anew();
+}
+
+void CallCopies::keep_place(Instant now) {
+  if (has_lapsed()) {
+    if (!call_.kind.is_page() || silence(now) >= kPlaceIsKept) start_anew();
+  } else if (call_.places != nullptr) {
+    if (const std::uint64_t old = std::exchange(noted_start_, place_.started); old != place_.started)
+      call_.places->give_up({place_.presenter, old});
+    call_.places->note(wall_us_now(), place_, may_be_broken(now));
+  }
 }
 
 void CallCopies::start_anew() {
   const std::scoped_lock lock(mutex_);
-  started_wall_us_ = wall_us_now();
+  place_.started = wall_us_now();
   started_at_ = monotonic_now();
 }
 
@@ -33,17 +72,17 @@ CallStart CallCopies::start() {
   const auto age = [now = monotonic_now()](Instant then) {
     return std::chrono::floor<std::chrono::seconds>(now - then);
   };
-  return {started_wall_us_, age(started_at_), age(called_at_), call_.latency};
+  return {place_.started, age(started_at_), age(first_called_at_), call_.latency};
 }
 
 bool CallCopies::has_lapsed() const {
-  return !is_taken() && monotonic_now() - std::max(heard_at_, called_at_) >= kLongSilence;
+  return !is_taken() && silence(monotonic_now()) >= kLongSilence;
 }
 
 void CallCopies::aim_at(std::span<const EncoderInlet> inlets) {
-  if (has_lapsed() &&
-      (!call_.kind.is_page() || monotonic_now() - std::max(heard_at_, called_at_) >= kPlaceIsKept))
-    start_anew();
+  const Instant now = monotonic_now();
+  notice_own_stall(now);
+  keep_place(now);
   for (EncoderCopy& copy : copies_) {
     if (std::ranges::none_of(inlets,
                              [&](const EncoderInlet& inlet) { return copy.is_aimed_at(inlet.address); }))

@@ -15,6 +15,9 @@ class CallCopies {
   static constexpr Duration kLongSilence = 3s;
 
   explicit CallCopies(CopiedCall call);
+  ~CallCopies();
+  CallCopies(const CallCopies&) = delete;
+  CallCopies& operator=(const CallCopies&) = delete;
 
   // The copy to an address that it already has goes on unbroken. Call it also while the presenter is silent.
   void aim_at(std::span<const EncoderInlet> inlets);
@@ -36,14 +39,22 @@ class CallCopies {
  private:
   [[nodiscard]] bool is_any(EncoderCopy::State state) const;
   [[nodiscard]] bool is_taken() const { return is_any(EncoderCopy::State::kTaken); }
+  [[nodiscard]] Duration silence(Instant now) const;
+  [[nodiscard]] bool may_be_broken(Instant now) const;
+  void notice_own_stall(Instant now);
+  void keep_place(Instant now);
   void start_anew();
 
   CopiedCall call_;
   const Instant called_at_;
-  std::mutex mutex_;  // for the next two
-  std::uint64_t started_wall_us_ = 0;
+  Instant first_called_at_ = called_at_;  // before this host's restart
+  std::mutex mutex_;                      // for the next two
+  CallPlaces::Place place_;
   Instant started_at_;
   Instant heard_at_ = kLongAgo;
+  std::uint64_t noted_start_ = 0;
+  Instant awake_at_ = called_at_;
+  Instant woken_at_ = kLongAgo;    // from a stall of this process
   Instant resumed_at_ = kLongAgo;  // after its last pause
   std::list<EncoderCopy> copies_;  // one that is not needed is kept for the next, since ending it takes time
   Instant first_copied_at_ = kNever;

@@ -1,8 +1,10 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <string_view>
 
+#include "core/base/address.h"
 #include "core/base/time.h"
 
 namespace holdfast::inline transport {
@@ -15,15 +17,21 @@ struct CallKind {
   std::uint64_t page_run = 0;  // drawn by a presenter's page, whose calls all bring the same pieces
   std::uint64_t claim = 0;     // when that page began, in ms; odd if it was told to take over
   bool is_backup = false;
+  std::optional<Address> backs;  // where the first output of a backup's hall comes from, if it says so
 
   friend bool operator==(const CallKind&, const CallKind&) = default;
 
   [[nodiscard]] bool is_page() const { return page_run != 0; }
 };
 
+// `mark` is "backup", or "backup-of-" and an IP address. Nothing if it is neither.
+std::optional<CallKind> read_backup_mark(std::string_view mark);
+
 // Time for a copier to restart and its presenter's program to call again, or for a page to get over an
 // outage.
 inline constexpr Duration kPlaceIsKept = 15s;
+// A goodbye comes sooner after the last packet.
+inline constexpr Duration kSilenceOfABreak = 2500ms;
 
 // When a presenter began to send.
 struct CallStart {

@@ -13,7 +13,10 @@ constexpr Duration kLongestDial = 5s;
 }  // namespace
 
 Contender::Contender(const Address& peer, std::string_view stream_id, Instant now)
-    : label(format_ip(peer)), kind(kind_of_call(stream_id)), called_at(now), presenter_(label) {
+    : label(format_ip(peer)),
+      kind(kind_of_call(stream_id)),
+      called_at(now),
+      presenter_(format_ip(kind.backs.value_or(peer))) {
   const std::optional<Address> presenter = presenter_of_copy(stream_id);
   if (!presenter) return;
   presenter_ = format_ip(*presenter);
@@ -42,11 +45,15 @@ bool Contender::is_of_one_hall_with(const Contender& other) const {
   return presenter_ == other.presenter_ && !kind.is_page() && !other.kind.is_page();
 }
 
+void Contender::take_place(std::uint64_t wall_us, std::uint64_t kept_wall_us) {
+  own_wall_us_ = kept_wall_us == 0 ? wall_us : std::min(wall_us, kept_wall_us);
+  const Instant began_at = called_at - Duration(wall_us - own_wall_us_);
+  place_ = {own_wall_us_, began_at, began_at};
+}
+
 void Contender::succeed(const Contender& former) {
   if (copy_name == former.copy_name) called_at = std::min(called_at, former.called_at);
-  const bool is_same = kind.is_page()
-                           ? kind == former.kind
-                           : is_of_one_hall_with(former) && has_copier_restarted(former.copy_name, copy_name);
+  const bool is_same = kind.is_page() && kind == former.kind;
   if (is_same && former.place_.wall_us != 0 && former.place_.wall_us < place_.wall_us) place_ = former.place_;
 }
 

@@ -15,13 +15,14 @@ class Contender {
  public:
   Contender(const Address& peer, std::string_view stream_id, Instant now);
 
-  // Neither goes before the other if one has called directly, and neither takes over.
+  // Neither goes before the other if one has called an encoder directly, and neither takes over.
   [[nodiscard]] bool goes_before(const Contender& other) const;
   // Students may be shown either's picture at any moment.
   [[nodiscard]] bool is_of_one_hall_with(const Contender& other) const;
   [[nodiscard]] const std::string& presenter() const { return presenter_; }
-  // Learns from an earlier dial of this copy. Takes its place if that is this presenter's call, which a
-  // restart of their copier has broken, or the same page.
+  // For a direct call to a copier, at that time. `kept_wall_us` is from CallPlaces.
+  void take_place(std::uint64_t wall_us, std::uint64_t kept_wall_us);
+  // Learns from an earlier dial of this copy. Takes its place if that is the same page, through any copier.
   void succeed(const Contender& former);
 
   std::string label;

@@ -25,7 +25,7 @@ inline std::string draw_copy_name(const Address& presenter, std::string_view cop
                            : kind.is_backup ? std::string(kBackupMark) + '/'
                                             : "";
   return fmt::format("{}{}@{:08x}.{:08x}/{}{}", kCopyPrefix, copier, life, std::random_device()(), mark,
-                     format_address(presenter));
+                     format_address(kind.backs.value_or(presenter)));
 }
 
 // Each dial adds "+WALL+AGE+AGE_OF_CALL+LATENCY" to the name's second part.
@@ -53,7 +53,10 @@ inline CallStart start_of_copy(std::string_view stream_id) {
 }
 
 inline CallKind kind_of_call(std::string_view stream_id) {
-  if (!stream_id.starts_with(kCopyPrefix)) return {.is_backup = stream_id.ends_with(kBackupMark)};
+  if (!stream_id.starts_with(kCopyPrefix)) {
+    const std::size_t mark = std::min(stream_id.rfind(kBackupMark), stream_id.size());
+    return read_backup_mark(stream_id.substr(mark)).value_or(CallKind{});
+  }
   std::string_view mark = stream_id.substr(0, stream_id.rfind('/'));
   mark.remove_prefix(mark.rfind('/') + 1);
   return {parse_hex_id(mark.substr(0, mark.size() / 2)).value_or(0),

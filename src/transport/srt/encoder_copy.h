@@ -8,6 +8,7 @@
 
 #include "core/base/bytes.h"
 #include "core/base/time.h"
+#include "transport/srt/call_places.h"
 #include "transport/srt/srt_call.h"
 
 namespace holdfast::inline transport {
@@ -24,7 +25,8 @@ struct CopiedCall {
   SrtCall::Tell tell;
   std::string copier;  // as for draw_copy_name()
   CallKind kind;
-  std::uint64_t started_wall_us = 0;  // of an earlier call whose place it has, if any
+  CallPlaces* places = nullptr;
+  std::string lecture;  // if those are of several
   Duration latency{};
 };
 

@@ -71,6 +71,7 @@ struct SrtListener::Shared {
         {accepted.peer, accepted.stream_id, now}, accepted.socket, accepted.peer, accepted.latency_ms};
     const CallStart start = start_of_copy(accepted.stream_id);
     caller.latency_to_copier = start.latency;
+    if (places) caller.take_place(wall_us_now(), places->kept_for(wall_us_now(), format_ip(accepted.peer)));
     caller.is_new_copy = start.wall_us != 0 && start.age_of_call < kSettledCall;
     const std::scoped_lock lock(mutex);
     for (const Seat& seat : seats) {
@@ -84,6 +85,7 @@ struct SrtListener::Shared {
   }
 
   std::atomic<Instant> newcomers_wait_until = monotonic_now() + kTimeToFindAnEncoder;
+  std::shared_ptr<CallPlaces> places;
   std::mutex mutex;
   std::deque<std::string> turned_away;
   bool takes_backups = false;
@@ -180,9 +182,10 @@ class SrtListener::Call final : public SrtCall {
   std::int64_t pieces_ = 0;
 };
 
-tl::expected<std::unique_ptr<SrtListener>, std::string> SrtListener::open(const SrtUrl& url, Tell tell,
-                                                                          const ServedCalls& former) {
+tl::expected<std::unique_ptr<SrtListener>, std::string> SrtListener::open(
+    const SrtUrl& url, Tell tell, const ServedCalls& former, std::shared_ptr<CallPlaces> places) {
   const auto shared = std::make_shared<Shared>();
+  shared->places = std::move(places);
   auto port = SrtPort::open(
       url,
       [self = shared.get(), passphrase = url.option("passphrase").value_or("")](

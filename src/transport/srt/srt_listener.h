@@ -6,6 +6,7 @@
 #include <string>
 #include <tl/expected.hpp>
 
+#include "transport/srt/call_places.h"
 #include "transport/srt/contender.h"
 #include "transport/srt/srt_call.h"
 #include "transport/srt/srt_port.h"
@@ -18,8 +19,8 @@ class SrtListener {
  public:
   using Tell = SrtCall::Tell;
 
-  static tl::expected<std::unique_ptr<SrtListener>, std::string> open(const SrtUrl& url, Tell tell,
-                                                                      const ServedCalls& former = {});
+  static tl::expected<std::unique_ptr<SrtListener>, std::string> open(
+      const SrtUrl& url, Tell tell, const ServedCalls& former = {}, std::shared_ptr<CallPlaces> places = {});
   // A listener at the same port, for another thread, which takes the presenter's backup from now on.
   std::unique_ptr<SrtListener> open_for_backup(Tell tell);
 

@@ -56,24 +56,27 @@ std::optional<std::string> SrtSplitter::find_fault(const std::string& input,
 
 tl::expected<std::unique_ptr<SrtSplitter>, std::string> SrtSplitter::open(
     const std::string& input, const std::vector<CopyTarget>& targets, const SrtListener::Tell& tell,
-    std::string copier, const ServedCalls& former) {
+    std::string copier, const ServedCalls& former, const std::string& kept_places) {
   auto plan = make_plan(input, targets);
   if (!plan) return tl::unexpected(plan.error());
   const auto tell_of_input = [tell, label = plan->place.label](const std::string& news) {
     tell("input " + label + " " + news);
   };
-  auto listener = SrtListener::open(plan->place, tell_of_input, former);
+  const auto places = std::make_shared<CallPlaces>();
+  places->read(kept_places);
+  auto listener = SrtListener::open(plan->place, tell_of_input, former, places);
   if (!listener) return tl::unexpected(plan->place.label + ": " + listener.error());
-  return std::unique_ptr<SrtSplitter>(
-      new SrtSplitter(*std::move(listener), std::move(plan->copies), tell_of_input, std::move(copier)));
+  return std::unique_ptr<SrtSplitter>(new SrtSplitter(*std::move(listener), std::move(plan->copies),
+                                                      tell_of_input, std::move(copier), places));
 }
 
 SrtSplitter::SrtSplitter(std::unique_ptr<SrtListener> listener, std::vector<SrtUrl> copies,
-                         SrtListener::Tell tell, std::string copier)
+                         SrtListener::Tell tell, std::string copier, std::shared_ptr<CallPlaces> places)
     : listener_(std::move(listener)),
       copies_(std::move(copies)),
       tell_(std::move(tell)),
       copier_(std::move(copier)),
+      places_(std::move(places)),
       thread_([this](const std::stop_token& stop) { run(stop); }) {}
 
 void SrtSplitter::set_hosts(const std::vector<Address>& hosts, const std::vector<Address>& successors) {
@@ -92,7 +95,11 @@ void SrtSplitter::set_hosts(const std::vector<Address>& hosts, const std::vector
 
 // Returns how the call ended.
 std::string SrtSplitter::pass_on(const std::stop_token& stop, SrtCall& call) {
-  CallCopies copies({.presenter = call.peer(), .tell = tell_, .copier = copier_, .kind = call.kind()});
+  CallCopies copies({.presenter = call.peer(),
+                     .tell = tell_,
+                     .copier = copier_,
+                     .kind = call.kind(),
+                     .places = places_.get()});
   std::array<std::uint8_t, SRT_LIVE_MAX_PLSIZE> message{};
   for (std::optional<std::size_t> bytes = 0; bytes && !stop.stop_requested(); bytes = call.read(message)) {
     {

@@ -24,13 +24,11 @@ struct CopyTarget {
 class SrtSplitter {
  public:
   // Presenters give the passphrase of the first target, unless `input` has its own. `tell` gets log lines, on
-  // any thread. Those and the error are free of secrets. The last two are as for draw_copy_name() and
-  // SrtPort.
-  static tl::expected<std::unique_ptr<SrtSplitter>, std::string> open(const std::string& input,
-                                                                      const std::vector<CopyTarget>& targets,
-                                                                      const SrtListener::Tell& tell,
-                                                                      std::string copier = "",
-                                                                      const ServedCalls& former = {});
+  // any thread. Those and the error are free of secrets. The last three are as for draw_copy_name(), SrtPort
+  // and CallPlaces::read().
+  static tl::expected<std::unique_ptr<SrtSplitter>, std::string> open(
+      const std::string& input, const std::vector<CopyTarget>& targets, const SrtListener::Tell& tell,
+      std::string copier = "", const ServedCalls& former = {}, const std::string& kept_places = "");
 
   // What open() would say is wrong with these, short of taking the port.
   static std::optional<std::string> find_fault(const std::string& input,
@@ -40,10 +38,11 @@ class SrtSplitter {
   // to replace a target's is sent a copy too, which goes on unbroken when it has.
   void set_hosts(const std::vector<Address>& hosts, const std::vector<Address>& successors = {});
   [[nodiscard]] ServedCalls served() { return listener_->served(); }
+  [[nodiscard]] std::string places() { return places_->write(wall_us_now()); }
 
  private:
   SrtSplitter(std::unique_ptr<SrtListener> listener, std::vector<SrtUrl> copies, SrtListener::Tell tell,
-              std::string copier);
+              std::string copier, std::shared_ptr<CallPlaces> places);
   std::string pass_on(const std::stop_token& stop, SrtCall& call);
   void run(const std::stop_token& stop);
 
@@ -51,6 +50,7 @@ class SrtSplitter {
   std::vector<SrtUrl> copies_;
   SrtListener::Tell tell_;
   std::string copier_;
+  std::shared_ptr<CallPlaces> places_;
   std::mutex mutex_;
   std::vector<EncoderInlet> inlets_;
   std::jthread thread_;

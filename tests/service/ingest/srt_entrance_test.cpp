@@ -3,12 +3,12 @@
 #include <gtest/gtest.h>
 
 #include "core/wire/lecture_id.h"
-#include "kits/known_kit/known_issue.h"
 #include "service/server/snapshot.h"
 #include "transport/net/clock.h"
 #include "transport/srt/copy_name.h"
 #include "transport/srt/srt_listener.h"
 #include "transport/srt/srt_socket.h"
+#include "transport/srt/srt_splitter.h"
 
 namespace holdfast {
 namespace {
@@ -218,19 +218,92 @@ TEST_F(Entrance, ReportsNoCallThatHasLapsed) {
   }
 }
 
-TEST(APresentersPlace, OutlastsARestartOfTheirHostOrAPagesOutage) {
+TEST(APresentersPlace, OutlastsARestartOfTheirHostForOneCall) {
   constexpr std::uint64_t kSecond = 1'000'000;
   CallPlaces places;
-  places.note(100 * kSecond, "first", 7);
-  places.note(100 * kSecond, "first", 9);
-  EXPECT_EQ(places.start_of(110 * kSecond, "first", /*is_page=*/true), 7U);
-  EXPECT_EQ(places.start_of(110 * kSecond, "first", /*is_page=*/false), 0U);
+  places.note(100 * kSecond, {"first", 7}, /*may_be_broken=*/false);
+  EXPECT_EQ(places.claim(100 * kSecond, "first").started, 0U);
   CallPlaces next;
   next.read(places.write(100 * kSecond));
-  EXPECT_EQ(next.start_of(114 * kSecond, "first", /*is_page=*/false), 8U);
-  EXPECT_EQ(next.start_of(117 * kSecond, "first", /*is_page=*/false), 0U);
-  EXPECT_EQ(next.start_of(101 * kSecond, "second", /*is_page=*/false), 0U);
-  EXPECT_EQ(places.write(103 * kSecond), "") << "one who has hung up has no place";
+  EXPECT_EQ(next.claim(101 * kSecond, "second").started, 0U);
+  EXPECT_EQ(next.claim(114 * kSecond, "first").started, 8U);
+  EXPECT_EQ(next.claim(114 * kSecond, "first").started, 0U);
+  next.read(places.write(100 * kSecond));
+  EXPECT_EQ(next.claim(117 * kSecond, "first").started, 0U);
+}
+
+TEST(APresentersPlace, MakesACallThatARestartBrokeAsOldAsItWas) {
+  CallPlaces places;
+  places.read(fmt::format("127.0.0.1 {} {}", wall_us_now() - (1h / 1us), wall_us_now()));
+  EXPECT_GT(CallCopies({.presenter = loopback_address(1), .places = &places}).start().age_of_call, 59min);
+}
+
+// Whether a presenter's next call has the place of one that ends after `fate`.
+bool keeps_place(const std::function<void(CallCopies&)>& fate, const CallKind& kind = {}) {
+  CallPlaces places;
+  const CopiedCall call{.presenter = loopback_address(1), .kind = kind, .places = &places};
+  std::optional<CallCopies> first(std::in_place, call);
+  const std::uint64_t started = first->start().wall_us;
+  first->aim_at({});
+  first->put(Bytes{1});
+  fate(*first);
+  first.reset();
+  return CallCopies(call).start().wall_us == started + 1;
+}
+
+TEST(APresentersPlace, OutlastsABreakButNotAGoodbye) {
+  auto after_a_cut = std::async(
+      std::launch::async, keeps_place,
+      [](CallCopies& call) {
+        for (; !call.has_lapsed(); std::this_thread::sleep_for(10ms)) call.aim_at({});
+        call.aim_at({});
+      },
+      CallKind{});
+  EXPECT_TRUE(keeps_place([](CallCopies& call) {
+    std::this_thread::sleep_for(CallCopies::kLongSilence);
+    call.aim_at({});
+    call.put(Bytes{2});
+  })) << "after its host's stall";
+  EXPECT_TRUE(after_a_cut.get());
+  EXPECT_FALSE(keeps_place([](CallCopies& /*call*/) {}));
+  EXPECT_TRUE(keeps_place([](CallCopies& /*call*/) {}, {.page_run = 1}));
+}
+
+TEST(APresentersPlace, OutlastsARestartOfAHallsRelayAndOfItsEncoder) {
+  const auto start = [](const Address& port, const Inlet& inlet, const std::string& kept) {
+    const auto url = [](const Address& at) { return "srt://" + format_address(at) + "?mode=listener"; };
+    auto relay =
+        SrtSplitter::open(
+            url(port), {{"127.0.0.1", url(inlet.address)}}, [](const std::string& /*line*/) {}, "", {}, kept)
+            .value();
+    relay->set_hosts({inlet.address});
+    return relay;
+  };
+  std::string kept;
+  for (const bool has_restarted : {false, true}) {
+    const Inlet inlet("");
+    std::optional<Presenter> rival;
+    if (has_restarted) {
+      const CallStart just_now{.wall_us = wall_us_now(), .age_of_call = 1min};
+      rival.emplace(inlet.address, with_start(draw_copy_name({}), just_now), "", 2);
+      ASSERT_TRUE(inlet.comes_to_hear(2));
+    }
+    const Address port = free_address();
+    const auto relay = start(port, inlet, kept);
+    const Presenter first(port, "", "", 1);
+    ASSERT_TRUE(inlet.comes_to_hear(1));
+    kept = relay->places();
+  }
+}
+
+TEST(APresentersPlace, CountsAtAHallsRelayToo) {
+  Contender rival(loopback_address(1), "", Instant{10s});
+  rival.take_place(10'000'000, 0);
+  for (const std::uint64_t kept : {0, 5'000'000}) {
+    Contender later(loopback_address(2), "", Instant{11s});
+    later.take_place(11'000'000, kept);
+    EXPECT_EQ(later.goes_before(rival), kept != 0);
+  }
 }
 
 TEST(ACopy, BringsNoOldBytesToAnEncoderThatJoinsInMidCall) {
@@ -325,12 +398,15 @@ TEST_F(Rivals, ANewcomerGainsNothingByAClockThatIsBehind) {
   EXPECT_TRUE(is_turned_away(copy(2, 0s, "@b", 1h)));
 }
 
-TEST_F(Rivals, TheFirstKeepsItsPlaceOverARestartOfItsCopier) {
+TEST_F(Rivals, TheFirstKeepsItsPlaceOverARestartOnlyIfItsCopierSaysSo) {
   const Presenter dead = copy(1, 1min, "ingest-1@a");
   ASSERT_TRUE(inlet.comes_to_hear(1));
   const Presenter second = copy(2, 1s, "ingest-1@b");
   ASSERT_TRUE(inlet.comes_to_hear(2));
-  const Presenter again = copy(1, 0s, "ingest-1@b");
+  const Presenter after_hanging_up = copy(1, 0s, "ingest-1@b");
+  ASSERT_TRUE(eventually([&] { return !after_hanging_up.socket.is_connected() || inlet.heard().calls > 2; }));
+  EXPECT_EQ(inlet.heard().calls, 2);
+  const Presenter again = copy(1, 1min, "ingest-1@b");
   EXPECT_TRUE(inlet.comes_to_hear(1));
 }
 
@@ -398,13 +474,16 @@ TEST(AnEncoder, TakesABackupOnlyFromItsPresentersAddress) {
 }
 
 TEST(AnEncoder, TakesTheBackupOfAHallThatHasTwoAddresses) {
-  const KnownIssue issue("hall-with-two-addresses", "its backup is turned away");
+  const CallKind kind = parse_called_name("00000000000000ab-backup-of-127.0.0.1").value().kind;
+  EXPECT_EQ(kind_of_call("backup-of-127.0.0.1"), kind);
+  EXPECT_TRUE(kind_of_call("backup-of-2001:db8::1").backs);
+  EXPECT_FALSE(parse_called_name("00000000000000ab-backup-of-"));
   Inlet inlet("");
   const Inlet backups(inlet.open_for_backup());
   const Presenter first(inlet.address, draw_copy_name(loopback_address(1), "", {}), "", 1);
   ASSERT_TRUE(inlet.hears_more());
-  const Presenter second(
-      inlet.address, draw_copy_name(parse_address("127.0.0.2:1").value(), "", {.is_backup = true}), "", 2);
+  const Presenter second(inlet.address, draw_copy_name(parse_address("127.0.0.2:1").value(), "", kind), "",
+                         2);
   ASSERT_TRUE(eventually([&] { return !second.socket.is_connected() || backups.heard().messages > 0; }));
   EXPECT_GT(backups.heard().messages, 0) << "its backup is turned away";
   EXPECT_TRUE(inlet.hears_more());
