@@ -25,22 +25,24 @@ void Peer::hear(Instant now, const Address& from, const wire::SlotNews& news) {
   config_.peer = slot_.holder().host;
 }
 
-void Peer::on_hello(Instant now, const wire::PeerHello& hello) {
+bool Peer::on_hello(Instant now, const wire::PeerHello& hello) {
   if (!config_.peer || hello.life == life_ || hello.generation < slot_.holder().generation ||
       (hello.life == newest_.life && hello.stamp < newest_.stamp))
-    return;
+    return false;
   const Instant echoed_at = began_at_ + hello.echo;
   const bool is_fresh = hello.echoed_life == life_ && echoed_at <= now && now - echoed_at < kEncoderSilence;
   // Any hello is returned while the other encoder is silent, since it may be the first of a new life.
-  if (!is_fresh && now - heard_at_ <= 2 * kHelloInterval) return;
+  if (!is_fresh && now - heard_at_ <= 2 * kHelloInterval) return false;
   newest_ = hello;
   newest_came_at_ = now;
-  if (!is_fresh) return;
+  if (!is_fresh) return false;
   heard_at_ = std::max(heard_at_, echoed_at);
-  round_trip_.add(now, std::max(now - echoed_at - hello.echo_age, Duration{}));
+  const Duration took = std::max(now - echoed_at - hello.echo_age, Duration{});
+  round_trip_.add(now, took);
+  return took < round_trip() + kHelloInterval / 4;
 }
 
-void Peer::say_hello(Instant now, const Run& led, wire::Input input, bool has_picture) {
+void Peer::say_hello(Instant now, const Run& led, wire::Input input, bool has_picture, const LiveMark& mark) {
   if (!config_.peer) return;
   send_message(port_, *config_.peer, {},
                wire::PeerHello{.life = life_,
@@ -52,7 +54,8 @@ void Peer::say_hello(Instant now, const Run& led, wire::Input input, bool has_pi
                                .run = led,
                                .input = input,
                                .has_only_test_picture = config_.has_only_test_picture,
-                               .has_picture = has_picture});
+                               .has_picture = has_picture,
+                               .mark = mark});
 }
 
 void Peer::tell(Instant now, const std::vector<Address>& relays) {
