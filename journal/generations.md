@@ -50,7 +50,7 @@ so the relay would have had to wait for the answers, and every start after a pow
 
 What is left of `unseen-twin` is a new host that reaches no running relay. Behind a split, nothing can do better without giving up something else. Compare a fleet after a power cut, in which only the encoder, on a new address, and one relay
 come back. Both servers get the same messages in both cases, so they serve in both or in neither, and the promises demand that they serve after the power cut. `fleet.key_consent = "voters"` chooses neither.
-That argument does not cover a file whose relays have no fixed `fleet_listen`, where a question over their viewers' port could work. `holdfast init` writes those ports, so we did not build it.
+That argument does not cover a file whose relays have no fixed `fleet_listen`. The encoder [asks those for it](bugs/v06-k16-unseen-twin.md) at their viewers' port.
 
 The argument also overlooked that a relay has a disk. It now notes where it last found each encoder, and after a restart asks both hosts, as a running relay does. That needs no fixed port, and costs 1.2 s only if the name has changed and the old host is gone.
 So what is left needs a relay with an empty disk as well.

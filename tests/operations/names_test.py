@@ -170,6 +170,21 @@ class NamesTest(ProcessTest):
         old_encoder.kill()
         until("the relay at the new host", lambda: has_the_relay(new))
 
+    def test_a_second_host_learns_of_the_first_from_a_relay_with_no_fixed_fleet_port(self):
+        old, new = "127.0.0.2", "127.0.0.3"
+        port, admin_port = free_port(), free_port()
+        self.config.write_text(f"""
+            fleet.encoder = "{NAME}:{port}"
+            fleet.secret = "{"f00d" * 16}"
+            relays.1.listen = "127.0.0.1:{free_port()}"
+            """)
+        self.names.records = {A: old, AAAA: None}
+        self.serve("encoder", "--listen", f"{old}:{port}", "--admin-listen", f"127.0.0.1:{free_port()}")
+        self.serve("relay", "--id", 1, "--encoder", f"{old}:{port}")  # its record never changes
+        self.names.records = {A: new, AAAA: None}
+        self.serve("encoder", "--listen", f"{new}:{port}", "--admin-listen", f"127.0.0.1:{admin_port}")
+        until("the new host to stand aside", lambda: "has its id and generation" in get(admin_port, "/status")[1])
+
     def test_a_relay_serves_webtransport_at_every_address_of_its_name_and_doctor_tries_each(self):
         self.serve("encoder")
         doctor = (HOLDFAST, "doctor", "--config", self.config, "--ca-file", self.folder / "fullchain.pem")

@@ -394,6 +394,10 @@ Settings load_settings(const Sources& sources) {
   }
   settings.relay.neighbours = neighbours_of(settings.relay, relays);
   settings.encoder.witnesses = neighbours_of({}, relays);
+  // A twin comes of a name that is pointed elsewhere.
+  if (std::ranges::any_of(settings.encoder.encoders,
+                          [](const std::string& each) { return !parse_address(each); }))
+    settings.encoder.witness_urls = urls_of_portless(relays);
   settings.encoder.has_default_voters = settings.encoder.voters.empty();
   if (settings.encoder.has_default_voters) settings.encoder.voters = spread_voters(settings.encoder.relays);
   return settings;

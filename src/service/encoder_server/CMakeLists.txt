@@ -1,1 +1,2 @@
-holdfast_library(holdfast_agent holdfast_captions holdfast_encoder holdfast_input holdfast_server holdfast_srt)
+holdfast_library(holdfast_agent holdfast_captions holdfast_encoder holdfast_input holdfast_server holdfast_srt
+  PRIVATE holdfast_fetch)

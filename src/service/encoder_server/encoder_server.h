@@ -13,6 +13,7 @@
 #include "service/encoder_server/lecture_routes.h"
 #include "service/encoder_server/open_source.h"
 #include "service/encoder_server/sender_watch.h"
+#include "service/encoder_server/witness_book.h"
 #include "service/server/address_book.h"
 #include "service/server/fleet_socket.h"
 #include "service/server/kept_text.h"
@@ -85,7 +86,7 @@ class EncoderServer {
   AddressBook peer_;  // the other encoder, if any
   AddressBook replaced_;
   AddressBook own_name_;
-  AddressBook witnesses_;
+  WitnessBook witnesses_;
   KeptFlag peer_may_have_lecture_;
   VoteFile vote_file_;
   Encoder encoder_;

@@ -48,7 +48,10 @@ Address ServedStreams::farthest_peer() const {
 void ServedStreams::start(const std::string& contact, const Address& fleet_address) {
   contact_ = contact;
   fleet_address_ = fleet_address;
-  if (!control_) return streams_.begin()->second.start(contact, fleet_address);
+  if (!control_) {
+    switchboard_.tell_fleet_port(fleet_address.port);
+    return streams_.begin()->second.start(contact, fleet_address);
+  }
   own_address_ = fleet_address;
   if (is_wildcard(fleet_address)) follow_own_name();
   front_->set_contacts({contact});

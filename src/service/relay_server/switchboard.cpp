@@ -58,6 +58,8 @@ HttpResponse Switchboard::hold(const HttpRequest& request, Instant until) const 
 
 HttpResponse Switchboard::answer(const HttpRequest& request) const {
   if (launch_door_ && request.path().starts_with("/lti/")) return launch_door_(request);
+  if (fleet_port_ != 0 && request.path() == "/fleet-port")
+    return {.body = std::to_string(fleet_port_) + '\n'};
   if (holds_viewers_ && request.path() == "/join") return hold(request, monotonic_now() + kLongestHold);
   const std::shared_ptr<const Lines> lines = lines_.get();
   if (lines->bulletin && request.path() == "/present/hosts") return list_page_entrances(*lines->bulletin);

@@ -36,8 +36,9 @@ struct EncoderSettings {
   std::string site;
   std::vector<std::uint32_t> voters;  // sorted; among `relays`
   bool has_default_voters = false;
-  std::vector<ListedRelay> relays;     // those that the fleet should have
-  std::vector<std::string> witnesses;  // the fleet ports of a few of those, as HOST:PORT
+  std::vector<ListedRelay> relays;        // those that the fleet should have
+  std::vector<std::string> witnesses;     // the fleet ports of a few of those, as HOST:PORT
+  std::vector<std::string> witness_urls;  // the viewers' ports of a few whose fleet port is not fixed
 };
 
 }  // namespace holdfast::inline service
