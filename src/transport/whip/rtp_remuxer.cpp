@@ -53,9 +53,12 @@ void RtpRemuxer::put_report(Instant now, ByteView rtcp) {
 }
 
 Bytes RtpRemuxer::take(Instant now) {
+  // While this process stood still, the sound may have gone on.
+  if (std::exchange(awake_at_, now) < now - kLongSilence) soundless_since_ = now;
   while (const std::optional<RtpPacket> packet = sound_.take(now)) {
-    if (!packet->payload.empty())
-      writer_.put(now, opus_frame(packet->payload, 2), sound_.time_of(packet->stamp) - began_at_);
+    if (packet->payload.empty()) continue;
+    const Instant at = sound_.time_after_pause(now - std::exchange(soundless_since_, now), packet->stamp);
+    writer_.put(now, opus_frame(packet->payload, 2), at - began_at_);
   }
   while (const std::optional<RtpPacket> packet = pictures_.take(now)) {
     for (auto& [frame, stamp] : joiner_.put(now, *packet))

@@ -24,6 +24,8 @@ class RtpRemuxer {
 
  private:
   Instant began_at_;
+  Instant awake_at_ = began_at_;
+  Instant soundless_since_ = began_at_;
   std::optional<std::uint8_t> picture_type_;
   std::optional<std::uint8_t> sound_type_;
   std::uint8_t count_extension_;

@@ -22,6 +22,8 @@ constexpr Duration kStillAskingPeriod = 1s;
 constexpr std::int64_t kLongestTail = 8 * kNumbersInAnEntry;
 // Some senders report the stamp of their last packet, and not that of the moment.
 constexpr Duration kOutOfStep = 150ms;
+// No network holds a datagram for longer.
+constexpr Duration kLongestQueue = 1500ms;
 
 void append_range(Bytes& request, std::int64_t first, std::int64_t end) {
   for (; first < end; first += kNumbersInAnEntry) {
@@ -69,6 +71,15 @@ std::optional<RtpPacket> RtpTrack::take(Instant now) {
 Instant RtpTrack::time_of(std::uint32_t stamp) {
   ticks_ = (ticks_ + static_cast<std::int32_t>(stamp - std::exchange(last_stamp_, stamp))) % kMostTicks;
   return time_at(stamp);
+}
+
+Instant RtpTrack::time_after_pause(Duration paused, std::uint32_t stamp) {
+  if (paused > kLongestQueue && last_time_) {
+    const Duration uncounted = paused - (time_at(stamp) - *last_time_);
+    if (uncounted > kLongestQueue) began_at_ += uncounted;
+  }
+  last_time_ = time_of(stamp);
+  return *last_time_;
 }
 
 Instant RtpTrack::time_at(std::uint32_t stamp) const {

@@ -17,6 +17,8 @@ class RtpTrack {
   std::optional<RtpPacket> take(Instant now);
   // When a packet with that stamp would have come, had it been as quick as the first. For each in turn.
   Instant time_of(std::uint32_t stamp);
+  // The same for sound, whose stamps may have stood still through a pause.
+  Instant time_after_pause(Duration paused, std::uint32_t stamp);
 
   [[nodiscard]] std::optional<std::uint32_t> source() const { return source_; }
   struct SendersReport {
@@ -49,6 +51,7 @@ class RtpTrack {
   std::size_t waiting_bytes_ = 0;
   std::int64_t next_ = 0;
   std::int64_t newest_ = 0;
+  std::optional<Instant> last_time_;  // by the last time_after_pause()
   Instant began_at_;
   std::uint32_t last_stamp_ = 0;
   std::int64_t ticks_ = 0;

@@ -139,6 +139,14 @@ TEST(AWhipCallsSound, ComesBackInStepAfterItsStampsHaveStoodStill) {
   EXPECT_EQ(sound.time_of(8500), kStart + 10s);
 }
 
+TEST(AWhipCallsSound, NeedsNoReportAfterALongPause) {
+  RtpTrack sound(1000, 0s);
+  const Instant first = sound.time_after_pause(0s, 0);
+  EXPECT_EQ(sound.time_after_pause(12s, 20), first + 12s);
+  EXPECT_EQ(sound.time_after_pause(8s, 8020), first + 20s) << "its stamps went on";
+  EXPECT_EQ(sound.time_after_pause(1s, 8040), first + 20'020ms) << "it was only held up";
+}
+
 TEST_F(AWhipCall, MayBringH265) {
   remuxer = {now, read_offer(offer_of("H265")).value()};
   put(1, {48 << 1, 1, 0, 3, 33 << 1, 1, 9});
