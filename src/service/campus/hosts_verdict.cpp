@@ -66,6 +66,8 @@ HostVerdict judge_present(const CampusWatch& watch, const RosterHost& host, cons
     return {.state = "retired",
             .text = fmt::format("It has the only copy of {}.", count_of(host.lone_recordings, "recording"))};
   }
+  if (host.is_retired && host.role == Role::kRecorder && !host.has_handed_over && said.lectures == 0)
+    return {.state = "retired", .text = "It may have the only copy of some recordings."};
   if (host.is_retired) {
     return {.state = "retired",
             .text = said.lectures == 0 && host.viewers == 0 ? "It can be stopped."

@@ -35,8 +35,9 @@ struct RosterHost {
   double used = 0;    // in Mbit/s, or in cores
   std::uint32_t viewers = 0;
   std::uint32_t lone_recordings = 0;  // of a recorder, which no other has whole
-  std::size_t presenters = 0;         // on an ingest host's line
-  Duration clock_error{};             // against this control host's, either way
+  bool has_handed_over = false;
+  std::size_t presenters = 0;  // on an ingest host's line
+  Duration clock_error{};      // against this control host's, either way
   std::chrono::sys_seconds certificate_starts;
   std::chrono::sys_seconds certificate_expires;
 };

@@ -170,6 +170,11 @@ void list_hosts(const Sources& sources, std::ostream& out) {
 bool retire_host(const Sources& sources, const std::string& host, std::ostream& out) {
   ControlClient control(load_settings(sources));
   json own = control.post(host_path(host) + "/retire");
+  const auto is_lost = [&] { return own.value("state", "") == "lost"; };
+  // What it last said may no longer hold once it is down, and release 0.6.0 says nothing.
+  const auto is_needed = [&] {
+    return host.starts_with("recorder-") && (is_lost() || !own.value("handed_over", false));
+  };
   const bool is_free = comes_true(60s, [&] {
     const json all = control.get("/hosts").at("hosts");
     const auto found = std::ranges::find_if(all, [&](const json& each) { return each.at("host") == host; });
@@ -177,15 +182,14 @@ bool retire_host(const Sources& sources, const std::string& host, std::ostream& 
     // The list learns of it a moment after the database.
     if (!found->value("retired", false)) return false;
     own = *found;
-    return own.value("lectures", 0) == 0 &&
-           ((own.value("viewers", 0) == 0 && own.value("handed_over", true)) ||
-            own.value("state", "") == "lost");
+    return own.value("lectures", 0) == 0 && ((own.value("viewers", 0) == 0 && !is_needed()) || is_lost());
   });
   print_host(own, out);
-  if (!own.value("handed_over", true) && own.value("lectures", 0) == 0) {
-    out << (is_free ? "It is down, and may have the only copy of some recordings. Keep its disk.\n"
-                    : "It has the only copy of some recordings. Keep it running until another recorder has "
-                      "them, and run this again.\n");
+  if (is_needed() && own.value("lectures", 0) == 0) {
+    out << (is_free
+                ? "It is down, and may have the only copy of some recordings. Keep its disk.\n"
+                : "It may have the only copy of some recordings. Keep it running until another recorder can "
+                  "play them, and run this again.\n");
     return false;
   }
   out << (is_free ? "It can be stopped now.\n"

@@ -64,9 +64,11 @@ bool ask_all(const Settings& settings, std::ostream& errors, const Errand& erran
   return have_all_answered;
 }
 
-const char* state_of(const RecordingNote& note) {
+const char* state_of(const RecordingNote& note, const std::vector<RecordingNote>& damaged) {
   if (!note.has_ended) return note.is_paused() ? "paused" : "recording";
-  if (note.is_damaged() || note.lacks_end) return "damaged";
+  if (note.lacks_end ||
+      !std::ranges::all_of(damaged, [&](const auto& each) { return note.makes_up_for(each); }))
+    return "damaged";
   if (note.copy_state == RecordingNote::Copy::kUnfinished) return "coding";
   return note.copy_state == RecordingNote::Copy::kWhole ? "ready" : "unplayable";
 }
@@ -76,6 +78,7 @@ const char* state_of(const RecordingNote& note) {
 bool list_recordings(const Sources& sources, std::ostream& out, std::ostream& errors) {
   struct Row {
     RecordingNote longest;
+    std::vector<RecordingNote> damaged;
     std::vector<std::string> recorders;
   };
   std::map<std::pair<std::string, LectureId>, Row> rows;
@@ -91,6 +94,7 @@ bool list_recordings(const Sources& sources, std::ostream& out, std::ostream& er
           if (note.is_deleted || note.is_blank()) continue;
           Row& row = rows[{note.stream, note.lecture}];
           if (row.recorders.empty() || worth(note) > worth(row.longest)) row.longest = note;
+          if (note.is_damaged()) row.damaged.push_back(note);
           row.recorders.push_back(recorder);
         }
       });
@@ -98,7 +102,7 @@ bool list_recordings(const Sources& sources, std::ostream& out, std::ostream& er
     const RecordingNote& note = row.longest;
     const auto seconds = (note.until - note.from).count();
     out << fmt::format("{}  {:10}  {}  {}:{:02}:{:02}  {:7.1f} MB  {}  {}  {}\n",
-                       format_lecture_id(note.lecture), state_of(note), format_time(note.from),
+                       format_lecture_id(note.lecture), state_of(note, row.damaged), format_time(note.from),
                        seconds / 3600, seconds / 60 % 60, seconds % 60, static_cast<double>(note.bytes) / 1e6,
                        fmt::join(row.recorders, ","), note.stream, note.title);
   }

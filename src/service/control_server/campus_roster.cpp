@@ -78,6 +78,7 @@ RosterHost describe(const HeardHost& host, const Taken& taken) {
           .used = report.used,
           .viewers = report.viewers,
           .lone_recordings = report.lone_recordings,
+          .has_handed_over = report.has_handed_over,
           .presenters = offer.id.kind == HostKind::kIngest ? report.carried.size() : 0,
           .clock_error = clock_error(host),
           .certificate_starts = report.certificate_starts,

@@ -1,5 +1,8 @@
 #include "service/recorder/archive_routes.h"
 
+#include <fstream>
+#include <sstream>
+
 #include "core/wire/lecture_id.h"
 #include "service/access/secrets.h"
 #include "service/admin/answers.h"
@@ -36,6 +39,17 @@ HttpResponse list(const Library& library, const HttpRequest& request) {
   return answer(kJson, write_notes(notes));
 }
 
+// Gives one file of the copy that is served, or else their names.
+HttpResponse give_copy(const Recording& recording, const HttpRequest& request) {
+  const std::filesystem::path folder = recording.copy_folder(recording.note().copy);
+  if (const std::filesystem::path name = request.query("file"); !name.empty())
+    return answer(kBinary, (std::ostringstream() << std::ifstream(folder / name.filename()).rdbuf()).str());
+  std::string names;
+  for (const auto& each : std::filesystem::directory_iterator(folder))
+    names += each.path().filename().string() + '\n';
+  return answer(kBinary, names);
+}
+
 }  // namespace
 
 HttpResponse answer_for_archives(Library& library, const std::string& fleet_secret, const RecorderNews& news,
@@ -51,6 +65,8 @@ HttpResponse answer_for_archives(Library& library, const std::string& fleet_secr
       is_for_others ? library.open({.lecture = id}) : library.find(id);
   if (!recording) return answer(404, "It has no recording of that lecture.");
   if (request.path() == "/archives/summary") return answer(kBinary, recording->summary());
+  if (request.path() == "/archives/holds") return answer(kBinary, recording->holds(request.body) ? "1" : "0");
+  if (request.path() == "/archives/copy") return give_copy(*recording, request);
   if (request.path() == "/archives/entries") {
     const Bytes entries = recording->answer(request.body);
     return answer(kBinary, std::string(entries.begin(), entries.end()));

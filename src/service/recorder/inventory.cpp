@@ -102,6 +102,15 @@ Bytes Inventory::answer(std::string_view request, ArchiveWallTime until) const {
   return entries;
 }
 
+bool Inventory::holds(std::string_view request) const {
+  const std::vector<std::uint64_t> numbers = unpack(request);
+  if (numbers.empty() || !stretches_.contains(numbers[0])) return false;
+  const std::vector<Item>& own = stretches_.at(numbers[0]).sorted;
+  return std::ranges::all_of(std::span(numbers).subspan(1), [&](std::uint64_t identity) {
+    return std::ranges::binary_search(own, identity, {}, &Item::identity);
+  });
+}
+
 bool Inventory::is_spanned_by(std::string_view summary) const {
   const std::vector<std::uint64_t> theirs = unpack(summary);
   std::size_t shared = 0;

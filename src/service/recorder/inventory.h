@@ -33,6 +33,8 @@ class Inventory {
   [[nodiscard]] std::vector<std::string> requests(std::string_view summary) const;
   // A few megabytes at most. It leaves out what came after `until`, which the other is about to write anyway.
   [[nodiscard]] Bytes answer(std::string_view request, ArchiveWallTime until) const;
+  // It has every entry that the request says its sender has.
+  [[nodiscard]] bool holds(std::string_view request) const;
   // That archive has something of each stretch of this one.
   [[nodiscard]] bool is_spanned_by(std::string_view summary) const;
   // How far the clock that dates these entries is ahead of that of the summary's, if they differ greatly.

@@ -86,7 +86,7 @@ void Librarian::tend(const std::shared_ptr<Recording>& recording, const Recorder
     note.has_ended = true;
     recording->learn(note);
   }
-  if (note.bytes > 0 && note.is_older_than(keep_days_)) {
+  if ((note.bytes > 0 || note.is_damaged()) && note.is_older_than(keep_days_)) {
     log_event(LogLevel::kInfo, "recording deleted",
               {{"lecture", format_lecture_id(id)}, {"cause", "recorder.keep_days"}});
     return recording->expire();

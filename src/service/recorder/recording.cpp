@@ -138,8 +138,10 @@ Inventory& Recording::inventory() {
   blank_pauses();
   note_.digest = totals.digest;
   note_.bytes = totals.bytes;
-  if (note_.digest == note_.sound_digest || note_.bytes >= note_.sound_bytes)
+  if (note_.makes_up_for(note_)) {
     note_.sound_digest = note_.sound_bytes = 0;
+    if (note_.has_sound_copy) outdate_copy();
+  }
   if (totals.first <= totals.last) {
     note_.from = floor<seconds>(totals.first);
     note_.until = floor<seconds>(totals.last);
@@ -155,8 +157,10 @@ void Recording::compare_with_note(const Inventory::Totals& totals) {
   // Its copy may be all that is left of that part, so that stays.
   log_event(LogLevel::kError, "archive damaged",
             {{"lecture", format_lecture_id(note_.lecture)}, {"lost_bytes", note_.bytes - totals.bytes}});
-  if (!note_.is_damaged())
+  if (!note_.is_damaged()) {
     std::tie(note_.sound_digest, note_.sound_bytes) = std::tie(note_.digest, note_.bytes);
+    note_.has_sound_copy = note_.copy != 0 && note_.copy_state == Copy::kWhole;
+  }
   ++commons_->losses;
 }
 
@@ -172,7 +176,7 @@ void Recording::blank_pauses() {
     fit_from_ = repairs_.load();
     note_.copy = 0;
     note_.seconds = 0;
-    remove_copies_but({});  // first, since on a full disk the note could not be written
+    remove_copies();  // first, since on a full disk the note could not be written
     publish();
   };
   try {
@@ -186,6 +190,7 @@ void Recording::blank_pauses() {
 }
 
 void Recording::outdate_copy() {
+  note_.has_sound_copy = false;
   note_.copy_state = Copy::kUnfinished;
   ++repairs_;
 }
@@ -289,11 +294,26 @@ std::uint32_t Recording::number_next_copy() {
 
 void Recording::serve_copy(std::uint32_t number, Copy state, std::uint32_t repairs_at_start) {
   const std::scoped_lock lock(mutex_);
-  if (note_.is_deleted || !may_serve(repairs_at_start)) return;
+  if (note_.is_deleted || note_.has_sound_copy || !may_serve(repairs_at_start)) return;
   note_.seconds = seconds_of_copy(copy_folder(number));
   note_.copy = note_.seconds > 0 ? number : 0;
   note_.copy_state = repairs_at_start == repairs_ ? state : Copy::kUnfinished;
   publish();
+}
+
+void Recording::take_copy(const fs::path& files, const RecordingNote& other) {
+  const std::scoped_lock lock(mutex_);
+  if (!note_.is_damaged() || note_.life != other.life || !knows_all_of(other.pauses, note_.pauses)) return;
+  const fs::path copy = copy_folder(++last_copy_);
+  fs::remove_all(copy);
+  fs::rename(files, copy);
+  fit_from_ = ++repairs_;
+  const std::uint32_t former = std::exchange(note_.copy, last_copy_);
+  note_.copy_state = Copy::kWhole;
+  note_.seconds = seconds_of_copy(copy);
+  note_.has_sound_copy = true;
+  publish();
+  fs::remove_all(copy_folder(former));
 }
 
 void Recording::erase(std::uint64_t life) {
@@ -354,13 +374,19 @@ void Recording::clear() {
   const std::scoped_lock lock(mutex_);
   if (!note_.is_deleted || has_archive_ended(folder_)) return;
   remove_archive();
-  remove_copies_but({});
+  remove_copies();
 }
 
-void Recording::remove_copies_but(const std::set<fs::path>& used) const {
+void Recording::remove_copies_but(std::set<fs::path> used) {
+  const std::scoped_lock lock(mutex_);
+  used.insert(copy_folder(note_.copy));
+  remove_copies(used);
+}
+
+void Recording::remove_copies(const std::set<fs::path>& spared) const {
   std::error_code absent;
   for (const fs::directory_entry& each : fs::directory_iterator(folder_, absent)) {
-    if (each.path().filename().string().starts_with("copy-") && !used.contains(each.path()))
+    if (each.path().filename().string().starts_with("copy-") && !spared.contains(each.path()))
       fs::remove_all(each.path());
   }
 }
@@ -386,6 +412,11 @@ std::string Recording::summary() {
 std::vector<std::string> Recording::requests(std::string_view summary) {
   const std::scoped_lock lock(mutex_);
   return inventory().requests(summary);
+}
+
+bool Recording::holds(std::string_view request) {
+  const std::scoped_lock lock(mutex_);
+  return inventory().holds(request);
 }
 
 bool Recording::is_spanned_by(std::string_view summary) {
@@ -417,7 +448,8 @@ std::size_t Recording::fill(ByteView answer, std::string_view summary, bool know
     // A copy that follows the archive has yet to reach its last seconds.
     if (note_.has_ended || entry.received < note_.until) filled_in_ += weight_of(entry);
   }
-  const bool is_repair = filled_in_ >= kTrifle || note_.is_damaged() || note_.copy_state == Copy::kImpossible;
+  const bool is_repair = !note_.has_sound_copy && (filled_in_ >= kTrifle || note_.is_damaged() ||
+                                                   note_.copy_state == Copy::kImpossible);
   if (is_repair) note_.copy_state = Copy::kUnfinished;
   publish();
   try {

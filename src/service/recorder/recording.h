@@ -44,7 +44,10 @@ class Recording {
   void share_damage(const RecordingNote& other);
   void set_lacks_end(bool lacks_end);
   std::uint32_t number_next_copy();
-  void remove_copies_but(const std::set<std::filesystem::path>& used) const;
+  // The one that is served stays too.
+  void remove_copies_but(std::set<std::filesystem::path> used);
+  // Serves the sound copy of that other recorder, which has been fetched to `files`.
+  void take_copy(const std::filesystem::path& files, const RecordingNote& other);
   void serve_copy(std::uint32_t number, RecordingNote::Copy state, std::uint32_t repairs_at_start);
 
   // Only the note stays, so that no other recorder gives it back. A recording of a later life is left alone.
@@ -60,6 +63,7 @@ class Recording {
   // As Inventory's.
   std::string summary();
   std::vector<std::string> requests(std::string_view summary);
+  bool holds(std::string_view request);
   bool is_spanned_by(std::string_view summary);
   Bytes answer(std::string_view request);
   // Appends an answer's entries, and gives their number. `summary` is that of the one who answered.
@@ -73,6 +77,7 @@ class Recording {
   void outdate_copy();
   void bury(std::uint64_t life, bool has_expired);
   void remove_archive();
+  void remove_copies(const std::set<std::filesystem::path>& spared = {}) const;
   void set_age(Duration age) { ended_at_ = commons_->uptime.load() - age; }
   [[nodiscard]] ArchiveWallTime date_now() const;
   void show();

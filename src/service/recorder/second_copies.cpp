@@ -13,10 +13,21 @@ constexpr Duration kSettling = 8s;
 // A restart or a short repair must not have a whole library copied to a third recorder.
 constexpr Duration kPatience = 10min;
 
-// Students lose nothing, and the operator is told the same, if this one is stopped.
-bool stands_in(const Holdings::Held& held, const RecordingNote& note) {
-  return held.lacks_end == note.lacks_end && held.is_damaged == note.is_damaged() &&
-         (!held.is_coding || note.copy == 0);
+// Nothing is lost with this recorder's disk. If this one `is_leaving`, students and the operator must not
+// notice that either.
+bool stands_in(const Holdings& other, const RecordingNote& note, bool is_leaving) {
+  const auto covered = other.covered.find(note.lecture);
+  const bool is_covered = covered != other.covered.end() && covered->second == note.digest;
+  if (!note.has_ended) return is_covered;
+  const auto found = other.ended.find(note.lecture);
+  if (found == other.ended.end()) return false;
+  const Holdings::Held& held = found->second;
+  const bool is_equal = held.digest == note.digest;
+  if (!is_equal && !is_covered) return false;
+  if (note.has_sound_copy && !held.has_sound_copy && held.digest != note.sound_digest) return false;
+  const bool is_told_alike = held.lacks_end == note.lacks_end && held.is_damaged == note.is_damaged();
+  return !is_leaving || ((!held.is_coding || note.copy == 0) &&
+                         (is_equal ? is_told_alike : !held.lacks_end || note.lacks_end));
 }
 
 }  // namespace
@@ -41,18 +52,16 @@ void SecondCopies::review(Instant now, bool is_retired, std::span<const Holdings
                           Recording& recording) {
   RecordingNote note = recording.note();
   const LectureId id = note.lecture;
-  bool is_safe = (!note.has_ended && !is_retired) || note.is_deleted || note.digest == 0;
+  bool is_safe =
+      (!note.has_ended && !is_retired) || note.is_deleted || (note.digest == 0 && !note.has_sound_copy);
   bool has_most = true;
   std::optional<Instant> awaited_since;  // of those that are named already
   std::vector<const Holdings*> free;
   for (const Holdings* other : others) {
     if (other->is_retired) continue;
-    is_safe = is_safe || (!note.has_ended && other->answers && other->spanned.contains(id));
-    if (const auto held = other->ended.find(id); other->answers && held != other->ended.end()) {
-      is_safe =
-          is_safe || (held->second.digest == note.digest && (!is_retired || stands_in(held->second, note)));
-      has_most = has_most && held->second.bytes <= note.bytes;
-    }
+    is_safe = is_safe || (other->answers && stands_in(*other, note, is_retired));
+    if (const auto held = other->ended.find(id); other->answers && held != other->ended.end())
+      has_most = has_most && (held->second.bytes <= note.bytes || other->lesser.contains(id));
     if (note.recorders.contains(other->recorder)) {
       awaited_since = std::max(awaited_since.value_or(kLongAgo), other->gained_at);
     } else if (other->answers) {
@@ -68,7 +77,7 @@ void SecondCopies::review(Instant now, bool is_retired, std::span<const Holdings
   }
   Lack& lack = lacks_.try_emplace(id, Lack{now, now}).first->second;
   const bool is_settled = is_retired || now >= lack.since + kSettling;
-  lack.is_counted = is_retired || (has_most && is_settled);
+  lack.is_counted = is_retired || ((has_most || note.has_sound_copy) && is_settled);
   if (is_settled && !free.empty() &&
       (!awaited_since || now >= std::max(*awaited_since, lack.named_at) + kPatience)) {
     const Holdings* chosen = std::ranges::min(free, {}, [&](const Holdings* other) {

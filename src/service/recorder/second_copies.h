@@ -14,6 +14,7 @@ struct Holdings {
     bool lacks_end = false;
     bool is_damaged = false;
     bool is_coding = false;
+    bool has_sound_copy = false;
 
     friend bool operator==(const Held&, const Held&) = default;
   };
@@ -24,7 +25,10 @@ struct Holdings {
   bool answers = false;
   Instant gained_at = kLongAgo;  // when it was last seen to fetch an old recording
   std::map<LectureId, Held> ended;
-  std::set<LectureId> spanned;  // those that go on, and of which it has every part that this recorder has
+  // This recorder's digest, when that one was found to have all its entries. Ended ones that are equal are
+  // not listed.
+  std::map<LectureId, std::uint64_t> covered;
+  std::set<LectureId> lesser;  // those of which it has only a part of what this recorder has
 };
 
 // Sees to it that each recording which has ended is on two recorders that are not retired. It names another

@@ -1,9 +1,12 @@
 #include "service/recorder/twins.h"
 
+#include <sstream>
 #include <utility>
 
+#include "control/plan/durable_file.h"
 #include "core/wire/lecture_id.h"
 #include "service/access/secrets.h"
+#include "service/recorder/copy_files.h"
 #include "service/server/log.h"
 
 namespace holdfast::inline service {
@@ -18,13 +21,18 @@ std::string_view host_in(std::string_view address) {
 }
 
 void take_note(Holdings& holdings, const RecordingNote& note, bool is_lively) {
-  holdings.spanned.erase(note.lecture);
+  holdings.covered.erase(note.lecture);
+  holdings.lesser.erase(note.lecture);
   if (!note.has_ended || note.is_deleted) {
     holdings.ended.erase(note.lecture);
     return;
   }
-  const Holdings::Held held{note.digest, note.bytes, note.lacks_end, note.is_damaged(),
-                            note.copy_state == RecordingNote::Copy::kUnfinished};
+  const Holdings::Held held{note.digest,
+                            note.bytes,
+                            note.lacks_end,
+                            note.is_damaged(),
+                            note.copy_state == RecordingNote::Copy::kUnfinished,
+                            note.has_sound_copy};
   if (std::exchange(holdings.ended[note.lecture], held) != held && is_lively && note.age > kOldAfter)
     holdings.gained_at = monotonic_now();
 }
@@ -49,6 +57,7 @@ Twins::Report Twins::visit_all(const std::function<RecorderNews()>& news) {
   const RecorderNews known = news();
   const std::uint64_t losses = library_->losses();
   const bool has_lost = std::exchange(losses_, losses) != losses;
+  const bool is_retired = known.retired.contains(settings_.id.value());
   std::vector<const Holdings*> holdings;
   for (const ListedRecorder& other : known.others) {
     if (!twins_.contains(other.address))
@@ -62,7 +71,7 @@ Twins::Report Twins::visit_all(const std::function<RecorderNews()>& news) {
     if (!twin.holdings.answers) twin.swept_to.reset();
     if (has_lost || !twin.holdings.answers) twin.sweep_at = kLongAgo;
     try {
-      visit(twin, news);
+      visit(twin, is_retired, news);
       twin.has_failed = false;
     } catch (const std::exception& error) {
       if (!std::exchange(twin.has_failed, true)) {
@@ -71,25 +80,33 @@ Twins::Report Twins::visit_all(const std::function<RecorderNews()>& news) {
       }
     }
   }
-  const bool is_retired = known.retired.contains(settings_.id.value());
   Report report{std::exchange(filled_, 0), second_copies_.review(monotonic_now(), is_retired, holdings)};
   if (is_retired && known.taped.empty() && report.lone_recordings == 0)
     report.handed_over_with = known.retired;
   return report;
 }
 
-void Twins::visit(Twin& twin, const std::function<RecorderNews()>& news) {
+void Twins::visit(Twin& twin, bool is_retired, const std::function<RecorderNews()>& news) {
   std::exception_ptr failure;
-  const auto take = [&](const RecordingNote& theirs, bool is_lively = false) {
-    take_note(twin.holdings, theirs, is_lively);
+  const auto attempt = [&](const auto& work) {
     try {
-      // Only for one that has not ended here does it matter whether it is being taken.
-      const bool is_taped = !library_->note_of(theirs.lecture).has_ended && news().tapes(theirs.lecture);
-      compare(twin, theirs, is_taped);
+      work();
     } catch (const std::runtime_error&) {
       failure = std::current_exception();  // one bad archive must not hold up the rest
       twin.sweep_at = std::min(twin.sweep_at, monotonic_now() + kSweepingInAVisit);
     }
+  };
+  std::erase_if(twin.holdings.covered,
+                [&](const auto& each) { return !twin.holdings.ended.contains(each.first); });
+  const auto take = [&](const RecordingNote& theirs, bool is_lively = false) {
+    take_note(twin.holdings, theirs, is_lively);
+    attempt([&] {
+      // Only for one that has not ended here does it matter whether it is being taken.
+      const bool is_taped = !library_->note_of(theirs.lecture).has_ended && news().tapes(theirs.lecture);
+      compare(twin, theirs, is_taped);
+    });
+    // A disk that takes no more is a reason to retire a recorder.
+    attempt([&] { check_cover(twin, theirs, is_retired); });
   };
   for (const RecordingNote& theirs :
        read_pages([&](const std::string& query) { return list(twin, "recent=1&" + query); }))
@@ -165,7 +182,6 @@ void Twins::compare(Twin& twin, RecordingNote theirs, bool is_taped) {
     if (fetch_entries(twin, theirs, *recording)) return;
     if (is_final) twin.exhausted[theirs.lecture] = digests();
   }
-  if (!is_final && digests().first == digests().second) twin.holdings.spanned.insert(theirs.lecture);
   if (is_final && !is_taped && digests().first == digests().second) {
     if (theirs.is_damaged()) recording->share_damage(theirs);
     if (theirs.lacks_end && !own.has_ended) recording->set_lacks_end(true);
@@ -173,6 +189,58 @@ void Twins::compare(Twin& twin, RecordingNote theirs, bool is_taped) {
   if (is_final && !is_taped && own.lacks_end && !theirs.lacks_end) recording->set_lacks_end(false);
   theirs.has_ended = is_final && !is_taped;
   if (theirs.has_ended && !own.has_ended) recording->learn(theirs);
+  if (theirs.has_ended && theirs.has_sound_copy && !own.has_sound_copy && digests().first == digests().second)
+    fetch_copy(twin, theirs, *recording);
+}
+
+void Twins::fetch_copy(const Twin& twin, const RecordingNote& theirs, Recording& recording) {
+  if (recording.note().seconds > theirs.seconds + 1) return;  // each plays a part that the other does not
+  const std::string path = "/archives/copy?lecture=" + format_lecture_id(theirs.lecture) + "&file=";
+  const std::filesystem::path draft = recording.copy_folder(0);  // which no copy has
+  std::filesystem::remove_all(draft);
+  try {
+    std::istringstream names(call(twin, path));
+    for (std::string name; std::getline(names, name);) {
+      const std::string bytes = call(twin, path + name);
+      replace_file(draft / std::filesystem::path(name).filename(), Bytes(bytes.begin(), bytes.end()));
+    }
+    if (!is_copy_whole(draft)) throw std::runtime_error("its copy is damaged too");
+    recording.take_copy(draft, theirs);
+  } catch (const std::runtime_error&) {
+    std::filesystem::remove_all(draft);
+    throw;
+  }
+  std::filesystem::remove_all(draft);
+}
+
+void Twins::check_cover(Twin& twin, const RecordingNote& theirs, bool is_retired) {
+  const std::shared_ptr<Recording> recording = library_->find(theirs.lecture);
+  if (!recording || theirs.digest == 0) return;
+  const RecordingNote own = recording->note();
+  if (own.digest == 0 || (own.has_ended ? own.digest == theirs.digest : !is_retired)) {
+    twin.held_all.erase(own.lecture);
+    return;
+  }
+  const bool can_be_asked = theirs.format > 0;  // release 0.6.0 cannot
+  auto& found = twin.held_all[own.lecture];
+  const Digests digests(theirs.digest, own.digest);
+  if (twin.exhausted.contains(own.lecture) && twin.exhausted.at(own.lecture) == digests)
+    twin.holdings.lesser.insert(own.lecture);
+  if (found.first != digests) {
+    found = {digests, own.digest == theirs.digest || (can_be_asked && holds_all(twin, *recording))};
+    if (own.has_ended) return;  // it may have fetched some since that note, and have to make its copy again
+  }
+  if (found.second) twin.holdings.covered[own.lecture] = own.digest;
+}
+
+bool Twins::holds_all(const Twin& twin, Recording& recording) {
+  const std::string query = "?lecture=" + format_lecture_id(recording.note().lecture);
+  const std::string summary = call(twin, "/archives/summary" + query);
+  return recording.is_spanned_by(summary) &&
+         std::ranges::all_of(recording.requests(summary), [&](const std::string& request) {
+           return request.size() == sizeof(Inventory::Stretch) ||
+                  call(twin, "/archives/holds" + query, request) == "1";
+         });
 }
 
 std::string Twins::learn_pauses(const Twin& twin, const RecordingNote& theirs, Recording& recording) {
@@ -186,8 +254,6 @@ bool Twins::fetch_entries(Twin& twin, const RecordingNote& theirs, Recording& re
   const std::string summary = learn_pauses(twin, theirs, recording);
   // It has yet to blank what it took in a pause.
   if (!knows_all_of(theirs.pauses, recording.note().pauses)) return true;
-  if (!recording.note().has_ended && recording.is_spanned_by(summary))
-    twin.holdings.spanned.insert(theirs.lecture);
   std::size_t filled = 0;
   for (std::string& request : recording.requests(summary)) {
     const std::string entries = call(twin, "/archives/entries?lecture=" + id, std::move(request));

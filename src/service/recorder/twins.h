@@ -23,6 +23,7 @@ class Twins {
   Report visit_all(const std::function<RecorderNews()>& news);
 
  private:
+  using Digests = std::pair<std::uint64_t, std::uint64_t>;  // a twin's, and this recorder's
   struct Twin {
     AdminPort port;
     Holdings holdings;
@@ -30,18 +31,21 @@ class Twins {
     // Old recordings are compared in sweeps, a part at each visit, so that a lecture which is on never waits.
     Instant sweep_at = kLongAgo;
     std::optional<LectureId> swept_to;
-    // Its digest and this recorder's, when it had no more to give.
-    std::map<LectureId, std::pair<std::uint64_t, std::uint64_t>> exhausted;
+    std::map<LectureId, Digests> exhausted;                  // when it had no more to give
+    std::map<LectureId, std::pair<Digests, bool>> held_all;  // what holds_all() last found
   };
 
   std::string call(const Twin& twin, const std::string& path, std::string body = "");
   std::vector<RecordingNote> list(Twin& twin, const std::string& query);
-  void visit(Twin& twin, const std::function<RecorderNews()>& news);
+  void visit(Twin& twin, bool is_retired, const std::function<RecorderNews()>& news);
   void sweep(Twin& twin, const std::function<void(const RecordingNote&)>& take);
   void compare(Twin& twin, RecordingNote theirs, bool is_taped);
   void follow_deletion(const RecordingNote& theirs);
   // Gives its summary.
   std::string learn_pauses(const Twin& twin, const RecordingNote& theirs, Recording& recording);
+  void fetch_copy(const Twin& twin, const RecordingNote& theirs, Recording& recording);
+  void check_cover(Twin& twin, const RecordingNote& theirs, bool is_retired);
+  bool holds_all(const Twin& twin, Recording& recording);
   // True if there may be more to get. Asking makes it lively there, so the next visit meets it again.
   bool fetch_entries(Twin& twin, const RecordingNote& theirs, Recording& recording);
 

@@ -77,6 +77,7 @@ std::string write_notes(const std::vector<RecordingNote>& notes) {
           {{"until", until.time_since_epoch().count()}, {"lead", lead.count()}});
     }
     if (note.sound_digest != 0) list.back()["sound_digest"] = note.sound_digest;
+    if (note.has_sound_copy) list.back()["sound_copy"] = true;
     if (note.sound_bytes != 0) list.back()["sound_bytes"] = note.sound_bytes;
     if (note.upgraded_at != std::chrono::sys_seconds{})
       list.back()["upgraded_at"] = note.upgraded_at.time_since_epoch().count();
@@ -123,6 +124,7 @@ std::vector<RecordingNote> read_notes(std::string_view text) try {
                        .lacks_end = each.value("lacks_end", false),
                        .sound_digest = number("sound_digest"),
                        .sound_bytes = number("sound_bytes"),
+                       .has_sound_copy = each.value("sound_copy", false),
                        .upgraded_at = time("upgraded_at"),
                        .format = number("format")};
     for (const json& recorder : each.value("recorders", json::array()))

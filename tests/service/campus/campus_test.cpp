@@ -203,6 +203,12 @@ TEST_F(CampusTest, RecordingsWithOneCopyAreCounted) {
   host(Role::kRecorder, 1).is_retired = true;
   run(1s);
   EXPECT_EQ(row("hosts", "name", "recorder-1")["text"], "It has the only copy of 3 recordings.");
+  host(Role::kRecorder, 1).lone_recordings = 0;
+  run(1s);
+  EXPECT_EQ(row("hosts", "name", "recorder-1")["text"], "It may have the only copy of some recordings.");
+  host(Role::kRecorder, 1).has_handed_over = true;
+  run(1s);
+  EXPECT_EQ(row("hosts", "name", "recorder-1")["text"], "It can be stopped.");
 }
 
 TEST_F(CampusTest, AHostWhoseClockIsWrongIsNamed) {

@@ -3,6 +3,7 @@
 #include "library_rig.h"
 #include "service/access/secrets.h"
 #include "service/recorder/archive_routes.h"
+#include "service/recorder/copy_files.h"
 #include "transport/http/server.h"
 #include "transport/net/addresses.h"
 
@@ -132,6 +133,90 @@ TEST_F(TwoRecorders, OneThatHasOnlyWhatADamagedOneHasIsDamagedToo) {
   visit();
   EXPECT_THAT(bytes_on_disk(), HasSubstr("<picture 2>"));
   EXPECT_TRUE(note().is_damaged());
+}
+
+TEST_F(TwoRecorders, ARetiredOneWaitsForEachEntryOfALiveLecture) {
+  record_live(*library, 1);
+  record_live(*library, 2);
+  record_live(twin, 1);
+  news.retired = {3};
+  EXPECT_TRUE(visit().handed_over_with.empty());
+  fetch(*twin.find(id), *library->find(id));
+  EXPECT_EQ(visit().handed_over_with, news.retired);
+}
+
+TEST_F(TwoRecorders, ARetiredOneThatCanFetchNothingHandsOverToOneThatHasMore) {
+  record(*library, {frame_at(1), frame_at(2)});
+  const auto successor = record(twin, {frame_at(1), frame_at(3), frame_at(60)});
+  std::filesystem::create_directory(folder / "recording.json.new");
+  news.retired = {3};
+  EXPECT_TRUE(visit().handed_over_with.empty());
+  fetch(*successor, *library->find(id));
+  visit();
+  EXPECT_EQ(visit().handed_over_with, news.retired);
+  EXPECT_NE(note().digest, successor->note().digest);
+}
+
+// Two of an archive's three frames are lost after its copy has been made.
+class SoundCopy : public TwoRecorders {
+ protected:
+  void record_and_damage(Library& into) {
+    const auto recording = record(into, {frame_at(1), frame_at(2), frame_at(3)});
+    const std::filesystem::path copy = recording->copy_folder(recording->number_next_copy());
+    std::filesystem::create_directory(copy);
+    for (const char* name : {"0.m4s", "captions.vtt", "slides.vtt"}) std::ofstream(copy / name) << "sound";
+    std::ofstream(copy / "index.m3u8") << "#EXTINF:9.000,\n0.m4s\n#EXT-X-ENDLIST\n";
+    seal_copy(copy);
+    recording->serve_copy(1, RecordingNote::Copy::kWhole, recording->repairs());
+    const std::filesystem::path file = recording->folder() / "1.hfa";
+    std::filesystem::resize_file(file, std::filesystem::file_size(file) / 2);
+    recording->read_again();
+  }
+};
+
+TEST_F(SoundCopy, IsFetchedAndNoted) {
+  record(*library, {frame_at(1)});
+  serve_whole_copy();
+  record_and_damage(twin);
+  visit();
+  tidy();
+  const std::string stored = (std::ostringstream() << std::ifstream(folder / kNoteFile).rdbuf()).str();
+  EXPECT_TRUE(read_notes(stored).at(0).has_sound_copy);
+  EXPECT_TRUE(note().is_damaged());
+  EXPECT_EQ(note().copy_state, RecordingNote::Copy::kWhole);
+  EXPECT_EQ(seconds_of_copy(library->find(id)->copy_folder(note().copy)), 9);
+}
+
+TEST_F(SoundCopy, IsNotTakenIfItIsDamagedToo) {
+  record(*library, {frame_at(1)});
+  serve_whole_copy();
+  record_and_damage(twin);
+  std::ofstream(twin.find(id)->copy_folder(1) / "0.m4s") << "noise";
+  visit();
+  EXPECT_EQ(seconds_of_copy(library->find(id)->copy_folder(note().copy)), 3);
+  EXPECT_FALSE(std::filesystem::exists(folder / "copy-0"));
+}
+
+TEST_F(SoundCopy, KeepsItsRetiredRecorderUntilTheOtherHasIt) {
+  record_and_damage(*library);
+  const auto successor = record(twin, {frame_at(1)});
+  successor->share_damage(note());
+  successor->serve_copy(1, RecordingNote::Copy::kWhole, successor->repairs());
+  news.retired = {3};
+  EXPECT_TRUE(visit().handed_over_with.empty());
+  std::filesystem::copy(folder / "copy-1", root / "fetched");
+  successor->take_copy(root / "fetched", note());
+  EXPECT_EQ(visit().handed_over_with, news.retired);
+}
+
+TEST_F(SoundCopy, IsMadeAgainOnlyOnceAllThatWasLostIsBack) {
+  record_and_damage(*library);
+  const auto giver = record(twin, {frame_at(1), frame_at(2)});
+  EXPECT_EQ(fetch(*library->find(id), *giver), 1U);
+  EXPECT_EQ(note().copy_state, RecordingNote::Copy::kWhole);
+  record(twin, {frame_at(3)});
+  EXPECT_EQ(fetch(*library->find(id), *giver), 1U);
+  EXPECT_EQ(note().copy_state, RecordingNote::Copy::kUnfinished);
 }
 
 TEST_F(TwoRecorders, OneWithAnEmptyDiskKeepsTheOthersDeletion) {
