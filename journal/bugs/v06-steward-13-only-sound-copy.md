@@ -21,4 +21,6 @@
 
 **Tests.** `SoundCopy.*`, `TwoRecorders.ARetiredOneWaitsForEachEntry…`, `TwoRecorders.ARetiredOneThatCanFetchNothing…`, `CampusTest.RecordingsWithOneCopy…` and `retire_test.py`.
 
-**Cost.** One field in the note, and two requests between recorders. Equal archives need neither. A twin whose own copy is longer keeps that, and then does not stand in. An archive counts as mended when it has its former digest or size, so a twin's other entries can still hide a smaller loss.
+**Cost.** One field in the note, and two requests between recorders. Equal archives need neither. A twin whose own copy is longer keeps that, and then does not stand in.
+
+**What stays open.** An archive counts as mended when it has its former digest or size, so a twin's other entries can hide a smaller loss. The note does not say which entries were lost. The cure is to store each stretch's digest beside the archive, which has not been tried.

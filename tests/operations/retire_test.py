@@ -21,7 +21,20 @@ class RetireTest(ControlTest):
     def test_a_recorder_that_is_down_may_have_the_only_copy_whatever_it_last_said(self):
         self.assertIn("Keep its disk.", self.retire([RETIRED | {"state": "lost", "handed_over": True}], code=1))
 
+    def test_a_successor_that_has_fetched_a_part_does_not_hide_the_damage(self):
+        note = {"lecture": "1d7c305300000001", "stream": "law", "ended": True, "digest": 1, "bytes": 100}
+        notes = [note | {"bytes": 800, "sound_digest": 2, "sound_bytes": 900}, note]
+        hosts = [{"host": f"recorder-{n}", "address": f"127.0.0.1:{self.apis[0]}"} for n in (1, 2)]
+        self.stand_in(lambda: {"hosts": hosts}, lambda: [notes.pop(0)])
+        self.assertEqual(self.holdfast("recording", "list").split()[1], "damaged")
+
     def retire(self, lists, code=0):
+        self.stand_in(lambda: {"hosts": [lists.pop(0)]}, lambda: RETIRED)
+        said = self.holdfast("host", "retire", "recorder-1", code=code)
+        self.assertEqual(lists, [])
+        return said
+
+    def stand_in(self, get, post):
         class Control(http.server.BaseHTTPRequestHandler):
             def answer(self, body):
                 self.send_response(200)
@@ -29,16 +42,13 @@ class RetireTest(ControlTest):
                 self.wfile.write(json.dumps(body).encode())
 
             def do_POST(self):
-                self.answer(RETIRED)
+                self.answer(post())
 
             def do_GET(self):
-                self.answer({"hosts": [lists.pop(0)]})
+                self.answer(get())
         server = self.enterContext(http.server.HTTPServer(("127.0.0.1", self.apis[0]), Control))
         threading.Thread(target=server.serve_forever).start()
         self.addCleanup(server.shutdown)
-        said = self.holdfast("host", "retire", "recorder-1", code=code)
-        self.assertEqual(lists, [])
-        return said
 
 
 if __name__ == "__main__":

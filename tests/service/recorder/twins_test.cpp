@@ -1,5 +1,6 @@
 #include "service/recorder/twins.h"
 
+#include "kits/known_kit/known_issue.h"
 #include "library_rig.h"
 #include "service/access/secrets.h"
 #include "service/recorder/archive_routes.h"
@@ -217,6 +218,13 @@ TEST_F(SoundCopy, IsMadeAgainOnlyOnceAllThatWasLostIsBack) {
   record(twin, {frame_at(3)});
   EXPECT_EQ(fetch(*library->find(id), *giver), 1U);
   EXPECT_EQ(note().copy_state, RecordingNote::Copy::kUnfinished);
+}
+
+TEST_F(SoundCopy, StaysThoughATwinGivesAsMuchOfAnotherPart) {
+  record_and_damage(*library);
+  EXPECT_EQ(fetch(*library->find(id), *record(twin, {frame_at(60), frame_at(61)})), 2U);
+  const KnownIssue issue("damage-hidden-by-size", "what was lost is not back");
+  EXPECT_TRUE(note().has_sound_copy) << "what was lost is not back";
 }
 
 TEST_F(TwoRecorders, OneWithAnEmptyDiskKeepsTheOthersDeletion) {
