@@ -8,7 +8,7 @@
 
 `SenderClock` assumes only that a sender's stamps do not run faster than time.
 
-- **No earlier** than its stamp and the least delay that any packet has had, less SRT's latency. So a stall shows in the first packet after it, however slowly the rest comes. That memory outlasts a new call if the stamps go on.
+- **No earlier** than its stamp and the least delay that any packet has had, less SRT's latency. So a stall shows in the first packet after it, however slowly the rest comes. That memory outlasts a new call if the stamps go on, but for a page's, which queues no sound and whose stamps stand while it sleeps.
 - **No later** than the arrival of any later stamp allows. The least delay would not do here: a sender that freezes with its stamps would date private seconds before the pause.
 - A picture that the encoder repeats keeps its earliest time, until sound with later stamps shows that the screen stood still. A page's sound overtakes its pictures, so the page sends a still one again every 0.7 s.
 

@@ -70,7 +70,8 @@ SenderClock::Opening opening_of(const Demuxer& demuxer) {
   const Duration waited = demuxer.is_copy() ? now - demuxer.called_at().value_or(now) : 0s;
   return {.latency = demuxer.latency(),
           .settles_at = now + segment + kBacklogArrives,
-          .doubt = segment + std::min(waited, SenderClock::kLongestQueue)};
+          .doubt = segment + std::min(waited, SenderClock::kLongestQueue),
+          .begins_live = demuxer.is_page()};
 }
 
 }  // namespace

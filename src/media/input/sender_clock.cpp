@@ -42,6 +42,7 @@ void SenderClock::Sender::note_origin(Instant origin, Duration passed) {
 void SenderClock::open(const Opening& opening) {
   const std::scoped_lock lock(mutex_);
   opening_ = opening;
+  if (opening.begins_live) sender_.reset();
   earliest_origins_.clear();
   latest_origins_.clear();
 }

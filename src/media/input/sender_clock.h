@@ -23,6 +23,7 @@ class SenderClock {
     // Until then the least delay may not have been seen, and all may be older by `doubt`.
     Instant settles_at = kLongAgo;
     Duration doubt{};
+    bool begins_live = false;  // its sender queues no sound, so any time that its stamps lack was lost
   };
 
   // What it knows of the sender stays, if the stamps go on from those of the last opening.

@@ -93,6 +93,14 @@ TEST(SenderClock, TakesStampsThatHaveLongBeenFarBehindToHaveLostTime) {
   EXPECT_EQ(made.latest, now);
 }
 
+TEST(SenderClock, TakesAPageThatHasSleptToBeLiveAgain) {
+  SenderClock clock;
+  for (const Duration stamp : {0s, 10s}) clock.on_read(kStart + stamp, stamp);
+  clock.open({.begins_live = true});
+  clock.on_read(kStart + 30s, 11s);
+  EXPECT_EQ(clock.made(kStart + 30s, 11s, kStart + 30s).value().earliest, kStart + 30s);
+}
+
 TEST(AgeMark, ChangesNoSampleOfTheSound) {
   std::vector<float> noise(kPacketSamples);
   Random dice(1);
