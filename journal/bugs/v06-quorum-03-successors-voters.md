@@ -1,4 +1,4 @@
-# A moved encoder has other voters than the one that it replaces
+# A moved encoder has other voters than the one that it replaces (partly fixed)
 
 **Found by** an independent test of the voters.
 
@@ -6,9 +6,11 @@
 
 **Cause.** The default voters follow the file's relays at each start, and two of three miss three of five.
 
-**Fix.** That setting demands `fleet.voters`, so adding a relay changes none. An operator can still edit that list and not restart the old host. So a relay also tells a new generation of its predecessor's voters, and the first key needs most of both sets. Those then refuse the old host, and the old set is dropped.
-The relays' word alone would not do, since a power cut on the new host's side erases it.
+**Fix.** That setting demands `fleet.voters`, so adding a relay changes none. An operator can still edit that list and not restart the old host. That remains.
 
-**Cost.** A file of 0.6.0 with that setting and no list needs one more line. A move that also changes the voters needs most of the old ones once.
+**Tried, and taken out.** In 89362808 a relay told a new generation of its predecessor's voters, and the first key needed most of both sets. An independent test of the voters showed that this was no guard: two new voters can answer before the one that remembers (`tests/finds/ballot/03`).
+It also did harm. A moved standby still needed the old voters long after they were retired, so nobody could join after its takeover (`ballot/02`).
 
-**Tests.** `relay.ReplacedInASplit.*` and `ConfigTest.AMoveNeedsBothItsKeysAndVotersNeedRelays`. The find's script now names the voters in both files, as the defaults were.
+**Cost.** A file of 0.6.0 with that setting and no list needs one more line.
+
+**Tests.** `relay.ReplacedInASplit.*` and `ConfigTest.AMoveNeedsBothItsKeysAndVotersNeedRelays`. The find's script now names the voters in both files, as the defaults were, so it shows what remains. So does the test that is marked `successors-voters`.

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <cstdint>
-#include <utility>
 
 #include "core/base/time.h"
 
@@ -43,18 +42,15 @@ class KeyVote {
   bool consent(Instant now, std::uint64_t life, Duration lasts = kConsentLife) {
     if (life == 0 || now < free_at(life)) return false;
     if (lasts > kConsentLife && note_ != nullptr && !note_->keep()) return false;
-    if (std::exchange(life_, life) != life) ++turns_;
+    life_ = life;
     bound_until_ = std::max(bound_until_, now + std::min(lasts, kLongestConsent) + kKeySpacing);
     return true;
   }
 
   [[nodiscard]] Instant free_at(std::uint64_t life) const { return life == life_ ? kLongAgo : bound_until_; }
-  // How often it has turned to another encoder.
-  [[nodiscard]] std::uint64_t turns() const { return turns_; }
 
  private:
   VoteNote* note_;
-  std::uint64_t turns_ = 0;
   std::uint64_t life_ = 0;
   Instant bound_until_;
 };

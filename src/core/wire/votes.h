@@ -54,9 +54,6 @@ struct VoteRequest {
   bool wants_vote = false;
   VoterRound round;
   bool wants_news = false;
-  // Only if it can be replaced, and its voters are a config file's.
-  std::uint32_t generation = 0;
-  bool has_made_key = false;
 
   static void fields(auto& io, auto& self) {
     io.fixed(self.life);
@@ -68,8 +65,6 @@ struct VoteRequest {
     io.flags(self.wants_vote);
     VoterRound::fields(io, self.round);
     io.tagged(4, self.wants_news);
-    io.tagged(5, self.generation);
-    io.tagged(6, self.has_made_key);
   }
 };
 
@@ -98,9 +93,7 @@ struct KeyConsent {
   Duration lasts{};
   RelayId voter = kRoot;  // kRoot is the other encoder
   Voters others;  // the other encoder's voters, as this relay last heard them, or else the vote request's own
-  Duration wait{};           // unless it is zero, this is no consent: the voter is bound for so long
-  Voters predecessors;       // the voters of the host that the asker has replaced, if they are others
-  std::uint64_t streak = 0;  // drawn anew when the voter starts, and when it turns to another encoder
+  Duration wait{};  // unless it is zero, this is no consent: the voter is bound for so long
 
   static void fields(auto& io, auto& self) {
     io.fixed(self.life);
@@ -109,8 +102,6 @@ struct KeyConsent {
     io.number(self.voter);
     voter_list(io, self.others);
     io.duration(self.wait);
-    io.tagged(1, self.predecessors, kMaxVoters);
-    io.tagged(2, self.streak);
   }
 };
 

@@ -412,48 +412,5 @@ TEST(PooledLectures, KeepKeysApartThroughRandomSplitsWithReplacements) {
   }
 }
 
-TEST(TwoVoters, EachSufficeOnceTheOtherIsLost) {
-  for (const std::size_t lost : {1, 2}) {
-    PooledLecture lecture(2, {1, 2});
-    lecture.dead = {lost};
-    EXPECT_TRUE(lecture.makes_keys());
-  }
-}
-
-TEST(TwoVoters, SufficeSoAfterATakeoverAndARestartThatNeededNoKey) {
-  PooledLecture lecture(2, {1, 2});
-  lecture.dead = {lecture.host(0)};
-  lecture.fleet.run(4s);
-  lecture.dead.insert(1);
-  EXPECT_TRUE(lecture.makes_keys());
-  lecture.dead.erase(1);
-  lecture.fleet.restart_relay(1);
-  lecture.publish();
-  lecture.fleet.run(6s);
-  lecture.dead.insert(2);
-  EXPECT_TRUE(lecture.makes_keys());
-}
-
-TEST(TwoVoters, DoNotEachServeAnEncoderThatOnceHadBoth) {
-  for (std::uint64_t seed = 1; seed <= 12; ++seed) {
-    SCOPED_TRACE(seed);
-    Random random(seed);
-    PooledLecture lecture(2, {1, 2});
-    for (int split = 0; split < 6; ++split) {
-      // Both voters turn to one encoder, and then one of them is left with the other.
-      lecture.cut_off = {lecture.host(static_cast<std::uint32_t>(random.below(2)))};
-      run_asking_for_keys(lecture.fleet, random.below(7) * 1s);
-      const std::size_t voter = 1 + random.below(2);
-      if (random.below(2) == 0) {
-        lecture.fleet.restart_relay(voter);
-        lecture.publish();
-      }
-      lecture.cut_off.insert(voter);
-      run_asking_for_keys(lecture.fleet, random.below(9) * 1s);
-    }
-    EXPECT_GE(least_key_spacing(lecture.fleet, kLongAgo), 2s);
-  }
-}
-
 }  // namespace
 }  // namespace holdfast

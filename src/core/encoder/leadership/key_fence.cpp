@@ -38,18 +38,11 @@ void KeyFence::on_message(Instant now, const Address& from, ByteView message) {
     if (consent.life != life_ || asked_at > now) return;
     if (consent.wait != Duration{}) {
       bound_until_[consent.voter] = now + std::min(consent.wait, kLongestConsent + kKeySpacing);
-      tie_break_.on_bound(consent.voter);
       return;
     }
     Instant& newest = consents_.try_emplace(consent.voter, kLongAgo).first->second;
     newest = std::max(newest, began_at_ + consent.stamp + consent.lasts);
-    tie_break_.on_consent(consent.voter, asked_at + consent.lasts, consent.streak);
-    // Files can differ, and half of one's voters may miss most of another's.
-    if (electorate_.round().number != 0) {
-      for (const auto& [set, named_at] : voter_sets_) tie_break_.count(now, set);
-    }
     if (consent.voter != kRoot) note_others_voters(now, consent.others);
-    note_predecessors_voters(consent.predecessors);
   });
   wire::dispatch<wire::VoterNews>(message, [&](const wire::VoterNews& news) {
     if (news.life != life_ || news.stamp > now - began_at_) return;
@@ -61,12 +54,6 @@ void KeyFence::on_message(Instant now, const Address& from, ByteView message) {
 // Only config files can differ. Plans are put in order by their rounds.
 void KeyFence::note_others_voters(Instant now, const wire::Voters& voters) {
   if (electorate_.round().number == 0 && voters != config_.voters) voter_sets_[voters] = now;
-}
-
-void KeyFence::note_predecessors_voters(const wire::Voters& voters) {
-  if (has_made_key_ || voters.empty() || voters == config_.voters) return;
-  voter_sets_[voters] = kNever;
-  if (std::ranges::count(predecessors_, voters) == 0) predecessors_.push_back(voters);
 }
 
 void KeyFence::on_peer_vote_request(Instant now, const Address& from, const wire::VoteRequest& vote_request) {
@@ -123,10 +110,6 @@ void KeyFence::review(Instant now) {
   had_quorum_at_ = std::min(now, had_quorum_at_ + late);
   if (late > kHelloInterval) woken_at_ = now;
   if (is_peer_followed(now)) is_peer_declared_dead_ = false;
-  if (limiter_.own_wait(now) > Duration{}) {
-    has_made_key_ = true;
-    for (const wire::Voters& voters : std::exchange(predecessors_, {})) voter_sets_.erase(voters);
-  }
   if (!lacks_quorum(now)) had_quorum_at_ = now;
   others_free_at_ = kNever;
   if (now < began_at_ + kConsentLife + kKeySpacing && suffice_alone(votes_within_reach(now))) {
@@ -136,22 +119,6 @@ void KeyFence::review(Instant now) {
   if (config_.peer) send_vote_request(now, *config_.peer, kRoot, false);
   for (const auto& child : children_.list())
     send_vote_request(now, child->address(), child->attach().relay, false);
-  if (led_ != Run{} && electorate_.round().number != 0) prepare_for_a_tie(now);
-}
-
-// After a takeover or a voter's restart, no key may be needed before a voter is lost.
-void KeyFence::prepare_for_a_tie(Instant now) {
-  std::vector<RelayId> free_voters = votes_within_reach(now);
-  for (const auto& [voter, until] : bound_until_) {
-    if (now < until) std::erase(free_voters, voter);
-  }
-  for (const auto& [set, named_at] : voter_sets_) {
-    if (!tie_break_.would_gain(set, free_voters)) continue;
-    for (const auto& child : children_.list()) {
-      if (std::ranges::count(set, child->attach().relay) > 0)
-        send_vote_request(now, child->address(), child->attach().relay, true);
-    }
-  }
 }
 
 bool KeyFence::seek_votes(Instant now) {
@@ -190,7 +157,6 @@ bool KeyFence::suffice_alone(std::vector<RelayId> votes) const {
 }
 
 void KeyFence::send_vote_request(Instant now, const Address& to, RelayId voter, bool wants_vote) {
-  const bool may_have_other_voters = config_.is_replaceable && electorate_.round().number == 0;
   const wire::VoteRequest vote_request{.life = life_,
                                        .stamp = now - began_at_,
                                        .lasts = wants_vote ? consent_life(now) : kConsentLife,
@@ -199,17 +165,14 @@ void KeyFence::send_vote_request(Instant now, const Address& to, RelayId voter, 
                                        .key_wait = limiter_.own_wait(now),
                                        .wants_vote = wants_vote,
                                        .round = electorate_.round(),
-                                       .wants_news = !wants_vote && electorate_.wants_news_of(now, voter),
-                                       .generation = may_have_other_voters ? config_.generation : 0,
-                                       .has_made_key = may_have_other_voters && has_made_key_};
+                                       .wants_news = !wants_vote && electorate_.wants_news_of(now, voter)};
   send_message(port_, to, {}, vote_request);
 }
 
 bool KeyFence::is_quorum(const std::vector<RelayId>& votes) const {
   const auto has_voted = [&](RelayId voter) { return std::ranges::count(votes, voter) > 0; };
   const auto has_majority = [&](const auto& each) {
-    return 2 * std::ranges::count_if(each.first, has_voted) > std::ssize(each.first) ||
-           tie_break_.is_won(each.first, votes);
+    return 2 * std::ranges::count_if(each.first, has_voted) > std::ssize(each.first);
   };
   const bool has_peers_leave = !config_.peer || is_peer_declared_dead_ || has_voted(kRoot);
   return (has_peers_leave && !config_.is_replaceable) || std::ranges::all_of(voter_sets_, has_majority);

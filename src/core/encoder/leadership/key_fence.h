@@ -7,7 +7,6 @@
 #include "core/encoder/leadership/electorate.h"
 #include "core/encoder/leadership/key_limiter.h"
 #include "core/encoder/leadership/peer.h"
-#include "core/encoder/leadership/tie_break.h"
 #include "core/fleet/children.h"
 
 namespace holdfast::inline core {
@@ -62,9 +61,7 @@ class KeyFence {
  private:
   void on_peer_vote_request(Instant now, const Address& from, const wire::VoteRequest& vote_request);
   void note_others_voters(Instant now, const wire::Voters& voters);
-  void note_predecessors_voters(const wire::Voters& voters);
   void begin_round();
-  void prepare_for_a_tie(Instant now);
   void send_vote_request(Instant now, const Address& to, RelayId voter, bool wants_vote);
   [[nodiscard]] bool is_peer_followed(Instant now) const;
   [[nodiscard]] bool is_quorum(const std::vector<RelayId>& votes) const;
@@ -84,12 +81,9 @@ class KeyFence {
   Run led_;
   Electorate electorate_;
   std::map<wire::Voters, Instant>
-      voter_sets_;  // its own voters and the other's, with when each set was last named
-  std::vector<wire::Voters> predecessors_;  // of those sets, the ones that count until its first key
-  bool has_made_key_ = false;
+      voter_sets_;                       // its own voters and the other's, with when each set was last named
   std::map<RelayId, Instant> consents_;  // until when each is good
   std::map<RelayId, Instant> bound_until_;
-  TieBreak tie_break_;
   Instant others_free_at_ = kNever;  // while its own vote sits out after a start, if they suffice alone
   bool asked_without_own_vote_ = false;
   bool is_peer_declared_dead_ = false;

@@ -13,7 +13,7 @@ TreeNode::TreeNode(Instant now, RelayConfig& config, Stream& stream, FleetMap& m
       children_(now, config.id, config.stream, Random(config.seed).fork(2), stream.cache, map, port, recorder,
                 &upward_),
       uplink_(config, slots_, stream, map, *this, upward_, port, recorder),
-      voter_(now, config.id, config.vote_note, Random(config.seed).fork(5)) {
+      voter_(now, config.id, config.vote_note) {
   config_.encoders = slots_.holders();
 }
 
