@@ -12,6 +12,15 @@ So one of the two runs fails, whatever the system does. It could pass both only 
 
 A second reader could not refute this for viewers that were watching. It does not cover the `join.late` failures of those who ask after the loss. And `no-route.json` allows refusals, so that file is not itself run A.
 
+**Joiners.** We have since played both runs for one who asks after the loss. Run A is `no-route.json`. Run B is that file with a cut of 12 s and `refusals: none`, and the two are the same until that cut ends.
+
+| a joiner at a relay with no stream | run A | run B |
+|---|---|---|
+| waits in its seat | `join.late` | holds |
+| is refused after 3.9 s, as a prototype did | no `join.late` | `join.refusals` |
+
+So the conflict covers joiners too. Of 62 searched seeds with a late join, that prototype made 7 pass. It was not kept, since it takes the seat of a student who has been told the reason already.
+
 **The choice.** The viewer keeps its seat and is not refused, so that it has a picture as soon as there is one. A prototype that refused after 3.3 s cured 18 of those 19 seeds, and raised the failures in 1,000 fresh seeds from 91 to 227.
 
 **What the student sees.** The page does not wait for a refusal. Its relay says that nothing comes from the encoder, and the page says that the broadcast has stopped on the lecture's side.

@@ -6,10 +6,12 @@
 
 **Cause.** It closes at the last call whatever the map says, and a closed relay has no seats.
 
-**Fix.** While no other relay serves, it still seats a viewer who has no frames from elsewhere. It goes on asking all to leave. And a relay whose leader makes no frames takes no viewer who only wants to move.
+**Fix.** While no other relay serves, it still seats a viewer who has no frames from elsewhere. It goes on asking all to leave. It also seats one whom it has sent on and who comes back with no seat, if the others have room (11000015 and 11000300).
+
+A viewer who only wants to move is not taken by a relay whose leader makes no frames, or is on another line and lacks the votes for a key. Each of those two rules alone still left 11001173 its gap.
 
 **What failed.** Staying open at the last call is simpler, but its viewers then do not try a relay that the map has lost (`Permit.IsNotAwaitedToTheEndOfTheTimeout`).
 
-**Test.** `Permit.ThatNeverComesCostsNoJoinerAFreeSeat`.
+**Tests.** `Permit.ThatNeverComesCostsNoJoinerAFreeSeat`, `AJoiner.IsSeatedByADrainingRelayIfItCannotReachTheOther` and `AViewerOfADrainingRelay.DoesNotMoveToWhereNoKeyCanBeMade`.
 
-**Cost.** Such a joiner has its picture for under 5 s before the relay restarts.
+**Cost.** Such a joiner has its picture only until the relay restarts, and can keep a drain going until its timeout.

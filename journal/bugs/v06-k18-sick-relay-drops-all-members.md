@@ -25,3 +25,10 @@
 **What failed.** Waiting for as long as the session lasts let a relay with 94% loss hold the common frame 0.7 s longer. In `new_parent_in_a_handover` that cost another relay's viewer a key.
 
 **Test.** `AViewerOfACutOffRelay.StaysAMemberThroughShortCutsInARow`.
+
+## What remains
+
+We played pauses and cuts of 1.0 and 1.3 s, with 0.17, 0.3, 0.5 and 0.9 s between them. Only two of those sixteen left a viewer out, both with 0.17 s. That is too short for the relay to catch up and report a new frame.
+
+The root must then go on without it, or the common frame passes check 3's 4 s. Blocks that are over 150 ms apart are not joined, so check 5 forbids its members a key. They count again only in a declaration of a frame that they have confirmed.
+Only a quicker first report would narrow this. The test is `ARelayThatRunsOnlyForMoments.IsLeftOutOfNoDeclaration`, marked `left-out`.

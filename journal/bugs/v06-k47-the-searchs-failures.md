@@ -34,3 +34,18 @@ It now waits two round trips longer before it asks a spare that is on TCP too. W
 ## Tried, and taken out
 
 A viewer keeps its request for a key at a relay that has sent it any key before, and not only while one is on its way. That cost a second key in 8150327. With that mended, the request went to and fro between two relays in `grafting`, which cost one there.
+
+## A larger sample
+
+Those 300 seeds were lucky. At 226cc201, 52 of 700 ordinary seeds from 12000000 failed (7.4%), and 109 of 1,200 wide ones from 11000000 (9.1%). We read about 125 timelines, and the classes are model-labelled.
+The largest that could be cured was drains: [a seat that was never dialed](v06-k18-offered-seat-is-never-dialed.md), and [a false "Full"](v06-k10-draining-relay-says-full.md). Every stuck seed was [a stale end of the source](v06-k38-stale-end-of-the-source.md). Those cures made 13 of the 109 pass, and one of the 52.
+
+These were read and left:
+
+| seeds | what happens |
+|---|---|
+| 11000137, 11000562 | A counter stops hearing its viewers in mid-handover. No newer credit comes, so the probation fails and costs a key. |
+| 11000941, `long-nights` | After a long queue has emptied, the relay sends its next frame 0.7 s late. The rate controller is our guess. |
+| 11001030, 11001036, 11001173 | A drain runs out while every other relay is dead or cut off. `sim` notes no kill, since it counts those relays' seats. |
+| 11000217 | A refused joiner is seated after all, and its welcome takes longer than its nominal round trip. The checker then calls its first key needless. |
+| 8320203 | Two relays restart within the playout delay, and starved watchers of three others take their seats first. That is no regression: of 60 seeds of its scenario, 11 evict in 0.6.0 and 14 at 226cc201. |

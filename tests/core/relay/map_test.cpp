@@ -67,6 +67,22 @@ TEST(AJoiner, IsNotToldThatTheLectureIsFullByARelayThatIsCutOff) {
   EXPECT_EQ(status_of(fleet, joiner).refusal, RefusalReason::kUnavailable);
 }
 
+TEST(AJoiner, IsSeatedByADrainingRelayIfItCannotReachTheOther) {
+  MiniFleet fleet(steady_screen(4000));
+  for (int count = 0; count < 2; ++count) fleet.add_relay();
+  fleet.answers = [](const MiniFleet::Dial& dial) { return dial.relay == 1; };
+  fleet.add_viewer(1);
+  fleet.run(8s);
+  fleet.relay(1).drain(fleet.now(), 20s);
+  fleet.run(2s);
+  fleet.add_viewer(1);
+  fleet.run(500ms);
+  EXPECT_EQ(fleet.relay(1).seats().size(), 1U) << "it is sent on first";
+  fleet.run(2s);
+  EXPECT_EQ(fleet.relay(1).seats().size(), 2U);
+  EXPECT_TRUE(fleet.events(EventKind::kRefused).empty());
+}
+
 TEST(AHiddenTab, InAFullFleetIsNotRefusedForABriefBreakOfItsRelay) {
   MiniFleet fleet(steady_screen(4000));
   for (int count = 0; count < 2; ++count) fleet.add_relay(0, {.max_viewers = 1});

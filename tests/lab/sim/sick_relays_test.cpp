@@ -29,6 +29,13 @@ TEST(AViewerOfADrainingRelay, DialsTheSeatThatItIsOffered) {
   expect_all_checks("offered_seat_is_never_dialed");
 }
 
+TEST(AViewerOfADrainingRelay, DoesNotMoveToWhereNoKeyCanBeMade) {
+  const Scenario scenario = load("drain_beside_a_split");
+  const SimulatedRun run(scenario, scenario.seeds.front());
+  run.expect_all_checks();
+  EXPECT_LT(run.events(EventKind::kAdmitted).back().at, 24s) << "when the other side gets its leader";
+}
+
 TEST(AViewerOfADrainingRelay, IsBackInTimeFromAfarWhenThatRestarts) {
   expect_all_checks("far_viewer_when_a_drain_runs_out");
 }
@@ -44,6 +51,18 @@ TEST(AViewerThatIsFedElsewhere, StaysAMemberThoughItsCounterFailsAgainAndAgain) 
   const SimulatedRun run(scenario, scenario.seeds.front());
   const KnownIssue issue("left-out", R"(membership.left_out \([12]\))", KnownIssue::kSometimes);
   run.expect_all_checks();
+}
+
+TEST(ARelayThatRunsOnlyForMoments, IsLeftOutOfNoDeclaration) {
+  const Scenario scenario = load("open/relay_runs_only_for_moments");
+  const SimulatedRun run(scenario, scenario.seeds.front());
+  const auto without_it = std::ranges::count_if(run.events(EventKind::kCommonDeclared), [](const auto& each) {
+    return each.at > 10s && each.event.count < 4;
+  });
+  ASSERT_LE(without_it, 4);
+  ASSERT_EQ(run.report.violations(Check::kCommon) + run.report.violations(Check::kRecovery), 0);
+  const KnownIssue issue("left-out", "without_it");
+  EXPECT_EQ(without_it, 0);
 }
 
 }  // namespace

@@ -20,6 +20,9 @@ constexpr double kTooBusyToLend = 0.95;
 constexpr Duration kJam = 60ms;
 constexpr std::ptrdiff_t kWitnessesOfAJam = 3;
 constexpr Duration kJamMemory = 5s;
+// A viewer that has reached no other relay asks again after 750 ms, and gives up at the next time.
+constexpr Duration kRedirectTakes = 650ms;
+constexpr std::size_t kMostSentOn = 32'768;
 constexpr double kBytesPerMbit = 1e6 / 8;
 
 Signposts::Seats seats_open_to(bool is_watcher) {
@@ -49,7 +52,7 @@ std::optional<wire::Refusal> Admission::judge(Instant now, const wire::Hello& he
   const bool is_owed = is_watcher && !hello.by_choice && !is_owed_to_others;
   const std::uint32_t closed = is_watcher ? reservations_.closed_to(pass.holder) : 0;
   if (free_seats(seated) <= closed + (is_owed ? 0 : held_seats(seated)) &&
-      !may_try_link(now, hello, is_watcher, seated) && !is_last_resort(hello, is_watcher, seated))
+      !may_try_link(now, hello, is_watcher, seated) && !is_last_resort(now, hello, is_watcher, seated))
     return hello.by_choice ? wire::Refusal{RefusalReason::kUnavailable} : turn_away(now, hello, is_watcher);
   if (!is_watcher && (must_newcomers_wait(now) || is_rush_ahead_of_gauge(seated)))
     return wire::Refusal{RefusalReason::kUnavailable, kRetryAfter};
@@ -81,10 +84,15 @@ bool Admission::may_try_link(Instant now, const wire::Hello& hello, bool is_watc
   return has_room && link_->try_one_more(now, seated_on_host(seated));
 }
 
-// Its drain is about to run out, but no other relay serves, and it is not full.
-bool Admission::is_last_resort(const wire::Hello& hello, bool is_watcher, std::size_t seated) const {
-  if (!closed_ || !is_last_to_serve_ || (hello.has_seat && !hello.stalled) || deepest_level() < kDeepestLevel)
-    return false;
+// It drains and is not full. No other relay serves, or the viewer cannot reach the seats that it was sent to.
+bool Admission::is_last_resort(Instant now, const wire::Hello& hello, bool is_watcher, std::size_t seated) {
+  if (!closed_ || (hello.has_seat && !hello.stalled) || deepest_level() < kDeepestLevel) return false;
+  if (!is_last_to_serve_) {
+    // In a full fleet it would later take the seat of one who is here now.
+    if (hello.borrows || seats_elsewhere(seats_open_to(is_watcher)) == 0) return false;
+    if (sent_on_at_.size() == kMostSentOn) sent_on_at_.clear();
+    if (now < sent_on_at_.try_emplace(hello.viewer, now).first->second + kRedirectTakes) return false;
+  }
   const Capacity open = capacity_if_open(slow_link_mbps().value_or(config_.egress_mbps), children_,
                                          is_watcher ? Ledger::Rank::kOwed : Ledger::Rank::kBooked);
   return seated + (is_watcher ? 0 : reservations_.named()) < open.seats;
@@ -145,6 +153,7 @@ void Admission::measure_link(Instant now, const LinkGauge::Sample& sample) {
 void Admission::review(Instant now, std::size_t seated, std::size_t lossy, std::size_t children,
                        std::size_t crowded) {
   lossy_ = lossy;
+  if (!closed_) sent_on_at_.clear();
   crowded_ = static_cast<std::uint32_t>(crowded);
   children_ = children;
   if (seated > 0) reservations_.on_viewer_heard(now);

@@ -75,7 +75,7 @@ class Admission {
   [[nodiscard]] Capacity capacity_on(double link_mbps, std::size_t children, Ledger::Rank yields_to) const;
   [[nodiscard]] Capacity capacity_if_open(double link_mbps, std::size_t children,
                                           Ledger::Rank yields_to) const;
-  [[nodiscard]] bool is_last_resort(const wire::Hello& hello, bool is_watcher, std::size_t seated) const;
+  bool is_last_resort(Instant now, const wire::Hello& hello, bool is_watcher, std::size_t seated);
   [[nodiscard]] bool can_feed(std::size_t children, std::size_t seated) const;
   [[nodiscard]] CpuBudget cpu() const { return cpu_.at_cap(stream_cap_mbps()); }
   [[nodiscard]] Ledger::Claim seat_claim() const;
@@ -114,6 +114,7 @@ class Admission {
   std::uint32_t open_seats_ = 0;  // to newcomers, when it last knew
   bool closed_ = false;
   bool is_last_to_serve_ = false;
+  boost::unordered_flat_map<ViewerId, Instant> sent_on_at_;  // first, since it closed
   bool is_reachable_ = true;
   std::uint32_t refusals_ = 0;
   std::uint32_t fleet_refusals_ = 0;  // at the last review

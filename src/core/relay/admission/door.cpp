@@ -193,7 +193,9 @@ bool Door::is_of_use(Instant now, const wire::Hello& hello) const {
   // A leader beyond a split may never get to make its first frame.
   if (!hello.stalled && stream.stream_status.source == SourceState::kLive && stream.lacks_frames(now))
     return false;
-  if (hello.by_choice && !is_in_same_run(stream, hello)) return false;
+  // Or it makes frames, and cannot make the key that leads to them.
+  const bool may_get_no_key = !hello.stalled && stream.stream_status.lacks_quorum;
+  if ((hello.by_choice || may_get_no_key) && !is_in_same_run(stream, hello)) return false;
   const bool is_in_other_run =
       confirmed.epoch != stream.cache.epoch() || term_of(confirmed.newest) > stream.stream_status.run.term;
   if (!hello.stalled || is_in_other_run || confirmed.newest == FrameId{})
