@@ -17,5 +17,6 @@
 **Test.** `test_a_relays_host_has_no_cameras_password_and_no_presenters_key` in `operations.campus_status`, and `operations.manual`.
 
 **Cost.** One more file. A campus of 0.6.0 stays as it was until its operator adds the key, since nothing in its files tells a pool host from a relay's.
+0.6.0 refuses the key as unknown, so a campus that goes back must take it out, and its presenters' keys change. The manual lacked that step until the script of steward/07 failed on it.
 
 **What a relay's host can still do.** It reads the streams, takes captions, speaks for a server, and serves the presenter's page. So it must still be one that you trust.

@@ -29,6 +29,7 @@ def body(folder):
         return [time.gmtime(campus.recordings(*copy)[0]["started"]).tm_year for copy in copies]
 
     before = years()
+    campus.edit("\ninput_secret =", "\n# input_secret =")  # as the manual says
     campus.install(OLD)
     for name in campus.names:
         campus.hosts[name].restart()
