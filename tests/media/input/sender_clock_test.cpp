@@ -6,6 +6,7 @@
 #include <deque>
 
 #include "core/base/random.h"
+#include "kits/known_kit/known_issue.h"
 #include "media/input/opus_packer.h"
 
 namespace holdfast {
@@ -91,6 +92,31 @@ TEST(SenderClock, TakesStampsThatHaveLongBeenFarBehindToHaveLostTime) {
   const Made made = clock.made(now, 3min, now).value();
   EXPECT_EQ((now - made.earliest + 500ms) / 1s, 30);
   EXPECT_EQ(made.latest, now);
+}
+
+// How old the newest packet may be, when the stamps stood for `silence` and have kept pace `since`. A sender
+// that froze gives these packets, and so does one that queues behind a constant rate.
+std::chrono::seconds greatest_age(Duration silence, Duration since) {
+  SenderClock clock;
+  clock.on_read(kStart, 0s);
+  for (Duration stamp = kPeriod; stamp <= since; stamp += kPeriod)
+    clock.on_read(kStart + silence + stamp, stamp);
+  const Instant now = kStart + silence + since;
+  return std::chrono::round<std::chrono::seconds>(now - clock.made(now, since, now).value().earliest);
+}
+
+TEST(SenderClock, TakesASenderThatFrozeToBeLiveAgain) {
+  const auto lost_s = greatest_age(53s, 1min).count();
+  ASSERT_LE(lost_s, 53);
+  const KnownIssue issue("freeze-taken-for-a-queue", "lost_s");
+  EXPECT_EQ(lost_s, 0);
+}
+
+TEST(SenderClock, RemembersADeepQueueThatNeverDrains) {
+  const auto private_s = (45s - greatest_age(45s, 140s)).count();
+  ASSERT_LE(private_s, 15);
+  const KnownIssue issue("queue-taken-for-a-freeze", "private_s");
+  EXPECT_EQ(private_s, 0);
 }
 
 TEST(SenderClock, TakesAPageThatHasSleptToBeLiveAgain) {
