@@ -14,4 +14,6 @@ A viewer who only wants to move is not taken by a relay whose leader makes no fr
 
 **Tests.** `Permit.ThatNeverComesCostsNoJoinerAFreeSeat`, `AJoiner.IsSeatedByADrainingRelayIfItCannotReachTheOther` and `AViewerOfADrainingRelay.DoesNotMoveToWhereNoKeyCanBeMade`.
 
+An independent test on real processes then found that a lecture's only relay still did so, since it never counted as the last (`AJoiner.IsSeatedByTheOnlyRelayAtTheEndOfItsDrain`).
+
 **Cost.** Such a joiner has its picture only until the relay restarts, and can keep a drain going until its timeout.

@@ -83,6 +83,18 @@ TEST(AJoiner, IsSeatedByADrainingRelayIfItCannotReachTheOther) {
   EXPECT_TRUE(fleet.events(EventKind::kRefused).empty());
 }
 
+TEST(AJoiner, IsSeatedByTheOnlyRelayAtTheEndOfItsDrain) {
+  MiniFleet fleet(steady_screen(4000));
+  fleet.add_viewer(fleet.add_relay());
+  fleet.run(4s);
+  fleet.relay(1).drain(fleet.now(), 8s);
+  fleet.run(4s);
+  fleet.add_viewer(1);
+  fleet.run(2s);
+  EXPECT_EQ(fleet.relay(1).seats().size(), 2U);
+  EXPECT_TRUE(fleet.events(EventKind::kRefused).empty());
+}
+
 TEST(AHiddenTab, InAFullFleetIsNotRefusedForABriefBreakOfItsRelay) {
   MiniFleet fleet(steady_screen(4000));
   for (int count = 0; count < 2; ++count) fleet.add_relay(0, {.max_viewers = 1});

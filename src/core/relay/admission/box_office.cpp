@@ -86,7 +86,8 @@ void BoxOffice::close_if_permitted(Instant now) {
                         ((is_permitted || seated() == 0) && admission_.all_leaving().awaiting_turn == 0);
   const bool is_last = is_last_to_serve(now);
   admission_.set_closed(now >= closes_at_ || (has_turn && !is_last));
-  admission_.set_last_to_serve(is_last && !stream_.may_lack_lecture(now));
+  const bool is_alone_at_last_call = map_.known().size() == 1 && now >= closes_at_;
+  admission_.set_last_to_serve((is_last || is_alone_at_last_call) && !stream_.may_lack_lecture(now));
 }
 
 // Each lecture's root gives its own permit, and a host needs them all. Two hosts may each get some, so the
