@@ -3,27 +3,43 @@ import assert from "node:assert/strict";
 import { launch, Tab } from "./rig/browser.js";
 import { sideBySide } from "./rig/checks.js";
 import { startViewers } from "./rig/crowd.js";
-import { cleanLink, startEncoder, startFleet, startRelay } from "./rig/fleet.js";
+import { cleanLink, readEvents, startEncoder, startFleet, startRelay } from "./rig/fleet.js";
 import { FleetPage, runStatus } from "./rig/fleet_page.js";
 import { makeClapper } from "./rig/media.js";
-import { freePort, sleep, start, until } from "./rig/processes.js";
+import { freePort, makeFolder, sleep, start, until } from "./rig/processes.js";
 import { startStandbyFleet } from "./rig/standby_fleet.js";
 
 const scopedTest = sideBySide(3);
 const phone = { width: 390, height: 780, isMobile: true, hasTouch: true, deviceScaleFactor: 2 };
 const laptop = { width: 1280, height: 900 };
+const freezeUs = 250_000;
+
+/** Whether the viewers' own records hold a freeze that began after `sinceUs`. */
+async function hasFrozen(scope, records, sinceUs) {
+  const shownAt = new Map();
+  for (const { viewer, at_us } of await readEvents(scope, records, "displayed")) {
+    if (at_us - (shownAt.get(viewer) ?? at_us) > freezeUs) return true;
+    if (at_us >= sinceUs) shownAt.set(viewer, at_us);
+  }
+  return false;
+}
 
 scopedTest("students who freeze behind a relay's thin link are not good, and count once", async (scope) => {
-  const { encoder, relays } = await startFleet(scope, { relays: 3, link: cleanLink });
+  const { encoder, relays, links } = await startFleet(scope, { relays: 3, link: cleanLink });
   const fronts = relays.map(({ url }) => ({ viewer_port: new URL(url).port }));
-  startViewers(scope, fronts, 6);
+  const records = makeFolder(scope);
+  startViewers(scope, fronts, 6, 0, { args: ["--records", records] });
   const admin = `127.0.0.1:${encoder.admin_port}`;
   const page = await FleetPage.show(scope, admin, laptop);
   await page.expect("students-finding", "18 viewers");
   await sleep(10_000);
   const cards = () => page.page.$eval("#findings", (all) => all.innerText);
   await until("six good cards", async () => (await page.page.$$("#findings > .good")).length === 6, cards);
+  const thinnedAtUs = Date.now() * 1000;
   relays[1].link("rate 5");
+  await sleep(3000);
+  // Now and then all six get away in time. Nobody gets away from an outage of every link.
+  if (!(await hasFrozen(scope, records, thinnedAtUs))) links("outage 1000");
   await page.expect("students-finding", "(warning|bad) .*fr(oze|eeze)");
   const counts = new Set();
   for (let second = 0; second < 30; second++) {
