@@ -32,8 +32,20 @@ ArchiveWriter::ArchiveWriter(const std::filesystem::path& folder, LectureId lect
 
 void ArchiveWriter::write(std::span<const ArchiveEntry> entries) {
   Bytes bytes;
-  for (const ArchiveEntry& entry : entries) append_entry(bytes, lecture_, entry);
-  append(bytes);
+  std::vector ends{::lseek(file_->get(), 0, SEEK_END)};
+  for (const ArchiveEntry& entry : entries) {
+    append_entry(bytes, lecture_, entry);
+    ends.push_back(ends.front() + std::ssize(bytes));
+  }
+  try {
+    append(bytes);
+  } catch (const std::system_error&) {
+    // No reader lists a torn entry, so no pause would blank it.
+    const off_t size = ::lseek(file_->get(), 0, SEEK_END);
+    std::erase_if(ends, [size](off_t end) { return end > size; });
+    if (!ends.empty() && ends.front() > 0) check_system(::ftruncate(file_->get(), ends.back()), path_);
+    throw;
+  }
 }
 
 void ArchiveWriter::sync() {

@@ -1,5 +1,7 @@
 #include <gmock/gmock.h>
+#include <sys/resource.h>
 
+#include <csignal>
 #include <fstream>
 
 #include "media/archive/archive_reader.h"
@@ -174,6 +176,21 @@ TEST_F(Archive, AFollowerWaitsForWhatComesOutOfOrder) {
   reader.follow(Instant{4s});
   reader.follow(Instant{6s});
   EXPECT_EQ(drain(reader), "a@100 b@200 c@300");
+}
+
+TEST_F(Archive, AWriteThatFailsLeavesOnlyWholeEntries) {
+  const std::size_t whole = kArchiveHeadBytes + (2 * (kEntryHeadBytes + 1));
+  ArchiveWriter writer(one, kLecture);
+  writer.write(std::vector{sound('a', 100ms)});
+  rlimit limit{};
+  getrlimit(RLIMIT_FSIZE, &limit);
+  const rlimit full{whole + kEntryHeadBytes + 2, limit.rlim_max};
+  const auto handler = std::signal(SIGXFSZ, SIG_IGN);
+  setrlimit(RLIMIT_FSIZE, &full);
+  EXPECT_THROW(writer.write(std::vector{sound('b', 200ms), entry(key)}), std::system_error);
+  setrlimit(RLIMIT_FSIZE, &limit);
+  EXPECT_NE(std::signal(SIGXFSZ, handler), SIG_ERR);
+  EXPECT_EQ(fs::directory_iterator(one)->file_size(), whole);
 }
 
 }  // namespace
