@@ -1,19 +1,14 @@
 # Two encoders play a pipe or a live playlist out of step
 
-**Found by** the work on [inputs](../inputs-without-guesses.md).
+**Found by** the work on [inputs](../inputs-without-guesses.md). It is open.
 
-**How it showed.** A takeover repeated or skipped as much as the two inputs were apart.
+**How it shows.** A takeover repeats or skips as much as the two inputs are apart.
 
 **Cause.** Each encoder joins its input by itself, and only a recording has a place that the leader can tell.
 
-**Fix.** Each hello of the leader names a packet that it has played, by its checksum. The standby finds that among its own (`LiveStep`), and moves to that place if it has it in hand. It keeps that delay once it leads, since a fall would skip as much.
-A pipe that comes later cannot be moved. The new leader then sends nothing until it has come to where the old one stopped.
+**Tried, and taken out.** In [5bb90703](v06-k24-live-step.patch) each hello of the leader named a packet that it had played, by its checksum. The standby found that among its own and moved there, or waited at a takeover until it had come so far. A playlist's takeover went from 6.2 s of repeats to none.
+Only a packet that each side had had once in 30 s counted. But a standby that has just started has had each only once. An independent test showed that two pipes which were in step, and whose packets recur, then stood for 16 to 20 s at a takeover and skipped as much (`tests/finds/porter/06`). A pipe that was 20 s early also froze (`porter/07`).
 
-Segment numbers would have served only playlists, and two pipes' timestamps start apart. A still slide or a silence repeats its packets, so only one that each side has had once in 30 s counts.
-At first the leader named only its newest. A standby that was 6 s behind then knew nothing for its first 6 s, so the leader now goes back through the last 30 s in turn.
+**What to try.** For a playlist, the leader could tell its segment's number and the time into it, as it tells a recording's place. Two pipes share no clock, since each has its own program; the standby would have to find the leader's pictures among its own.
 
-**Cost.** A checksum of each packet of such an input. A takeover by a later pipe stands for the difference, where it repeated that. A hello grows by about 12 bytes.
-
-**Tests.** `input.ATakeover.*`, and `test_one_whose_pipe_is_behind_repeats_nothing` in `operations.standby_input`.
-
-**Open: `pipes-coded-apart`.** Two programs that each code the lecture share no packet. The standby would have to compare decoded pictures, which was not built.
+**Test.** `test_one_whose_pipe_is_behind_repeats_nothing` in `operations.standby_input`, which is expected to fail.

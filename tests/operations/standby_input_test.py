@@ -117,6 +117,7 @@ class StandbyInputTest(ProcessTest):
         until("the source to be missed", lambda: self.status(3 - leader)["source"] == "disconnected")
         self.assertEqual(self.frames_of(3 - leader), frames)
 
+    @known_issue("pipes-out-of-step", "seconds are repeated", sometimes=True)
     def test_one_whose_pipe_is_behind_repeats_nothing(self):
         encoders, saved = {}, self.folder / "saved.ivf"
         for number, flags in ((1, ()), (2, ("--save-stream", saved))):
@@ -131,6 +132,7 @@ class StandbyInputTest(ProcessTest):
         self.run_to_end("ffmpeg", "-v", "quiet", "-i", saved, "-vf", "extractplanes=y,crop=1:1", "-fps_mode",
                         "passthrough", "-f", "rawvideo", levels := self.folder / "levels")
         repeated = max(early - late for early, late in itertools.pairwise(levels.read_bytes())) / 2
+        self.assertLess(repeated, 20)
         self.assertLess(repeated, 1.5, "seconds are repeated")
 
     def test_the_test_picture_is_no_source_beside_a_real_input(self):

@@ -43,10 +43,8 @@ class Encoder::Core {
         (standby_ && standby_->on_message(now, from, *envelope)))
       return;
     if (tenure_.holds(now)) {
-      wire::dispatch<wire::PeerHello>(envelope->message, [&](const auto& hello) {
-        if (peer_.on_hello(now, hello) && standby_ && hello.run != Run{})
-          source_.keep_live_step(now - peer_.round_trip() / 2, hello.mark);
-      });
+      wire::dispatch<wire::PeerHello>(envelope->message,
+                                      [&](const auto& hello) { peer_.on_hello(now, hello); });
       fence_.on_message(now, from, envelope->message);
     }
     if (children_.on_message(now, from, *envelope)) {
@@ -190,8 +188,7 @@ class Encoder::Core {
   void say_hello(Instant now) {
     next_hello_at_ = now + kHelloInterval;
     if (!tenure_.holds(now)) return;
-    peer_.say_hello(now, run(), inputs_.own(), standby_ && standby_->was_ready_lately(now),
-                    standby_ ? LiveMark{} : source_.live_mark(now));
+    peer_.say_hello(now, run(), inputs_.own(), standby_ && standby_->was_ready_lately(now));
     fence_.review(now);
   }
 
@@ -240,17 +237,13 @@ class Encoder::Core {
     if (inheritance) lead(now, *inheritance);
   }
 
-  void lead(Instant now, Inheritance inheritance) {
+  void lead(Instant now, const Inheritance& inheritance) {
     // The other encoder may be about to lead too.
     next_hello_at_ = now;
     standby_.reset();
     if (!inheritance.source_now) cache_ = FrameCache(Epoch{random_.next() | 1U});
 
     const Instant origin = now - inheritance.source_now.value_or(kFirstSourceTime);
-    if (const Duration lag = source_.lag(); lag > Duration{} && inheritance.source_now) {
-      inheritance.sent_until += lag;
-      sound_.skip_until(origin + inheritance.sent_until);
-    }
     producer_.emplace(
         Producer::Parts{source_, cache_, children_, fence_, peer_, inputs_, replica_, recorder_, counts_},
         config_, inheritance, origin);

@@ -7,7 +7,6 @@
 #include "core/base/bytes.h"
 #include "core/base/event.h"
 #include "core/base/ids.h"
-#include "core/base/live_mark.h"
 #include "core/base/recording_mark.h"
 #include "core/base/terms.h"
 #include "core/base/time.h"
@@ -96,11 +95,6 @@ class Source {
   [[nodiscard]] virtual Duration played(Instant /*now*/) const { return {}; }
   // The leader had played its own so far at that time.
   virtual void keep_step(Instant /*said_at*/, Duration /*played*/) {}
-  // The same two for a pipe or a live playlist. The first is asked only of a leader.
-  virtual LiveMark live_mark(Instant /*now*/) { return {}; }
-  virtual void keep_live_step(Instant /*said_at*/, const LiveMark& /*leaders*/) {}
-  // Such an input comes so much later than the leader's, and that much of it has been shown already.
-  [[nodiscard]] virtual Duration lag() const { return {}; }
   // These two are for the server round the core. A source that finds that the leader plays another recording
   // says so, and is disconnected from then on.
   [[nodiscard]] virtual RecordingMark recording() const { return {}; }

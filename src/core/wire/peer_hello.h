@@ -1,6 +1,5 @@
 #pragma once
 
-#include "core/base/live_mark.h"
 #include "core/wire/beacons.h"
 
 namespace holdfast::inline core::wire {
@@ -20,7 +19,6 @@ struct PeerHello {
   Input input{};
   bool has_only_test_picture = false;  // it was given no input
   bool has_picture = false;            // as a standby, it could go on from the newest spine frame
-  LiveMark mark;                       // of a leader
 
   static void fields(auto& io, auto& self) {
     io.fixed(self.life);
@@ -33,8 +31,6 @@ struct PeerHello {
     io.number(self.input, Input::kMoving);
     io.flags(self.has_only_test_picture);
     io.tagged(30, self.has_picture);
-    io.tagged(1, self.mark.print);
-    io.tagged(2, self.mark.age);
   }
 };
 

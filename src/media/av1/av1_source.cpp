@@ -93,11 +93,6 @@ Duration Av1Source::played(Instant now) const {
   return state_ == SourceState::kEnded ? RecordingStep::kOver : step_.played(now);
 }
 
-void Av1Source::keep_live_step(Instant said_at, const LiveMark& leaders) {
-  live_step_.on_leader(said_at, leaders);
-  if (leaders.print != 0) note_streaming();
-}
-
 void Av1Source::keep_step(Instant said_at, Duration played) {
   step_.on_leader(said_at, played);
   if (step_.is_off()) disconnect();

@@ -13,7 +13,6 @@
 #include "media/av1/frame_coder.h"
 #include "media/av1/job_thread.h"
 #include "media/av1/join_key_coder.h"
-#include "media/av1/live_step.h"
 #include "media/av1/recording_prints.h"
 #include "media/av1/recording_step.h"
 
@@ -48,7 +47,6 @@ class Av1Source : public Source {
   void hold_still();
   // A recording shows no picture while this says that it is off.
   RecordingStep& step() { return step_; }
-  LiveStep& live_step() { return live_step_; }
   RecordingPrints& prints() { return prints_; }
   // Blocks until the first frame has been encoded or the leader has told its place, but not past `latest`.
   void wait_until_streaming(const std::stop_token& stop, Instant latest);
@@ -67,9 +65,6 @@ class Av1Source : public Source {
   [[nodiscard]] Instant heard_until() const override { return heard_until_; }
   [[nodiscard]] Duration played(Instant now) const override;
   void keep_step(Instant said_at, Duration played) override;
-  LiveMark live_mark(Instant now) override { return live_step_.lead(now); }
-  void keep_live_step(Instant said_at, const LiveMark& leaders) override;
-  [[nodiscard]] Duration lag() const override { return live_step_.lag(); }
   [[nodiscard]] RecordingMark recording() const override;
   bool refuse_if_other_than(const RecordingMark& leaders) override;
 
@@ -113,7 +108,6 @@ class Av1Source : public Source {
   std::optional<SourceCaller> caller_;
 
   RecordingStep step_;
-  LiveStep live_step_;
   RecordingPrints prints_;
   std::mutex mutex_;
   std::deque<Finished> finished_;  // a frame and a join key at most

@@ -71,7 +71,6 @@ class Outlet {
   void end() { source_.end(); }
   void hold_still() { source_.hold_still(); }
   RecordingStep& step() { return source_.step(); }
-  LiveStep& live_step() { return source_.live_step(); }
   RecordingPrints& prints() { return source_.prints(); }
   void wait_until_streaming(const std::stop_token& stop, Instant latest) {
     source_.wait_until_streaming(stop, latest);

@@ -103,10 +103,6 @@ Playback::Playback(std::shared_ptr<Demuxer> demuxer, DeviceThread* device_thread
   if (!wanted.pictures || place.kind != InputKind::kRecording) return;
   if (demuxer_->is_animation()) {
     output_.hold_still();
-  } else if (place.is_pipe || demuxer_->is_live_playlist()) {
-    keeps_live_step_ = true;
-    output_.live_step().forget();
-    timeline_.keep_step_by(output_.live_step());
   } else if (has_a_place(*demuxer_, place)) {
     output_.step().begin(monotonic_now());
     if (const AVStream* pictures = preferred_stream(*demuxer_, place_, AVMEDIA_TYPE_VIDEO))
@@ -337,7 +333,6 @@ void Playback::place_in_time(AVPacket& packet, Route& route) {
     timeline_.on_sound_read(Duration{packet.dts}, now, demuxer_->was_held());
   }
   if (wanted_.pictures) output_.step().on_read(timeline_.length());
-  if (keeps_live_step_) output_.live_step().on_read(print_of(packet), Duration{packet.dts});
 }
 
 void Playback::date(Instant now, Duration stamp, bool is_video, bool is_joint) {

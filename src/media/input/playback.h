@@ -89,7 +89,6 @@ class Playback {
   std::int64_t samples_ = 0;  // that a microphone has given
   bool has_sound_ = false;    // even if it is not wanted
   bool is_silent_ = false;
-  bool keeps_live_step_ = false;
   bool may_be_late_;                      // it is made elsewhere, as the lecture goes on
   int new_senders_ = 0;                   // up to the last packet
   std::optional<int> joints_at_silence_;  // until the next picture is read

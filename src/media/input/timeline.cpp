@@ -10,7 +10,6 @@ namespace {
 constexpr Duration kMaxLateness = 200ms;
 // The leader's place is known no better than this.
 constexpr Duration kInStep = 40ms;
-constexpr Duration kLiveInStep = 100ms;
 constexpr Duration kLongestHurry = 3s;
 // A live input's delay rises at once to fit a late packet. It falls in one step once successive windows have
 // had kSpareToFall to spare between them: soon after a stall, and slowly on a link that is often late, since
@@ -87,8 +86,7 @@ void Timeline::fall_to(Instant origin, Instant now) {
 }
 
 void Timeline::close_window(Instant now) {
-  Window window = std::exchange(window_, {.ends = now + kWindow});
-  window.latest = std::max(window.latest, leaders_origin_);
+  const Window window = std::exchange(window_, {.ends = now + kWindow});
   if (recording_ == Recording::kMayBeLive)
     is_live_ = pace_.keeps_to_real_time(window.earliest, window.was_blocked) && origin_;
   const Duration spare = is_live_ ? *origin_ - window.latest : Duration{};
@@ -110,7 +108,7 @@ void Timeline::undo_pauses(Instant just_in_time, Instant now) {
   earliest_ = std::min(earliest_, just_in_time);
   const Duration waited = now - std::exchange(read_at_, now);
   if (waited > kShortestSegment) segment_ = std::min(segment_, waited);
-  if (unpaused_origin_ == kNever || unpaused_origin_ + kLiveInStep < leaders_origin_) return;
+  if (unpaused_origin_ == kNever) return;
   if (unpaused_origin_ - just_in_time < std::max((unpaused_origin_ - earliest_) / 2, segment_ * 7 / 4))
     return;
   origin_ = std::exchange(unpaused_origin_, kNever);
@@ -156,19 +154,6 @@ void Timeline::keep_step(std::optional<Instant> leaders_start) {
   if (!origin_ || std::chrono::abs(origin - *origin_) > kInStep) origin_ = origin;
 }
 
-void Timeline::keep_live_step(Instant now) {
-  if (const std::optional<Instant> leaders = live_step_->leaders_origin(now)) {
-    leaders_origin_ = *leaders;
-    if (*leaders > *origin_ + kLiveInStep) {
-      origin_ = leaders;
-    } else if (*leaders < *origin_ - kLiveInStep && *leaders + newest_stamp_ > now + kLiveInStep) {
-      fall_to(*leaders, now);
-      unpaused_origin_ = kNever;
-    }
-  }
-  live_step_->on_playing(now, *origin_);
-}
-
 bool Timeline::is_long_past(Duration stamp, Instant now) {
   const std::scoped_lock lock(mutex_);
   return keeps_step_ && now - (*origin_ + stamp) > kLongestHurry;
@@ -206,7 +191,6 @@ Instant Timeline::due(Duration stamp, Instant now) {
     unpaused_origin_ = std::min(unpaused_origin_, *origin_);
     origin_ = now - stamp + (refills ? kRefill : 0s);
   }
-  if (live_step_ != nullptr) keep_live_step(now);
   return *origin_ + stamp;
 }
 

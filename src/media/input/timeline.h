@@ -5,7 +5,6 @@
 #include <optional>
 
 #include "core/base/time.h"
-#include "media/av1/live_step.h"
 #include "media/input/input_place.h"
 #include "media/input/late_sound.h"
 #include "media/input/sender_pace.h"
@@ -53,8 +52,6 @@ class Timeline {
   Instant started_at();
   // Moves that to the leader's. While there is one, a recording that is late hurries, and does not pause.
   void keep_step(std::optional<Instant> leaders_start);
-  // For a pipe or a broadcast, which then moves to the leader's place whenever it has that in hand.
-  void keep_step_by(LiveStep& step) { live_step_ = &step; }
   // A standby's recording is so far behind that this frame is not worth decoding.
   bool is_long_past(Duration stamp, Instant now);
   // From the first packet up to `stamp`, or else to the newest.
@@ -85,7 +82,6 @@ class Timeline {
   [[nodiscard]] bool has_live_sender() const { return is_live_ && kind_ != InputKind::kDevice; }
   void fall_to(Instant origin, Instant now);
   void skip_backlog(Instant just_in_time, Instant now);
-  void keep_live_step(Instant now);
   void close_window(Instant now);
   void undo_pauses(Instant just_in_time, Instant now);
 
@@ -95,9 +91,6 @@ class Timeline {
   std::mutex mutex_;
   bool is_live_;
   bool keeps_step_ = false;
-  LiveStep* live_step_ = nullptr;
-  Instant leaders_origin_ =
-      kLongAgo;                    // the class would miss something if the delay fell below the last leader's
   std::optional<Instant> origin_;  // the instant of timestamp 0
   std::optional<Duration> first_stamp_;
   Duration newest_stamp_ = Duration::min();

@@ -25,24 +25,22 @@ void Peer::hear(Instant now, const Address& from, const wire::SlotNews& news) {
   config_.peer = slot_.holder().host;
 }
 
-bool Peer::on_hello(Instant now, const wire::PeerHello& hello) {
+void Peer::on_hello(Instant now, const wire::PeerHello& hello) {
   if (!config_.peer || hello.life == life_ || hello.generation < slot_.holder().generation ||
       (hello.life == newest_.life && hello.stamp < newest_.stamp))
-    return false;
+    return;
   const Instant echoed_at = began_at_ + hello.echo;
   const bool is_fresh = hello.echoed_life == life_ && echoed_at <= now && now - echoed_at < kEncoderSilence;
   // Any hello is returned while the other encoder is silent, since it may be the first of a new life.
-  if (!is_fresh && now - heard_at_ <= 2 * kHelloInterval) return false;
+  if (!is_fresh && now - heard_at_ <= 2 * kHelloInterval) return;
   newest_ = hello;
   newest_came_at_ = now;
-  if (!is_fresh) return false;
+  if (!is_fresh) return;
   heard_at_ = std::max(heard_at_, echoed_at);
-  const Duration took = std::max(now - echoed_at - hello.echo_age, Duration{});
-  round_trip_.add(now, took);
-  return took < round_trip() + kHelloInterval / 4;
+  round_trip_.add(now, std::max(now - echoed_at - hello.echo_age, Duration{}));
 }
 
-void Peer::say_hello(Instant now, const Run& led, wire::Input input, bool has_picture, const LiveMark& mark) {
+void Peer::say_hello(Instant now, const Run& led, wire::Input input, bool has_picture) {
   if (!config_.peer) return;
   send_message(port_, *config_.peer, {},
                wire::PeerHello{.life = life_,
@@ -54,8 +52,7 @@ void Peer::say_hello(Instant now, const Run& led, wire::Input input, bool has_pi
                                .run = led,
                                .input = input,
                                .has_only_test_picture = config_.has_only_test_picture,
-                               .has_picture = has_picture,
-                               .mark = mark});
+                               .has_picture = has_picture});
 }
 
 void Peer::tell(Instant now, const std::vector<Address>& relays) {

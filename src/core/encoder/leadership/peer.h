@@ -19,9 +19,8 @@ class Peer {
   void on_name_changed(const Address& named);
   // `news` is of the other slot.
   void hear(Instant now, const Address& from, const wire::SlotNews& news);
-  // False unless it is new, and has not been held up.
-  bool on_hello(Instant now, const wire::PeerHello& hello);
-  void say_hello(Instant now, const Run& led, wire::Input input, bool has_picture, const LiveMark& mark);
+  void on_hello(Instant now, const wire::PeerHello& hello);
+  void say_hello(Instant now, const Run& led, wire::Input input, bool has_picture);
   // Passes the news of the other slot on to those relays.
   void poll(Instant now, const auto& relays) {
     if (now >= slot_.deadline()) tell(now, relays());

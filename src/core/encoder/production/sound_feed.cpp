@@ -4,8 +4,7 @@ namespace holdfast::inline core {
 
 void SoundFeed::take(Instant now) {
   while (std::optional<AudioPacket> packet = source_.take_audio(now)) unsent_.push_back(std::move(*packet));
-  while (!unsent_.empty() && unsent_.front().at < std::max(now - SoundTrack::kUseful, sent_until_))
-    unsent_.pop_front();
+  while (!unsent_.empty() && now - unsent_.front().at > SoundTrack::kUseful) unsent_.pop_front();
 }
 
 void SoundFeed::stand_by(Instant now) {

@@ -16,7 +16,6 @@ class SoundFeed {
 
   void stand_by(Instant now);
   void lead(Instant now, SourceTime source_now);
-  void skip_until(Instant then) { sent_until_ = then; }
 
  private:
   void take(Instant now);
@@ -27,7 +26,6 @@ class SoundFeed {
   Children& children_;
   Recorder& recorder_;
   std::deque<AudioPacket> unsent_;
-  Instant sent_until_ = kLongAgo;  // by a leader whose input came sooner
   std::optional<Duration> shift_;  // chosen at the first packet that it sends as the leader
 };
 
