@@ -73,7 +73,7 @@ class BrokenWayTest(PoolRig):
         self.until_status(0)
 
     def test_from_the_presenter_to_the_encoders(self):
-        inputs = ", ".join(map(str, range(FIRST_PORT + 1, FIRST_PORT + 100, 2)))
+        inputs = ", ".join(map(str, range(FIRST_PORT + 1, FIRST_PORT + 1000, 2)))
         self.assert_named(self.dropping(f"udp dport {{ {inputs} }}"),
                           "on the line at ingest-1, but no picture reaches an encoder")
         self.kill(self.ingest)

@@ -21,7 +21,9 @@ class CatalogueFileTest(CourseTest):
         return str(self.folder / "state/catalogue.sqlite")
 
     def serve_control(self, index=0):
-        (self.folder / "state").mkdir(0o750, exist_ok=True)
+        unit = (SOURCE / "packaging/holdfast-control.service").read_text()
+        [mode] = re.findall(r"^StateDirectoryMode=(\d+)", unit, re.M)
+        (self.folder / "state").mkdir(int(mode, 8), exist_ok=True)
         return self.serve("control", "--config", self.config, "--state-dir", self.folder / "state")
 
     def test_it_takes_the_longest_list_of_revocations(self):

@@ -546,7 +546,7 @@ TEST(AReplaceableLoneEncoder, MakesKeysOnlyWithMostVoters) {
 class ReplacedInASplit : public testing::Test {
  protected:
   static EncoderConfig config_of(std::uint32_t generation, std::uint32_t voters) {
-    EncoderConfig config{.seed = generation + 2U, .generation = generation, .is_replaceable = true};
+    EncoderConfig config{.seed = 2, .generation = generation, .is_replaceable = true};
     for (std::uint32_t id = 1; id <= voters; ++id) config.voters.push_back(RelayId{id});
     return config;
   }

@@ -20,7 +20,7 @@ def body(folder):
     with split(hall, ["encoder-1", "relay-1", "relay-2"]):
         time.sleep(3)
         hall.move_encoder(f'generation = 1\nreplaces = "{hall.addresses["encoder-1"]}:7400"')
-        time.sleep(15)
+        kit.until("the new encoder's keys", lambda: keys_of_joiners(hall, ["relay-3"], 6, hall.ticket))
         return judge(keys_of_joiners(hall, ["relay-1", "relay-3"], 15, hall.ticket))
 
 
