@@ -192,7 +192,7 @@ struct ControlLink::Shared {
     if (reply.status != 200 && reply.status != kUpToDate)
       throw std::runtime_error(reply.body.substr(0, std::min(reply.body.find('\n'), kLongestCause)));
     const bool is_newer = reply.status == 200 && take(std::move(reply.body), control);
-    note(address, "");
+    note_answer(address, asked_at);
     return is_newer || set_recalled(false);
   } catch (const std::invalid_argument& error) {
     note(address, error.what(), /*is_unreadable=*/true);
@@ -217,13 +217,19 @@ struct ControlLink::Shared {
     return *newest_text;
   }
 
+  // An answer may be read long after it was given, so it is only as recent as its question.
+  void note_answer(const std::string& address, Instant asked_at) {
+    note(address, "");
+    const std::scoped_lock lock(mutex);
+    answered_at = std::max(answered_at, asked_at);
+  }
+
   void note(const std::string& address, const std::string& trouble, bool is_unreadable = false) {
     const std::scoped_lock lock(mutex);
     unreadable.erase(address);
     if (is_unreadable) unreadable.insert(address);
     const bool is_news = !troubles.contains(address) || troubles[address].empty() != trouble.empty();
     troubles[address] = trouble;
-    if (trouble.empty()) answered_at = monotonic_now();
     if (!is_news) return;
     trouble.empty()
         ? log_event(LogLevel::kInfo, "control reached", {{"address", address}})
