@@ -205,7 +205,7 @@ void RecorderServer::follow_bulletin(bool is_start) {
   const Instant now = monotonic_now();
   for (auto& [id, times] : times_) {
     set_clock(now, id, times);
-    times.follow(now, archive_wall_now(), current_at_, bulletin, id);
+    times.follow(now, archive_wall_now(), assurance_.until(), bulletin, id);
   }
   for (auto& [id, tape] : tapes_) {
     const Timekeeper& times = times_of(id);
@@ -332,10 +332,10 @@ void RecorderServer::keep_time(Instant now) {
     if (control_->is_current() && !std::exchange(has_heard_control_, true))
       follow_bulletin(/*is_start=*/true);
     const Instant answered_at = now - control_->silence();
-    if (control_->is_current()) current_at_ = answered_at - kControlLag;
+    if (control_->is_current()) assurance_.on_nothing_new(answered_at - kControlLag);
     for (auto& [id, times] : times_) {
       if (times.awaits_bulletin() && control_->is_current())
-        times.follow(monotonic_now(), archive_wall_now(), current_at_, control_->bulletin(), id);
+        times.follow(monotonic_now(), archive_wall_now(), assurance_.until(), control_->bulletin(), id);
     }
   }
   std::erase_if(times_, [this](const auto& each) {

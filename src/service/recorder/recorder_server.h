@@ -2,6 +2,7 @@
 
 #include "service/control_link/control_link.h"
 #include "service/control_link/revocation_keeper.h"
+#include "service/recorder/assurance.h"
 #include "service/recorder/librarian.h"
 #include "service/recorder/replay_desk.h"
 #include "service/recorder/spool.h"
@@ -71,7 +72,7 @@ class RecorderServer {
   std::map<LectureId, Instant> fed_to_the_end_;
   std::optional<ControlLink> control_;
   bool has_heard_control_ = false;
-  Instant current_at_ = kLongAgo;        // when control last had no newer bulletin
+  Assurance assurance_;
   std::optional<LectureKeeper> keeper_;  // with no campus
   std::map<Address, Instant> callers_;   // the same: when each relay was last heard
   LectureId checked_lecture_{};          // the same: the last whose id it has found free

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "core/base/age_mark.h"
+#include "service/recorder/assurance.h"
 
 namespace holdfast::inline service {
 namespace {
@@ -15,8 +16,6 @@ constexpr Duration kLeadError = 100ms;
 constexpr Duration kEpochError = 500ms;
 constexpr Duration kSleep = 2s;
 constexpr Duration kSourceAwaited = 3s;
-// By then the hosts have told a restored control service what it lacks.
-constexpr Duration kHandedBackWithin = 1min;
 
 }  // namespace
 

@@ -1,5 +1,6 @@
 #include "core/base/age_mark.h"
 #include "library_rig.h"
+#include "service/recorder/assurance.h"
 
 namespace holdfast {
 namespace {
@@ -137,6 +138,18 @@ TEST(Timekeeper, PlacesAnOldPauseThatARestoredControlHadDenied) {
   times.follow(kStart + 1s, kNoon + 61s, kStart,
                {.revision = 9, .pauses = {{kLecture, {{7, kNoon + 10s, kNoon + 41s}}}}}, kLecture);
   EXPECT_EQ(times.pauses(), (Pauses{{7, {kNoon + 10s, kNoon + 43s}}}));
+}
+
+TEST(Timekeeper, PlacesAPauseThatItMissedLateInALectureAndARestoredControlHadDenied) {
+  Assurance assurance;
+  for (const Duration at : {300s, 360s, 361s, 362s}) assurance.on_nothing_new(kStart + at);
+  Timekeeper times(kStart, kNoon, {});
+  times.follow(kStart + 363s, kNoon + 363s, assurance.until(),
+               {.revision = 7, .pauses = {{kLecture, {{7, kNoon + 310s}}}}}, kLecture);
+  EXPECT_EQ(times.pauses(), (Pauses{{7, {kNoon + 310s}}}));
+  EXPECT_EQ(assurance.until(), kStart + 300s) << "a wrong clock erases nothing from before the break";
+  for (Duration at = 363s; at <= 420s; at += 1s) assurance.on_nothing_new(kStart + at);
+  EXPECT_EQ(assurance.until(), kStart + 420s);
 }
 
 TEST(Timekeeper, EndsAPauseThatControlHasForgotten) {
