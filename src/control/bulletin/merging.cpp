@@ -1,5 +1,7 @@
 #include "control/bulletin/merging.h"
 
+#include <utility>
+
 #include "core/wire/lecture_id.h"
 
 namespace holdfast::inline control {
@@ -60,20 +62,44 @@ void take_lectures(Bulletin& next, const Bulletin& other) {
   }
 }
 
-void take_pauses(Bulletin& next, const Bulletin& other) {
+// A restored control service can give a pause the number of one that it has lost. Recorders know a pause by
+// its number, so the later of the two gets a new one, by which `last_number` rises.
+void take_pauses(Bulletin& next, const Bulletin& other, std::uint64_t& last_number) {
   for (const auto& [id, pauses] : other.pauses) {
     const bool was_turned_off = !pauses.empty() && pauses.back().from != sys_seconds{};
     if (!next.lectures.contains(id) && !(was_turned_off && next.ended.contains(id))) continue;
     std::vector<RecordingPause>& own = next.pauses[id];
+    std::vector<RecordingPause> displaced;
     for (const RecordingPause& pause : pauses) {
       const auto place = std::ranges::lower_bound(own, pause.revision, {}, &RecordingPause::revision);
       if (place == own.end() || place->revision != pause.revision) {
         own.insert(place, pause);
-      } else {
+      } else if (place->from == pause.from) {
         place->until = std::max(place->until, pause.until);
+      } else {
+        displaced.push_back(pause.from < place->from ? std::exchange(*place, pause) : pause);
+      }
+    }
+    for (const RecordingPause& pause : displaced) {
+      const auto same = std::ranges::find(own, pause.from, &RecordingPause::from);
+      if (same == own.end()) {
+        own.emplace_back(pause).revision = ++last_number;
+      } else {
+        same->until = std::max(same->until, pause.until);
       }
     }
   }
+}
+
+bool reuses_a_pauses_number(const Bulletin& next, const Bulletin& last) {
+  return std::ranges::any_of(last.pauses, [&](const auto& each) {
+    const auto listed = next.pauses.find(each.first);
+    const auto is_replaced = [&](const RecordingPause& pause) {
+      return std::ranges::count(listed->second, pause.revision, &RecordingPause::revision) > 0 &&
+             std::ranges::count(listed->second, pause.from, &RecordingPause::from) == 0;
+    };
+    return listed != next.pauses.end() && std::ranges::any_of(each.second, is_replaced);
+  });
 }
 
 }  // namespace
@@ -84,7 +110,7 @@ bool forgets_lectures(const Bulletin& next, const Bulletin& last) {
     return kept == next.lectures.end() ? !next.has_ended(each.first)
                                        : kept->second.booking.changed_at < each.second.booking.changed_at;
   };
-  return std::ranges::any_of(last.lectures, is_dropped) ||
+  return std::ranges::any_of(last.lectures, is_dropped) || reuses_a_pauses_number(next, last) ||
          std::ranges::any_of(last.ended, [&](const auto& each) { return !next.has_ended(each.first); }) ||
          std::ranges::any_of(last.closed, [&](const auto& each) { return lacks_end(next, each.second); });
 }
@@ -96,9 +122,10 @@ Bulletin merged(const Bulletin& own, const Bulletin& theirs) {
   Bulletin next = later;
   take_ends(next, earlier);
   take_lectures(next, earlier);
-  take_pauses(next, earlier);
+  std::uint64_t last_number = std::max(own.revision, theirs.revision);
+  take_pauses(next, earlier, last_number);
   if (next == later && later.revision >= earlier.revision) return next;
-  next.revision = std::max(own.revision, theirs.revision) + 1;
+  next.revision = last_number + 1;
   for (auto& [id, lecture] : next.lectures) {
     lecture.plan.revision = next.revision;
     if (lecture.plan.former_voters.empty()) continue;

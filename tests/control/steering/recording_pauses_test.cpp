@@ -17,6 +17,28 @@ TEST(RecordingPauses, OfAnEndedLectureComeBackToARestoredControlHostThatHasGoneO
   EXPECT_EQ(merged(restored, of_a_host).pauses, of_a_host.pauses);
 }
 
+TEST(RecordingPauses, ThatGotOneNumberAcrossARestoreAreBothKept) {
+  constexpr sys_seconds kNoon{1'800'000'000s};
+  const LectureId id = lecture_id_at("hall", kNoon);
+  const RecordingPause lost{5, kNoon + 1min, kNoon + 2min};
+  const Bulletin of_a_host{
+      .revision = 6, .made_at = kNoon + 2min, .lectures = {{id, {}}}, .pauses = {{id, {lost}}}};
+  for (const std::uint64_t revision : {5U, 6U, 7U}) {
+    Bulletin restored = of_a_host;
+    restored.revision = revision;
+    restored.made_at = kNoon + 3min;
+    restored.pauses[id] = {{5, kNoon + 3min}};
+    EXPECT_TRUE(forgets_lectures(restored, of_a_host));
+    const Bulletin next = merged(restored, of_a_host);
+    EXPECT_EQ(next.pauses.at(id), (std::vector<RecordingPause>{lost, {next.revision - 1, kNoon + 3min}}));
+    for (const Bulletin& old : {restored, of_a_host}) {
+      EXPECT_GT(next.pauses.at(id).back().revision, old.revision);
+      EXPECT_FALSE(forgets_lectures(next, old));
+      EXPECT_EQ(merged(next, old), next);
+    }
+  }
+}
+
 TEST(RecordingPauses, AreListedFromTheOpeningAndForSomeDaysAfterTheEnd) {
   constexpr LectureId kLecture{5};
   constexpr sys_seconds kNoon{1'800'000'000s};
