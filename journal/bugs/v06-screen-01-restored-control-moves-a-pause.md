@@ -13,3 +13,5 @@
 **Test.** `Timekeeper.PlacesAPauseThatItMissedLate…`.
 
 **What is left,** from reading the code. The pause is still misplaced if no host that knows it reaches control within that minute. So is one that began with the newest bulletin, at a recorder that was started after the restore.
+
+The case that showed the bug now keeps nothing private. One run in which control got an empty disk, and no snapshot, still counted 9 private frames of 2,194 in the archive. None was served. We have not found why.
