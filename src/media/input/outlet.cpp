@@ -97,8 +97,10 @@ void Outlet::note_call(Instant at) {
   if (at != kNever) last_called_at_ = std::exchange(called_at_, at);
   const Instant since = switch_->note_call(output_, at);
   if (since != kNever) source_.set_presented_since(since);
-  if (!std::exchange(has_broken_, false) && since == kNever && source_.caller())
-    source_.set_caller({.has_hung_up = true});
+  const bool has_broken = std::exchange(has_broken_, false);
+  // A sender closes the port of a broken call, so that tells nothing any more.
+  if (const auto caller = source_.caller(); caller && since == kNever)
+    source_.set_caller(has_broken ? SourceCaller{caller->host() + ':'} : SourceCaller{.has_hung_up = true});
 }
 
 void Outlet::note_damage() {

@@ -117,8 +117,9 @@ Playback::~Playback() {
 
 tl::expected<void, std::string> Playback::run(const std::stop_token& stop) {
   auto ended = read_to_end(stop);
-  if (read_at_ < monotonic_now() - kSilenceOfABreak && pictures_.track)
-    output_.note_break(read_at_, demuxer_->presenter());
+  if (const Instant lately = monotonic_now() - kSilenceOfABreak;
+      read_at_ < lately || woken_at_ > lately || demuxer_->lacks_goodbye())
+    output_.note_break(pictures_.track ? read_at_ : kLongAgo, demuxer_->presenter());
   tell_of_lost_part();
   play_out(stop);
   if (!ended) return ended;
@@ -208,6 +209,7 @@ bool Playback::was_an_image() const {
 
 void Playback::notice_own_pause() {
   const Instant now = monotonic_now();
+  if (awake_at_ < now - kSilenceOfABreak) woken_at_ = now;
   if (std::exchange(awake_at_, now) < now - kShortestOwnPause && place_.kind == InputKind::kNetwork)
     timeline_.on_paused(now);
 }

@@ -85,9 +85,10 @@ class Playback {
   std::shared_ptr<DisplayWatch> display_;
   const bool is_web_camera_;
   Instant awake_at_ = kNever;
-  Instant read_at_;           // of the last packet that had a place in time
-  std::int64_t samples_ = 0;  // that a microphone has given
-  bool has_sound_ = false;    // even if it is not wanted
+  Instant woken_at_ = kLongAgo;  // from a stall in which a sender may have given up
+  Instant read_at_;              // of the last packet that had a place in time
+  std::int64_t samples_ = 0;     // that a microphone has given
+  bool has_sound_ = false;       // even if it is not wanted
   bool is_silent_ = false;
   bool may_be_late_;                      // it is made elsewhere, as the lecture goes on
   int new_senders_ = 0;                   // up to the last packet

@@ -131,9 +131,11 @@ bool LectureFeed::pass_on_all(const std::stop_token& stop, SrtCall& call,
                               const std::function<void(ByteView)>& watch) {
   std::array<std::uint8_t, kLargestSrtMessage> message{};
   for (std::optional<std::size_t> bytes = 0; bytes && !stop.stop_requested(); bytes = call.read(message)) {
+    copies_.note_end(call.has_hung_up());
     if (watch) watch(ByteView(message).first(*bytes));
     if (pass_on(ByteView(message).first(*bytes)) || !cause_.empty()) return false;
   }
+  copies_.note_end(call.has_hung_up());
   return true;
 }
 

@@ -33,6 +33,7 @@ CallCopies::~CallCopies() {
   notice_own_stall(now);
   keep_place(now);
   if (call_.places != nullptr && !may_be_broken(now)) call_.places->give_up(place_);
+  if (has_hung_up_.value_or(false)) std::ranges::for_each(copies_, &EncoderCopy::end_with_goodbye);
 }
 
 Duration CallCopies::silence(Instant now) const {
@@ -41,6 +42,7 @@ Duration CallCopies::silence(Instant now) const {
 
 // A goodbye comes just after the last bytes. So does the end of a call that gave up during a stall.
 bool CallCopies::may_be_broken(Instant now) const {
+  if (has_hung_up_) return !*has_hung_up_;
   return call_.kind.is_page() || heard_at_ < now - kSilenceOfABreak || woken_at_ > now - kLongSilence;
 }
 

@@ -23,6 +23,8 @@ class CallCopies {
   void aim_at(std::span<const EncoderInlet> inlets);
   // At most one SRT message.
   void put(ByteView bytes);
+  // With SrtCall::has_hung_up(), after each read.
+  void note_end(std::optional<bool> has_hung_up) { has_hung_up_ = has_hung_up; }
   // To a presenter's page: the newest of each encoder since the last call.
   std::vector<Bytes> take_replies();
   // Whether an encoder has missed some bytes since the last call.
@@ -59,6 +61,7 @@ class CallCopies {
   std::list<EncoderCopy> copies_;  // one that is not needed is kept for the next, since ending it takes time
   Instant first_copied_at_ = kNever;
   Instant first_taken_at_ = kNever;
+  std::optional<bool> has_hung_up_;
 };
 
 }  // namespace holdfast::inline transport

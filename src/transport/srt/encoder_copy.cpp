@@ -159,6 +159,10 @@ void EncoderCopy::send_until_it_ends(const std::stop_token& stop, std::unique_pt
     if (!call->send(*bytes)) return;
     if (call_.kind.is_page()) keep_replies(*call);
   }
+  if (!says_goodbye_ || !call->send(SrtCall::goodbye())) return;
+  // Closing drops what has not been acknowledged.
+  const Instant latest = monotonic_now() + kLongestWaitForAnAck;
+  while (call->get(SRTO_SNDDATA) > 0 && monotonic_now() < latest) std::this_thread::sleep_for(1ms);
 }
 
 // It dials only with bytes to send. So a silent presenter keeps no encoder waiting, and the last call of one

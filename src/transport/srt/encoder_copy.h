@@ -54,6 +54,8 @@ class EncoderCopy {
   Bytes take_reply();
   // Whether the encoder, which has the call now, has missed some of it since this was last true.
   bool take_gap() { return state_ == State::kTaken && has_gap_.exchange(false); }
+  // Its end will tell the encoder that the presenter has hung up.
+  void end_with_goodbye() { says_goodbye_ = true; }
   [[nodiscard]] State state() const { return state_; }
 
  private:
@@ -75,6 +77,7 @@ class EncoderCopy {
   std::atomic<State> state_ = State::kIdle;
   std::atomic<Instant> taken_at_ = kLongAgo;
   std::atomic<bool> has_gap_ = false;
+  std::atomic<bool> says_goodbye_ = false;
   mutable std::mutex mutex_;
   std::optional<EncoderInlet> inlet_;
   std::condition_variable_any changed_;

@@ -97,6 +97,10 @@ std::optional<std::size_t> SrtCall::read(std::span<std::uint8_t> into) {
   const int bytes =
       srt_recv(socket_->id(), reinterpret_cast<char*>(into.data()), static_cast<int>(into.size()));
   if (bytes < 0 && srt_getlasterror(nullptr) == SRT_EASYNCRCV) return 0;
+  if (bytes > 0 && is_copy() && std::ranges::equal(into.first(static_cast<std::size_t>(bytes)), goodbye())) {
+    has_read_goodbye_ = true;
+    return 0;
+  }
   if (bytes >= 0) return static_cast<std::size_t>(bytes);
   // What came before the call's end is still held for its time. A lost packet would hold the rest for ever.
   over_at_ = std::min(over_at_, monotonic_now());
@@ -107,6 +111,22 @@ std::optional<std::size_t> SrtCall::read(std::span<std::uint8_t> into) {
   return 0;
 }
 
+// libsrt does not tell why a call ended, and a sender that gives up during a stall closes it too.
+std::optional<bool> SrtCall::has_hung_up() const {
+  if (over_at_ == kNever) return std::nullopt;
+  if (is_copy()) return has_read_goodbye_;
+  const Instant lately = over_at_ - kSilenceOfABreak;
+  return heard_until_ > lately && woken_at_ < lately;
+}
+
+const Bytes& SrtCall::goodbye() {
+  static const Bytes packet = [] {
+    const std::string text = "\x47\x1f\xff\x10" + fmt::format("{:184}", "goodbye");
+    return Bytes(text.begin(), text.end());
+  }();
+  return packet;
+}
+
 std::int64_t SrtCall::packets_received() const {
   SRT_TRACEBSTATS link{};
   return srt_bstats(socket_->id(), &link, /*clear=*/0) == 0 ? link.pktRecvTotal : 0;
@@ -114,6 +134,8 @@ std::int64_t SrtCall::packets_received() const {
 
 void SrtCall::note_arrivals() {
   const Instant last_counted_at = std::exchange(counted_at_, monotonic_now());
+  if (last_counted_at != kLongAgo && counted_at_ - last_counted_at > kSilenceOfABreak)
+    woken_at_ = counted_at_;
   const std::int64_t received = packets_received();
   if (received > std::exchange(received_, received)) heard_until_ = last_counted_at;
 }

@@ -41,6 +41,11 @@ class SrtCall {
   virtual std::optional<std::size_t> read(std::span<std::uint8_t> into);
   // A packet has arrived since this time, though SRT's latency may keep it from being read yet.
   [[nodiscard]] Instant heard_until() const { return heard_until_; }
+  // Nothing until the other end is gone, which may be before all is read. False unless the presenter is known
+  // to have said goodbye.
+  [[nodiscard]] std::optional<bool> has_hung_up() const;
+  // A copy's last message, if its presenter has. It is a null packet of MPEG-TS.
+  static const Bytes& goodbye();
   [[nodiscard]] Address peer() const { return peer_; }
   [[nodiscard]] const CallKind& kind() const { return kind_; }
   // When the presenter called, unless this end did.
@@ -71,8 +76,10 @@ class SrtCall {
   std::int64_t received_ = 0;
   Instant counted_at_ = kLongAgo;
   Instant heard_until_ = kLongAgo;
+  Instant woken_at_ = kLongAgo;  // from a stall of this process
   Instant over_at_ = kNever;
   Instant next_loss_check_;
+  bool has_read_goodbye_ = false;
 };
 
 }  // namespace holdfast::inline transport

@@ -102,6 +102,7 @@ std::string SrtSplitter::pass_on(const std::stop_token& stop, SrtCall& call) {
                      .places = places_.get()});
   std::array<std::uint8_t, SRT_LIVE_MAX_PLSIZE> message{};
   for (std::optional<std::size_t> bytes = 0; bytes && !stop.stop_requested(); bytes = call.read(message)) {
+    copies.note_end(call.has_hung_up());
     {
       const std::scoped_lock lock(mutex_);
       copies.aim_at(inlets_);
@@ -115,11 +116,16 @@ std::string SrtSplitter::pass_on(const std::stop_token& stop, SrtCall& call) {
       return "has dropped: it sends nothing, and another presenter is calling";
     }
   }
+  copies.note_end(call.has_hung_up());
   return "has dropped";
 }
 
 void SrtSplitter::run(const std::stop_token& stop) {
-  while (const std::unique_ptr<SrtCall> call = listener_->answer(stop)) tell_(pass_on(stop, *call));
+  while (const std::unique_ptr<SrtCall> call = listener_->answer(stop)) {
+    tell_(pass_on(stop, *call));
+    // A hall's next lecture may have begun by the time that a broken call comes back.
+    if (!stop.stop_requested()) places_->claim(wall_us_now(), format_ip(call->peer()));
+  }
 }
 
 }  // namespace holdfast::inline transport

@@ -56,6 +56,7 @@ class Inlet {
     std::set<std::uint32_t> marks;
     std::uint32_t last_mark = 0;
     std::uint8_t first_count = 0;
+    std::optional<bool> has_hung_up;
   };
 
   explicit Inlet(const std::string& key)
@@ -92,6 +93,8 @@ class Inlet {
         heard.marks.insert(heard.last_mark = message[0]);
         heard_.publish(heard);
       }
+      heard.has_hung_up = call->has_hung_up();
+      heard_.publish(heard);
     }
   }
 
@@ -248,6 +251,7 @@ bool keeps_place(const std::function<void(CallCopies&)>& fate, const CallKind& k
   first->put(Bytes{1});
   fate(*first);
   first.reset();
+  std::this_thread::sleep_for(1ms);  // or a newcomer could start in just that microsecond
   return CallCopies(call).start().wall_us == started + 1;
 }
 
@@ -265,20 +269,63 @@ TEST(APresentersPlace, OutlastsABreakButNotAGoodbye) {
     call.put(Bytes{2});
   })) << "after its host's stall";
   EXPECT_TRUE(after_a_cut.get());
+  EXPECT_TRUE(keeps_place([](CallCopies& call) { call.note_end(false); })) << "with its last bytes held back";
   EXPECT_FALSE(keeps_place([](CallCopies& /*call*/) {}));
   EXPECT_TRUE(keeps_place([](CallCopies& /*call*/) {}, {.page_run = 1}));
 }
 
+std::unique_ptr<SrtSplitter> start_relay(const Address& port, const Inlet& inlet, const std::string& kept) {
+  const auto url = [](const Address& at) { return "srt://" + format_address(at) + "?mode=listener"; };
+  auto relay =
+      SrtSplitter::open(
+          url(port), {{"127.0.0.1", url(inlet.address)}}, [](const std::string& /*line*/) {}, "", {}, kept)
+          .value();
+  relay->set_hosts({inlet.address});
+  return relay;
+}
+
+TEST(ACopy, EndsWithAGoodbyeIfItsPresenterLeavesButNotIfItsCopierDoes) {
+  for (const bool presenter_leaves : {false, true}) {
+    const Inlet inlet("");
+    const Address port = free_address();
+    auto relay = start_relay(port, inlet, "");
+    std::optional<Presenter> presenter(std::in_place, port, "", "", 1);
+    ASSERT_TRUE(inlet.comes_to_hear(1));
+    presenter_leaves ? presenter.reset() : relay.reset();
+    ASSERT_TRUE(eventually([&] { return inlet.heard().has_hung_up.has_value(); }));
+    EXPECT_EQ(inlet.heard().has_hung_up, presenter_leaves);
+    EXPECT_EQ(inlet.heard().marks, std::set{1U});
+  }
+}
+
+// Whether a call with a latency of 3 s counts as hung up, if it is closed 3 s after its last packet.
+bool is_goodbye_after_silence(bool stalls) {
+  const Address port = free_address();
+  const auto listener =
+      SrtListener::open({.place = {"127.0.0.1", port.port}, .options = {{"latency", "3000000"}}},
+                        [](const std::string& /*line*/) {})
+          .value();
+  std::optional<Presenter> presenter(std::in_place, port, "", "");
+  const std::unique_ptr<SrtCall> call = listener->answer({});
+  std::array<std::uint8_t, SRT_LIVE_MAX_PLSIZE> message{};
+  while (call->heard_until() == kLongAgo && call->read(message)) {
+  }
+  presenter->is_silent = !stalls;
+  const Instant end = monotonic_now() + 3s;
+  if (stalls) std::this_thread::sleep_for(2800ms);
+  while (monotonic_now() < end) call->read(message);
+  presenter.reset();
+  while (!call->has_hung_up().has_value()) call->read(message);
+  return call->has_hung_up() == true;
+}
+
+TEST(AnSrtCall, HasNoGoodbyeAfterASilenceOrAStallWhateverItsLatency) {
+  auto after_a_stall = std::async(std::launch::async, is_goodbye_after_silence, true);
+  EXPECT_FALSE(is_goodbye_after_silence(false));
+  EXPECT_FALSE(after_a_stall.get());
+}
+
 TEST(APresentersPlace, OutlastsARestartOfAHallsRelayAndOfItsEncoder) {
-  const auto start = [](const Address& port, const Inlet& inlet, const std::string& kept) {
-    const auto url = [](const Address& at) { return "srt://" + format_address(at) + "?mode=listener"; };
-    auto relay =
-        SrtSplitter::open(
-            url(port), {{"127.0.0.1", url(inlet.address)}}, [](const std::string& /*line*/) {}, "", {}, kept)
-            .value();
-    relay->set_hosts({inlet.address});
-    return relay;
-  };
   std::string kept;
   for (const bool has_restarted : {false, true}) {
     const Inlet inlet("");
@@ -289,11 +336,25 @@ TEST(APresentersPlace, OutlastsARestartOfAHallsRelayAndOfItsEncoder) {
       ASSERT_TRUE(inlet.comes_to_hear(2));
     }
     const Address port = free_address();
-    const auto relay = start(port, inlet, kept);
+    const auto relay = start_relay(port, inlet, kept);
     const Presenter first(port, "", "", 1);
     ASSERT_TRUE(inlet.comes_to_hear(1));
     kept = relay->places();
   }
+}
+
+TEST(APresentersPlace, OutlastsNoBreakInAHall) {
+  const Inlet inlet("");
+  const Address port = free_address();
+  const auto relay = start_relay(port, inlet, "");
+  std::optional<Presenter> last(std::in_place, port, "", "", 1);
+  ASSERT_TRUE(inlet.comes_to_hear(1));
+  last->is_silent = true;
+  std::this_thread::sleep_for(kSilenceOfABreak + 200ms);
+  last.reset();
+  const Instant broke_at = monotonic_now();
+  ASSERT_TRUE(eventually([&] { return relay->places().empty(); }));
+  EXPECT_LT(monotonic_now() - broke_at, kPlaceIsKept / 2);
 }
 
 TEST(APresentersPlace, CountsAtAHallsRelayToo) {

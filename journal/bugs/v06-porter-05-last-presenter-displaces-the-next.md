@@ -1,0 +1,13 @@
+# The last presenter displaced the next lecture's
+
+**Found by** an independent test of halls.
+
+**How it showed.** A presenter stayed on after `lecture end` and lost the network. The next began a lecture, and the first one's redial took the class.
+
+**Cause.** [A fix](v06-rostrum-01-02-places.md) let a broken call keep its place for 15 s, and a hall's places know of no lectures.
+
+**Fix.** That is undone for halls, whose relay keeps a place only over its own restart.
+
+**Cost.** In a hall, a second presenter who is calling gets the class when the first one's call breaks. To have both, a lecture's end must void the places.
+
+**Test.** `ingest.APresentersPlace.OutlastsNoBreakInAHall`.
