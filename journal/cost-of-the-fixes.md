@@ -26,3 +26,15 @@ The same method and seeds, after the changes to the relay's membership and gauge
 | delay p99, ms | 418, 434, 423 | 419, 433, 423 |
 
 One viewer of 3,000 froze once, for 244 ms. That was not traced, and three runs cannot tell it from chance.
+
+## At e6f690ad
+
+The same method and seeds, after the changes to drains.
+
+| figure | 0.6.0 | with the fixes |
+|---|---|---|
+| checks that hold | 12, 12, 12 | 12, 12, 12 |
+| freezes | 0, 0, 0 | 0, 0, 0 |
+| relay CPU, µs for a viewer's second | 1,079, 1,043, 1,049 | 1,072, 1,096, 1,048 |
+| worst gap, ms | 107, 176, 110 | 126, 118, 113 |
+| delay p99, ms | 418, 434, 423 | 418, 434, 423 |

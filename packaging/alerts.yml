@@ -103,8 +103,6 @@ groups:
           holdfast_relay_certificate_expiry_timestamp_seconds - time() < clamp_max(
             (holdfast_relay_certificate_expiry_timestamp_seconds - holdfast_relay_certificate_start_timestamp_seconds) / 4, 30 * 86400)
           unless holdfast_relay_certificate_pinned == 1
-          or (holdfast_recorder_certificate_expiry_timestamp_seconds > 0) - time() < clamp_max(
-            (holdfast_recorder_certificate_expiry_timestamp_seconds - holdfast_recorder_certificate_start_timestamp_seconds) / 4, 30 * 86400)
         labels: { severity: warning }
         annotations:
           summary: "The certificate of {{ $labels.instance }} has under a quarter of its life left."
@@ -128,6 +126,13 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.instance }} has under 10 GB left for recordings."
+      - alert: HoldfastRecorderCertificateExpiring
+        expr: >
+          (holdfast_recorder_certificate_expiry_timestamp_seconds > 0) - time() < clamp_max(
+            (holdfast_recorder_certificate_expiry_timestamp_seconds - holdfast_recorder_certificate_start_timestamp_seconds) / 4, 30 * 86400)
+        labels: { severity: warning }
+        annotations:
+          summary: "The certificate of {{ $labels.instance }} has under a quarter of its life left."
   # From a campus's control hosts. Each sees the whole campus, so their instances are left out.
   - name: holdfast-campus
     rules:

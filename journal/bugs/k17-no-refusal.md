@@ -19,7 +19,7 @@ A second reader could not refute this for viewers that were watching. It does no
 | waits in its seat | `join.late` | holds |
 | is refused after 3.9 s, as a prototype did | no `join.late` | `join.refusals` |
 
-So the conflict covers joiners too. Of 62 searched seeds with a late join, that prototype made 7 pass. It was not kept, since it takes the seat of a student who has been told the reason already.
+So for joiners, two rules of check 7 conflict. Of 62 searched seeds with a late join, that prototype made 7 pass. It was not kept, since it takes the seat of a student who has been told the reason already.
 
 **The choice.** The viewer keeps its seat and is not refused, so that it has a picture as soon as there is one. A prototype that refused after 3.3 s cured 18 of those 19 seeds, and raised the failures in 1,000 fresh seeds from 91 to 227.
 

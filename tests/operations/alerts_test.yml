@@ -121,11 +121,14 @@ tests:
       - { series: 'holdfast_recorder_certificate_start_timestamp_seconds{instance="f"}', values: 0x40 }
       - { series: 'holdfast_recorder_certificate_expiry_timestamp_seconds{instance="f"}', values: 0x40 }
     alert_rule_test:
-      - alertname: HoldfastCertificateExpiring
+      - alertname: HoldfastRecorderCertificateExpiring
         eval_time: 9m
         exp_alerts:
           - exp_labels: { instance: e, severity: warning }
             exp_annotations: { summary: "The certificate of e has under a quarter of its life left." }
+      - alertname: HoldfastCertificateExpiring
+        eval_time: 9m
+        exp_alerts:
           - exp_labels: { instance: a, severity: warning }
             exp_annotations: { summary: "The certificate of a has under a quarter of its life left." }
   - interval: 15s
