@@ -1,6 +1,7 @@
 """What control confirms takes effect, and nothing that comes late undoes it."""
 
 import contextlib
+import http.client
 import json
 import os
 import signal
@@ -12,7 +13,7 @@ import tomllib
 import unittest
 from concurrent.futures import ThreadPoolExecutor
 
-from control_rig import WRITER, ControlTest, in_seconds
+from control_rig import READER, SECRET, WRITER, ControlTest, derive, in_seconds
 from rig import HOLDFAST, until
 
 
@@ -143,12 +144,21 @@ class KeptChangesTest(ControlTest):
         self.assertEqual(self.api("/timetable", "stream,from,until,notes\n" + row * 8500)["booked"], 1)
 
     def test_a_database_that_takes_no_writes_shows_while_nothing_is_due(self):
+        def is_stale():
+            report = {"offer": {"id": "relay-9", "address": "127.0.0.1:9", "contact": "127.0.0.1:9"}}
+            with contextlib.closing(http.client.HTTPConnection("127.0.0.1", self.apis[0])) as line:
+                line.request("POST", "/reports", json.dumps(report),
+                             READER | {"X-Holdfast-Command": derive(SECRET, "host reports")})
+                answer = line.getresponse()
+                self.assertEqual(answer.status, 200)
+                return "X-Holdfast-Stale" in answer.headers
         self.open_hall()
         with contextlib.closing(sqlite3.connect(self.database(), timeout=60)) as database:
             database.execute("CREATE TRIGGER fails BEFORE UPDATE ON revisions BEGIN SELECT RAISE(FAIL, 'full'); END")
             until("the fault", lambda: self.call("/readyz")[0] == 503)
+            until("hosts to be told", is_stale)
             database.execute("DROP TRIGGER fails")
-        until("its end", lambda: self.call("/readyz")[0] == 200)
+        until("its end", lambda: self.call("/readyz")[0] == 200 and not is_stale())
 
     def test_a_host_stores_its_bulletin_once_it_can_again(self):
         self.open_hall()

@@ -101,6 +101,8 @@ class ShuttingOutTest(CourseTest):
         self.relays[1].send_signal(signal.SIGCONT)
         self.until_door(ada, "revoked")
         self.assertEqual((watching([watcher]), self.door(grace)), ([False], "open"))
+        learned = self.disk(1).with_suffix(".revocations")
+        until("that on its disk", lambda: learned.exists() and revocation in learned.read_text())
 
     def test_a_recorder_takes_a_revocation_though_its_certificate_does_not_load(self):
         self.config, port = self.folder / "hall.toml", free_port()

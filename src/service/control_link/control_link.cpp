@@ -192,7 +192,7 @@ struct ControlLink::Shared {
     if (reply.status != 200 && reply.status != kUpToDate)
       throw std::runtime_error(reply.body.substr(0, std::min(reply.body.find('\n'), kLongestCause)));
     const bool is_newer = reply.status == 200 && take(std::move(reply.body), control);
-    note_answer(address, asked_at);
+    note_answer(address, asked_at, reply.is_stale);
     return is_newer || set_recalled(false);
   } catch (const std::invalid_argument& error) {
     note(address, error.what(), /*is_unreadable=*/true);
@@ -218,15 +218,18 @@ struct ControlLink::Shared {
   }
 
   // An answer may be read long after it was given, so it is only as recent as its question.
-  void note_answer(const std::string& address, Instant asked_at) {
+  void note_answer(const std::string& address, Instant asked_at, bool is_stale) {
     note(address, "");
     const std::scoped_lock lock(mutex);
+    current.erase(address);
+    if (!is_stale) current.insert(address);
     answered_at = std::max(answered_at, asked_at);
   }
 
   void note(const std::string& address, const std::string& trouble, bool is_unreadable = false) {
     const std::scoped_lock lock(mutex);
     unreadable.erase(address);
+    if (!trouble.empty()) current.erase(address);
     if (is_unreadable) unreadable.insert(address);
     const bool is_news = !troubles.contains(address) || troubles[address].empty() != trouble.empty();
     troubles[address] = trouble;
@@ -261,6 +264,7 @@ struct ControlLink::Shared {
   Instant answered_at = monotonic_now();
   std::map<std::string, std::string> troubles;  // by control host
   std::set<std::string> unreadable;             // the control hosts whose last bulletin it could not open
+  std::set<std::string> current;                // those that answer, and can read their database
 };
 
 ControlLink::ControlLink(EventLoop& loop, const ServerSettings& settings, HostId id,
@@ -332,9 +336,8 @@ void ControlLink::hurry() {
 }
 
 bool ControlLink::is_current() const {
-  if (!trouble().empty()) return false;
   const std::scoped_lock lock(shared_->mutex);
-  return bulletin_ == shared_->newest;
+  return !shared_->current.empty() && bulletin_ == shared_->newest;
 }
 
 std::optional<std::chrono::sys_time<Duration>> ControlLink::campus_time(Instant now) const {

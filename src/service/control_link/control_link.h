@@ -40,7 +40,7 @@ class ControlLink {
   void report(HostReport report);
   // Why no control host answers. Empty if one does.
   [[nodiscard]] std::string trouble() const;
-  // A control host answers, and has no newer bulletin.
+  // A control host that can read its database answers, and has no newer bulletin.
   [[nodiscard]] bool is_current() const;
   // Since any control host last answered, or since this was made.
   [[nodiscard]] Duration silence() const;

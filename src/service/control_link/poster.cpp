@@ -57,6 +57,7 @@ struct Poster::Line {
     Answer answer{parser.get().result_int(), std::move(parser.get().body())};
     const auto time = parser.get()["X-Holdfast-Time"];
     std::from_chars(time.begin(), time.end(), answer.time_ms);
+    answer.is_stale = parser.get().count("X-Holdfast-Stale") > 0;
     return answer;
   }
 

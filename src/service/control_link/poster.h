@@ -15,6 +15,7 @@ class Poster {
     unsigned status = 0;
     std::string body;
     std::uint64_t time_ms = 0;  // the campus's, if it says
+    bool is_stale = false;      // that control host cannot read its database
   };
 
   // `address` is HOST:PORT. Beyond loopback the server must have the certificate that follows from the admin

@@ -51,6 +51,16 @@ RevocationNews news_after(std::uint64_t stamp, const Revocations& known) {
 
 }  // namespace
 
+void RevocationKeeper::keep_on_disk(EventLoop& loop, const std::filesystem::path& state_dir,
+                                    const Bulletin& stored) {
+  if (state_dir.empty()) return;
+  file_.emplace(loop, state_dir / (format_host_id(id_) + ".revocations"));
+  // Beside no bulletin of this campus, the file may be another's.
+  if (stored.revision == 0 || file_->found()->words().empty()) return;
+  to_store_ = file_->found();
+  learn(*to_store_);
+}
+
 void RevocationKeeper::take(const AccessSettings& settings) {
   std::vector<Revocation> words(settings.revoked.size());
   std::ranges::transform(settings.revoked, words.begin(), [](const std::string& id) {
@@ -73,6 +83,13 @@ void RevocationKeeper::learn(const Revocations& more) {
   of_campus_.merge(more);
   newest_stamp_ = of_campus_.newest_stamp();
   publish();
+}
+
+void RevocationKeeper::learn_from_server(const Revocations& more) {
+  learn(more);
+  if (!file_) return;
+  to_store_ = std::make_shared<Revocations>(of_campus_);
+  file_->keep(to_store_);
 }
 
 void RevocationKeeper::publish() {
@@ -109,6 +126,8 @@ void RevocationKeeper::keep_house(Instant now, bool is_current) {
   if (is_current || (has_bulletin_ && std::ranges::all_of(peers_, is_heard_out)))
     behind_until_ = std::min(behind_until_, now);
   is_current_ = is_current;
+  // One that control has lost for good could not be undone, so it must not be kept for ever.
+  if (file_) file_->keep(is_current ? nullptr : to_store_);
   if (is_current || (now < ask_at_ && !(has_bulletin_ && is_behind(now)))) return;
   ask_at_ = now + kAskPeriod;
   for (std::size_t count = std::min(kAskedAtOnce, peers_.size()); count > 0; --count)
@@ -129,7 +148,7 @@ void RevocationKeeper::on_message(Instant now, const Address& from, ByteView mes
       if (!news.is_behind) behind_until_ = now;
     }
     if (!news.goes_beyond(newest_stamp_)) return;
-    learn(Revocations(news.words));
+    learn_from_server(Revocations(news.words));
     ask(from);
   });
 }

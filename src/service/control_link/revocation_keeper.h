@@ -5,6 +5,7 @@
 
 #include "control/bulletin/bulletin.h"
 #include "core/fleet/lecture_port.h"
+#include "service/control_link/revocation_file.h"
 #include "service/settings/access_settings.h"
 
 namespace holdfast::inline service {
@@ -16,6 +17,9 @@ class RevocationKeeper {
  public:
   RevocationKeeper(HostId id, ServerPort& fleet) : id_(id), fleet_(fleet, LectureId{}) {}
 
+  // What other servers tell it then outlasts a restart, until control is heard again. With an empty
+  // `state_dir` it does not. `stored` is the bulletin that it starts with.
+  void keep_on_disk(EventLoop& loop, const std::filesystem::path& state_dir, const Bulletin& stored);
   void take(const AccessSettings& settings);
   void take(const Bulletin& bulletin);
   // Call it a few times a second. `is_current` is as ControlLink's.
@@ -40,6 +44,7 @@ class RevocationKeeper {
 
  private:
   void learn(const Revocations& more);
+  void learn_from_server(const Revocations& more);
   void publish();
   void ask(const Address& server) { fleet_.send_to_server(server, question().view(), {}); }
 
@@ -57,6 +62,8 @@ class RevocationKeeper {
   Instant behind_until_ = kNever;
   bool has_bulletin_ = false;
   std::set<Address> heard_out_;  // relays that have told it all that they know
+  std::optional<RevocationFile> file_;
+  std::shared_ptr<const Revocations> to_store_;  // the campus's, when another server last added to them
 };
 
 }  // namespace holdfast::inline service

@@ -111,14 +111,16 @@ HttpResponse ControlApi::hear(const HttpRequest& request) try {
   if (posted->revision < theirs) return plain(409, "this host has the newer bulletin");
   if (posted->revision == theirs && posted->revoked != revoked)
     return plain(409, "this host has another bulletin of the same revision");
+  const bool is_stale = posted->read_at < monotonic_now() - 3s;
   // A recorder takes "nothing new" as proof that no recording has been turned off.
-  if (is_recorder && posted->revision == theirs && posted->read_at < monotonic_now() - 3s)
-    return plain(503, "it cannot read its database");
+  if (is_recorder && posted->revision == theirs && is_stale) return plain(503, "it cannot read its database");
   // After a change of keys, no host may be left with only the old signature.
   const bool has_it =
       posted->revision == theirs && (theirs == 0 || posted->signed_bulletin->starts_with(signature));
   HttpResponse response =
       has_it ? HttpResponse{.status = 204} : HttpResponse{.body = *posted->signed_bulletin};
+  // Another control host may have gone on, so the host must ask other servers what is revoked.
+  if (is_stale) response.headers.emplace("X-Holdfast-Stale", "1");
   // A time that is too early only makes an agent wait. Others would judge links and date recordings by it.
   if (posted->campus_origin && (posted->is_time_agreed || is_agent)) {
     const auto time = *posted->campus_origin + monotonic_now().time_since_epoch();

@@ -71,6 +71,7 @@ IngestServer::IngestServer(const IngestSettings& settings, ServerClock& clock)
       calls_(basics_.loop(), settings.server.state_dir + '/' + format_host_id(offer_.id)),
       srt_(parse_host_port(settings.listen).value(), informed_reception(), calls_.kept()) {
   reception_.places().read(calls_.kept_places());
+  revocations_.keep_on_disk(basics_.loop(), settings.server.state_dir, control_.bulletin());
   route_srt_log(log_input);
   const HttpsIdentity identity = watch_certificate(settings);
   if (!settings.rtmp_listen.empty())

@@ -88,6 +88,7 @@ RecorderServer::RecorderServer(const RecorderSettings& settings, ServerClock& cl
   raise_file_limit();
   if (settings.server.is_of_campus()) {
     control_.emplace(basics_.loop(), settings.server, offer_.id, [this] { follow_bulletin(); });
+    revocations_.keep_on_disk(basics_.loop(), settings.server.state_dir, control_->bulletin());
     follow_bulletin();
   } else {
     keeper_.emplace(basics_.loop(), settings.server, format_host_id(offer_.id), fleet_,

@@ -28,6 +28,7 @@ ServedStreams::ServedStreams(const RelaySettings& settings, const ServedStream::
   settings_.access.caption_token = make_secret();
   front_ = std::make_shared<RequestRouter>(settings_, server.basics.clock());
   control_.emplace(server.basics.loop(), settings.server, host_of(server.id), [this] { follow_bulletin(); });
+  revocations_.keep_on_disk(server.basics.loop(), settings.server.state_dir, control_->bulletin());
   courier_.emplace(host_of(server.id), server.driver, *control_);
   switchboard_.connect({front_, std::make_shared<Bulletin>()});
 }
