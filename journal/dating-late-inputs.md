@@ -32,3 +32,8 @@ In each row the encoder gets the same bytes at the same times in both cases.
 | A sender with no sound sends nothing, since its slide stands. | Its link has stalled on a private slide. | That picture is kept only once something newer comes. |
 | The sender's stamps have lost time. | A queue stands on its way. | It counts as a queue, and as much is lost after a pause. Once it has not shrunk for 2 minutes, only 30 s of it count, or one such freeze would cost every later pause as much. |
 | The sender is live. | It has been late from its first packet on, as with OBS's stream delay. | It counts as live, since otherwise nothing could ever be kept. |
+
+## Tests
+
+Seven tests went with the guessed delay. `SenderClock.*` has the stalls, and `TappedLate.*` what a recorder keeps by given dates. `operations.late_input` joins them on real processes, with an SRT latency of 5 s across both switches.
+No test in CI follows a real stall into an archive. The scripts `hush/01` to `04` and `doors/03` in `tests/finds` do.

@@ -20,3 +20,5 @@
 0.6.0 refuses the key as unknown, so a campus that goes back must take it out, and its presenters' keys change. The manual lacked that step until the script of steward/07 failed on it.
 
 **What a relay's host can still do.** It reads the streams, takes captions, speaks for a server, and serves the presenter's page. So it must still be one that you trust.
+
+**Still open** for a campus with the files of 0.6.0. The first test of this bug used such files, and is back in `operations.open_holes` as the known issue `trusted-hosts`.

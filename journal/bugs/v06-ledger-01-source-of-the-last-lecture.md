@@ -24,4 +24,6 @@ At first any step up to that time would do, from any address, and an independent
 
 **Tests.** `plan.AStayer.*`, `plan.Plans.ASourceThatOutlastsAnEndIsLeftOverAfterARestartToo` and `operations.redial`.
 
+**Still open.** A sender that is killed and started anew looks just like the next presenter at that desk, and goes on the air. The first test of a new call killed its sender, and is back in `operations.redial` as the known issue `restarted-after-the-end`.
+
 **Cost.** A display or a capture card that comes back no longer begins a lecture. If a presenter pulls the plug after the end, the next one at that address needs `lecture start` or a second call within the next 5 minutes.

@@ -9,6 +9,6 @@
 **Fix.** Only the copier keeps a program's place now (`CallPlaces`), since only it sees how a call ends. A call that ends within 2.5 s of its last bytes has hung up, unless the host has just stalled. Any other leaves its place for one call from its address, for 15 s.
 A hall's relay is a copier too, so its places now outlast a restart of it and of an encoder together. It also puts its own callers in that order. They outlast [no other break](v06-porter-05-last-presenter-displaces-the-next.md).
 
-**Cost.** A host that comes back within 15 s with an empty disk has lost its places. A sender with no sound that hangs up on a still screen keeps its place for those 15 s.
+**Cost.** A host that comes back within 15 s with an empty disk has lost its places (`forgotten-presenter`, in `operations.lost_disks`, which passes if the disk is kept). A sender with no sound that hangs up on a still screen keeps its place for those 15 s.
 
 **Tests.** `ingest.APresentersPlace.*` and `ingest.Rivals.TheFirstKeepsItsPlaceOverARestartOnlyIfItsCopierSaysSo`.

@@ -22,3 +22,5 @@ A launch must still work only once. So each early answer goes to a file that is 
 **Test.** `test_a_sign_in_needs_no_disk_and_is_used_only_once_even_after_a_crash`, in the same file.
 
 **Cost.** Control reads the coming bookings once a minute and after each change. With PostgreSQL nothing changes: several hosts share its nonces, so a sign-in waits for its commit, which is one sync.
+
+**Still open** with PostgreSQL, as the known issue `slow-sign-in`. Its test in `operations.sign_in` holds up the nonce's write until the launch is answered, and then demands that sign-ins work again.

@@ -13,8 +13,8 @@ def checksum(data, seed=0):
     return XXH3(data, len(data), seed)
 
 
-def entries(folder):
-    """Gives the kind, the capture time and the body of each."""
+def dated_entries(folder):
+    """Gives the kind, the capture time, the date in seconds and the body of each."""
     for path in folder.glob("*.hfa"):
         data, at = path.read_bytes(), 20
         if len(data) < at:
@@ -22,13 +22,17 @@ def entries(folder):
         magic, version, lecture = struct.unpack_from("<8sIQ", data)
         assert (magic, version, f"{lecture:016x}") == (b"HFARCH\r\n", 1, folder.name)
         while at + HEAD.size <= len(data):
-            marker, kind, size, _, captured, _, body_check, head_check = HEAD.unpack_from(data, at)
+            marker, kind, size, _, captured, date, body_check, head_check = HEAD.unpack_from(data, at)
             assert (marker, head_check) == (0xff, checksum(data[at:at + HEAD.size - 4], lecture) % 2**32)
             body = data[at + HEAD.size:at + HEAD.size + size]
             at += HEAD.size + size
             if len(body) == size:
                 assert checksum(body, lecture) == body_check
-                yield kind, captured, body
+                yield kind, captured, date / 1e6, body
+
+
+def entries(folder):
+    return ((kind, captured, body) for kind, captured, _, body in dated_entries(folder))
 
 
 def contents(folder):

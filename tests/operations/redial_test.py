@@ -4,6 +4,7 @@ import signal
 import time
 import unittest
 
+from known_issue import known_issue
 from rig import HOLDFAST, free_port, until
 from split_fleet import SplitFleetTest
 
@@ -58,6 +59,11 @@ class RedialTest(SplitFleetTest):
               or all("never hung up" in str(self.status(each)) for each in (1, 2)))
         self.assertIn("has not begun", self.lecture("list"))
         self.present_next_after(caller, signal.SIGKILL)
+
+    # The encoder must see the sender's port closed within 3 s, which a busy machine may not.
+    @known_issue("restarted-after-the-end", "the last presenter is on the air", sometimes=True)
+    def test_nor_does_one_that_is_killed_and_started_anew(self):
+        self.call_again_after_the_end(signal.SIGKILL)
 
 
 if __name__ == "__main__":

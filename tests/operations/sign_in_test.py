@@ -10,6 +10,7 @@ from datetime import datetime
 
 from control_rig import READER, WRITER, WithPostgresql
 from course_rig import CourseTest
+from known_issue import known_issue
 from lti_platform import CLIENT, ISSUER, LTI, ROLES, encoded, request
 from person import watching
 from rig import get, until
@@ -132,6 +133,21 @@ class TwoControlHostsTest(WithPostgresql, CourseTest):
             return launched.status != 503 and time.monotonic() > began + 3 and launched
         self.assertTrue(launched := launch() or launch() or launch())
         self.assertEqual(self.door(self.ticket_of(launched)), "open")
+
+    @known_issue("slow-sign-in", "503 != 303.*during the stall")
+    def test_a_launch_outlasts_a_database_that_commits_nothing_for_a_while(self):
+        self.add_platform()
+        self.serve_course()
+        self.api("/courses", {"course": "7", "stream": "algebra"})
+        psql = ("psql", "-h", self.data, "-U", "holdfast", "postgres", "-c")
+        self.run_to_end(*psql, """
+            CREATE TABLE mended (); CREATE FUNCTION stall() RETURNS trigger LANGUAGE plpgsql AS
+            'BEGIN WHILE NOT EXISTS (SELECT FROM mended) LOOP PERFORM pg_sleep(0.1); END LOOP; RETURN NULL; END';
+            CREATE TRIGGER stalls AFTER INSERT ON nonces EXECUTE FUNCTION stall()""")
+        status = self.launch().status
+        self.run_to_end(*psql, "INSERT INTO mended DEFAULT VALUES")
+        until("a sign-in", lambda: self.launch().status == 303)
+        self.assertEqual(status, 303, "during the stall")
 
     def test_a_launch_may_begin_at_one_and_end_at_the_other_but_only_once(self):
         self.add_platform()

@@ -74,22 +74,13 @@ def check_pages(hearing: Hearing, record: Record) -> None:
             hearing.expect("page.presenter_live", look["state"] == "live", look["at"], look)
 
 
-def was_overtaken(record: Record, post: Entry, posts: list[Entry]) -> bool:
-    """It was posted in a split, and the page showed a later line before that had healed."""
-    later = {each["body"] for each in posts if each["sent"] > post["at"]}
-    cuts = [each for each in record.faults(CARRIERS, post["sent"], post["at"]) if each["how"] == "cut"]
-    return len(cuts) > 1 and any(later & set(look["captions"]) for look in record.all("page", who="ada")
-                                 if look["at"] <= max(each["at"] for each in cuts) + RETURN_S)
-
-
 def check_captions(hearing: Hearing, record: Record) -> None:
     shown = [text for look in record.all("page", who="ada") for text in look["captions"]]
     posts = record.all("caption", status=202, lecture=record.all("start")[0]["lectures"][0])
     [transcript] = record.all("transcript")
     for post in posts:
         times = shown.count(post["body"])
-        hearing.expect("captions.once", times == 1 or (times == 0 and was_overtaken(record, post, posts)), post["at"],
-                       f"{post['body']} is shown {times} times")
+        hearing.expect("captions.once", times == 1, post["at"], f"{post['body']} is shown {times} times")
         hearing.expect("captions.transcript", transcript["lines"].count(post["body"]) == 1, post["at"], post["body"])
     for earlier, later in pairwise(each for each in posts if each["body"] in shown):
         hearing.expect("captions.in_order", shown.index(earlier["body"]) < shown.index(later["body"]), later["at"],

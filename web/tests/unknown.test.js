@@ -37,10 +37,12 @@ scopedTest("students who freeze behind a relay's thin link are not good, and cou
   await until("six good cards", async () => (await page.page.$$("#findings > .good")).length === 6, cards);
   const thinnedAtUs = Date.now() * 1000;
   relays[1].link("rate 5");
-  await sleep(3000);
   // Now and then all six get away in time. Nobody gets away from an outage of every link.
-  if (!(await hasFrozen(scope, records, thinnedAtUs))) links("outage 1000");
-  await page.expect("students-finding", "(warning|bad) .*fr(oze|eeze)");
+  const makeSure = async () => (await hasFrozen(scope, records, thinnedAtUs)) || links("outage 1000");
+  await Promise.all([
+    page.expect("students-finding", "(warning|bad) .*fr(oze|eeze)"),
+    sleep(3000).then(makeSure),
+  ]);
   const counts = new Set();
   for (let second = 0; second < 30; second++) {
     await sleep(1000);

@@ -9,6 +9,7 @@
 #include "core/captions/caption_reader.h"
 #include "core/captions/caption_servers.h"
 #include "core/fleet/envelope.h"
+#include "kits/known_kit/known_issue.h"
 
 namespace holdfast {
 namespace {
@@ -435,6 +436,21 @@ TEST(Captions, LinesThatWerePostedToTwoSidesOfASplitKeepTheirOrder) {
   fleet.run(1s);
   EXPECT_EQ(fleet.shown(kViewer), (Lines{"two", "three"}));
   EXPECT_EQ(fleet.transcript(kViewer), (std::set<std::string>{"one", "two", "three"}));
+}
+
+TEST(Captions, LinesThatWerePostedToTwoSidesOfASplitAreAllShown) {
+  const KnownIssue issue("overtaken-caption", "only the later line is shown");
+  Fleet fleet(1, 0);
+  fleet.seat(kViewer, 5);
+  fleet.is_cut = crosses_split;
+  fleet.post(4, 1, "one");
+  fleet.run(1s);
+  fleet.post(5, 2, "two", 1);
+  fleet.run(10s);
+  fleet.heal();
+  fleet.run(3s);
+  ASSERT_NE(fleet.shown(kViewer), Lines{"two"}) << "only the later line is shown";
+  EXPECT_EQ(fleet.shown(kViewer), (Lines{"one", "two"}));
 }
 
 TEST(Captions, AViewerTellsALateLineByTheSourcesClockAndNotByAnAgeThatHasWaited) {

@@ -10,6 +10,12 @@ using testing::IsEmpty;
 using testing::Not;
 using testing::StartsWith;
 
+TEST_F(DiagnosisTest, OneFreezeAtOneRelayIsNotGood) {
+  ++relays[1].status.own.freezes;
+  pass(3s);
+  EXPECT_THAT(card("students"), StartsWith("warning: 200 viewers. 1 freeze in the last minute."));
+}
+
 TEST_F(DiagnosisTest, FreezesThatGoOnAreAFaultThoughNoAreaShowsTheirCause) {
   EXPECT_EQ(card("students"), "good: 200 viewers. No freeze in the last minute.");
   for (int second = 0; second < 8; ++second) {

@@ -1,0 +1,41 @@
+"""A presenter's sound comes late, and is recorded by when it was made."""
+
+import json
+import time
+import unittest
+
+from archive_file import SOUND, dated_entries
+from off_the_record_test import WithOneCourse
+from rig import until
+
+LATENCY_S = 5
+
+
+class LateInputTest(WithOneCourse):
+    def record(self, is_on):
+        return self.holdfast("lecture", "add", "--stream", "law", *self.hour, f"--record={is_on}".lower()).split()[0]
+
+    def test_an_ingest_hosts_latency_keeps_nothing_private_and_loses_nothing_public(self):
+        self.serve_recorder(1)
+        lecture = self.record(False)
+        self.present(f"{self.url(lecture)}&latency={LATENCY_S}000000")
+        until("the lecture", lambda: self.api(f"/lectures/{lecture}")["state"] == "live")
+
+        def captures():
+            return [date for kind, _, date, _ in dated_entries(self.archive(1, lecture)) if kind == SOUND]
+
+        def pauses():
+            note = self.archive(1, lecture) / "recording.json"
+            return json.loads(note.read_text())[0].get("pauses", []) if note.exists() else []
+        switched_on = time.time()
+        self.record(True)
+        until("sound", captures)
+        self.record(False)
+        until("the second pause", lambda: len(pauses()) == 2)
+        # With no latency, nothing that was captured after the pause's start would be kept.
+        until("what was on its way", lambda: max(captures()) > pauses()[1]["from"] / 1e6 + 1)
+        self.assertGreater(min(captures()), switched_on + LATENCY_S - 1)
+
+
+if __name__ == "__main__":
+    unittest.main()
