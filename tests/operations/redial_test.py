@@ -65,6 +65,28 @@ class RedialTest(SplitFleetTest):
     def test_nor_does_one_that_is_killed_and_started_anew(self):
         self.call_again_after_the_end(signal.SIGKILL)
 
+    @known_issue("dark-after-a-power-cut", "the next presenter is withheld")
+    def test_the_next_one_begins_a_lecture_after_a_power_cut(self):
+        def power_up():
+            return [self.serve("encoder", 1), self.serve("encoder", 2), self.serve("relay", 1), self.present()]
+        running = power_up()
+        until("the lecture", lambda: "has begun" in self.lecture("list"))
+        self.await_sources("live")
+        self.lecture("end")
+        until("both notes", lambda: 2 == sum("127." in each.read_text() for each in self.folder.glob("*/*.stayer")))
+        for each in running:
+            each.kill()
+            each.wait()
+        encoders = power_up()[:2]
+        until("the call", lambda: all("is connected" in each.log.read_text() for each in encoders))
+        time.sleep(4)  # for two keys
+        unaided = self.lecture("list")
+        if "has begun" not in unaided:
+            self.lecture("start")
+        until("the next lecture", lambda: "02 of lecture has begun" in self.lecture("list"))
+        self.await_sources("live")
+        self.assertIn("has begun", unaided, "the next presenter is withheld")
+
 
 if __name__ == "__main__":
     unittest.main()
