@@ -30,6 +30,13 @@ struct EndConsent {
   }
 };
 
+struct EndNews {
+  static constexpr std::uint8_t kType = 62;
+  std::uint32_t until = 0;
+
+  static void fields(auto& io, auto& self) { io.number(self.until); }
+};
+
 std::uint32_t seconds_of(sys_seconds time) {
   return static_cast<std::uint32_t>(time.time_since_epoch().count());
 }
@@ -41,6 +48,8 @@ void EndVote::follow(const OpenLecture& lecture, const Bulletin& bulletin) {
   // A control host of release 0.6.0 confirms a change that no relay has.
   is_sound_ = bulletin.ends_listed_from != sys_seconds{};
   is_overdue_ = is_time_vouched_for_ = false;
+  is_recalled_ = lecture.plan.is_recalled;
+  others_ = relays_beside(host_of(self_), bulletin);
   awaited_.clear();
   for (const auto& [id, host] : bulletin.hosts) {
     if (id.kind == HostKind::kRelay && id != host_of(self_) && !host.is_retired)
@@ -53,9 +62,28 @@ void EndVote::keep_house(Instant now, const Time& time, bool is_deserted, Server
   const bool hears_control = time.control_silence < 2 * kHostReportPeriod;
   is_overdue_ = is_sound_ && time.wall >= until_ + (hears_control ? kLongestWaitForControl : 0s);
   has_controls_time_ = time.is_controls;
-  if (!is_overdue_ || !is_deserted || now < ask_at_) return;
-  ask_at_ = now + kAskingPeriod;
-  for (const auto& [relay, address] : awaited_) send_message(port, address, {}, EndQuestion{});
+  // It may have consented before its restart.
+  has_voted_ = has_voted_ || (is_recalled_ && time.wall >= until_);
+  if (!end_ && is_won(now)) {
+    end_ = until_;
+    for (const Address& relay : others_) tell(relay, port);
+  }
+  if (now < ask_at_) return;
+  if (end_ && !others_.empty()) {
+    ask_at_ = now + kAskingPeriod;
+    tell(others_[(raw(self_) + told_++) % others_.size()], port);
+  } else if (is_overdue_ && is_deserted) {
+    ask_at_ = now + kAskingPeriod;
+    for (const auto& [relay, address] : awaited_) send_message(port, address, {}, EndQuestion{});
+  }
+}
+
+void EndVote::take_end(sys_seconds until) {
+  if (!end_ && until_ <= until) end_ = until;
+}
+
+void EndVote::tell(const Address& relay, ServerPort& port) const {
+  if (end_) send_message(port, relay, {}, EndNews{seconds_of(*end_)});
 }
 
 bool EndVote::on_message(const Address& from, ByteView datagram, ServerPort& port) {
@@ -69,9 +97,11 @@ bool EndVote::on_message(const Address& from, ByteView datagram, ServerPort& por
     awaited_.erase(consent.relay);
     is_time_vouched_for_ = is_time_vouched_for_ || consent.has_controls_time;
   };
+  const auto learn = [&](const EndNews& news) { take_end(sys_seconds(news.until * 1s)); };
   const std::optional<Envelope> envelope = Envelope::open(datagram);
   return envelope && (wire::dispatch<EndQuestion>(envelope->message, answer) ||
-                      wire::dispatch<EndConsent>(envelope->message, count));
+                      wire::dispatch<EndConsent>(envelope->message, count) ||
+                      wire::dispatch<EndNews>(envelope->message, learn));
 }
 
 bool EndVote::is_won(Instant now) const {

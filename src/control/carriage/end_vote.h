@@ -7,7 +7,7 @@ namespace holdfast::inline control {
 
 // Ends a lecture whose time is over and whose presenter has gone, when control does not. Control confirms a
 // longer lecture only once some relay keeps that, so the word of every relay shows that it has confirmed
-// none. It does no I/O.
+// none. A relay that knows of the end keeps telling the others, which may have restarted. It does no I/O.
 class EndVote {
  public:
   struct Time {
@@ -24,14 +24,26 @@ class EndVote {
   // False if the datagram is something else.
   bool on_message(const Address& from, ByteView datagram, ServerPort& port);
 
-  // It has told another relay that the time is over, and that one may have ended the lecture.
-  [[nodiscard]] bool has_voted() const { return has_voted_; }
-  [[nodiscard]] bool is_won(Instant now) const;
+  // The relays have ended it, when it was booked until then. That does not bind one who knows of a later end.
+  void take_end(sys_seconds until);
+  // Of the end, if there is one.
+  void tell(const Address& relay, ServerPort& port) const;
+
+  // It may have told another relay that the time is over, and that one may have ended the lecture.
+  [[nodiscard]] bool has_voted() const { return has_voted_ || end_; }
+  // Once the relays have ended it, until when it was booked then.
+  [[nodiscard]] std::optional<sys_seconds> end() const { return end_; }
 
  private:
+  [[nodiscard]] bool is_won(Instant now) const;
+
   RelayId self_;
   sys_seconds until_;
+  std::optional<sys_seconds> end_;
+  std::vector<Address> others_;
+  std::size_t told_ = 0;
   std::map<RelayId, Address> awaited_;
+  bool is_recalled_ = false;
   bool is_sound_ = false;
   bool is_overdue_ = false;
   bool has_controls_time_ = false;

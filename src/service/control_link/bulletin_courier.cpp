@@ -41,6 +41,12 @@ struct BulletinCourier::Piece {
   }
 };
 
+bool BulletinCourier::is_first_question(ByteView message) {
+  bool is_first = false;
+  wire::dispatch<Question>(message, [&](const Question& question) { is_first = question.offset == 0; });
+  return is_first;
+}
+
 void BulletinCourier::ask(const Address& relay) {
   const Question question{control_.bulletin().revision, static_cast<std::uint32_t>(text_.size())};
   fleet_.send_to_server(relay, wire::write(question).view(), {});

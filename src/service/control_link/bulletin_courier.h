@@ -12,6 +12,9 @@ class BulletinCourier {
   BulletinCourier(HostId id, ServerPort& fleet, ControlLink& control)
       : id_(id), fleet_(fleet, LectureId{}), control_(control) {}
 
+  // It is from a relay that has started, and may be holding its viewers until it is answered.
+  static bool is_first_question(ByteView message);
+
   // Call it a few times a second.
   void keep_house(Instant now);
   void on_message(Instant now, const Address& from, ByteView message);

@@ -239,13 +239,12 @@ void ServedStream::keep_house(Instant now, const std::string& contact, bool has_
 
 void ServedStream::end_if_run_out(Instant now, const RelayStatus& status, const EndVote::Time& time) {
   end_vote_.keep_house(now, time, status.attached && status.source != SourceState::kLive, keeper_);
-  has_run_out_ = has_run_out_ || end_vote_.is_won(now);
-  if (has_run_out_ || carriage_->has_run_out(time.wall, status.source, time.control_silence))
+  if (end() || carriage_->has_run_out(time.wall, status.source, time.control_silence))
     server_.host->end(now, lecture());
 }
 
 void ServedStream::report_end(HostReport& report) const {
-  if (has_run_out_) report.run_out.push_back(lecture());
+  if (end()) report.run_out.push_back(lecture());
   if (end_vote_.has_voted()) report.voted_out.push_back(lecture());
 }
 

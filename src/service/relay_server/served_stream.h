@@ -51,6 +51,10 @@ class ServedStream {
   void keep_house(Instant now, const std::string& contact, bool has_lapsed_certificate,
                   const EndVote::Time& time);
   void report_end(HostReport& report) const;
+  // These three are as EndVote's.
+  void take_end(sys_seconds until) { end_vote_.take_end(until); }
+  void tell_end(const Address& relay) { end_vote_.tell(relay, keeper_); }
+  [[nodiscard]] std::optional<sys_seconds> end() const { return end_vote_.end(); }
 
   [[nodiscard]] const std::string& name() const { return settings_.server.stream; }
   [[nodiscard]] std::shared_ptr<RequestRouter> router() const { return router_; }
@@ -92,7 +96,6 @@ class ServedStream {
   std::shared_ptr<RequestRouter> router_;
   std::optional<Carriage> carriage_;  // on a campus
   EndVote end_vote_{server_.id};
-  bool has_run_out_ = false;
   std::string contact_;
   AddressBook encoders_;
   EncoderMemory memory_;

@@ -1,5 +1,7 @@
 #include "service/relay_server/served_streams.h"
 
+#include <sstream>
+
 #include "core/wire/lecture_id.h"
 #include "service/access/secrets.h"
 #include "service/relay_server/launch_door.h"
@@ -24,6 +26,7 @@ ServedStreams::ServedStreams(const RelaySettings& settings, const ServedStream::
   switchboard_.open_launch_door(launch_door(settings.server));
   settings_.encoders.clear();
   settings_.recorders.clear();
+  recall_ends();
   // No captioner has it.
   settings_.access.caption_token = make_secret();
   front_ = std::make_shared<RequestRouter>(settings_, server.basics.clock());
@@ -93,14 +96,56 @@ void ServedStreams::follow_bulletin() {
   for (auto& [id, stream] : streams_) {
     if (!bulletin.lectures.contains(id)) server_.host->end(server_.basics.clock().now(), id);
   }
-  Switchboard::Lines lines{front_, control_->share()};
   for (const auto& [id, lecture] : bulletin.lectures) {
-    if (!lecture.is_placed() && !streams_.contains(id)) continue;
+    if (!lecture.is_placed()) continue;
     ServedStream& stream = serve(lecture.plan);
-    if (lecture.is_placed()) stream.follow(lecture, bulletin);
-    lines.by_stream[lecture.plan.stream] = stream.router();
+    stream.follow(lecture, bulletin);
+    if (ends_.contains(id)) stream.take_end(ends_.at(id));
+  }
+  connect_lines();
+}
+
+// The door answers for the relays' own ends as for control's.
+void ServedStreams::connect_lines() {
+  Switchboard::Lines lines{front_, control_->share()};
+  std::shared_ptr<Bulletin> amended;
+  for (const auto& [id, lecture] : control_->bulletin().lectures) {
+    const ServedStream* stream = find(id);
+    if (stream == nullptr) continue;
+    if (stream->end()) {
+      if (!amended) lines.bulletin = amended = std::make_shared<Bulletin>(control_->bulletin());
+      amended->end(*stream->end(), id);
+    } else {
+      lines.by_stream[lecture.plan.stream] = stream->router();
+    }
   }
   switchboard_.connect(std::move(lines));
+}
+
+void ServedStreams::recall_ends() {
+  const std::filesystem::path folder = settings_.server.state_dir;
+  if (folder.empty()) return;
+  ends_file_.emplace(server_.basics.loop(), folder / (name_on_disk(settings_) + ".ends"),
+                     KeptText::Outlasts::kPowerCut);
+  std::istringstream lines(ends_file_->kept());
+  std::string lecture;
+  for (std::uint32_t until = 0; lines >> lecture >> until;) {
+    if (const auto id = parse_hex_id(lecture)) ends_[LectureId{*id}] = sys_seconds(until * 1s);
+  }
+}
+
+void ServedStreams::keep_ends() {
+  const std::map<LectureId, sys_seconds> before = ends_;
+  for (const auto& [id, stream] : streams_) {
+    if (const std::optional<sys_seconds> end = stream.end()) ends_[id] = *end;
+  }
+  std::erase_if(ends_, [this](const auto& each) { return control_->bulletin().has_ended(each.first); });
+  if (ends_ == before) return;
+  connect_lines();
+  std::string lines;
+  for (const auto& [id, until] : ends_)
+    lines += format_lecture_id(id) + ' ' + std::to_string(until.time_since_epoch().count()) + '\n';
+  if (ends_file_) ends_file_->keep(std::move(lines));
 }
 
 ServedStream* ServedStreams::find(LectureId lecture) {
@@ -159,7 +204,11 @@ void ServedStreams::on_datagram(const Address& from, ByteView datagram) {
   if (ServedStream* stream = find(lecture)) return stream->on_datagram(from, datagram);
   if (lecture != LectureId{}) return;
   revocations_.on_message(server_.basics.clock().now(), from, rest);
-  if (courier_) courier_->on_message(server_.basics.clock().now(), from, rest);
+  if (!courier_) return;
+  if (BulletinCourier::is_first_question(rest)) {
+    for (auto& [id, stream] : streams_) stream.tell_end(from);
+  }
+  courier_->on_message(server_.basics.clock().now(), from, rest);
 }
 
 Instant ServedStreams::poll(Instant machine_now) {
@@ -203,6 +252,7 @@ void ServedStreams::keep_house(Instant now, HostReport report, bool has_lapsed_c
     }
   }
   if (transcripts_) keep_transcripts(now);
+  if (control_) keep_ends();
   if (control_) revocations_.keep_house(now, control_->is_current());
   if (courier_) courier_->keep_house(now);
   shut_out_revoked();

@@ -6,6 +6,7 @@
 #include "service/relay_server/attendance_taker.h"
 #include "service/relay_server/served_stream.h"
 #include "service/relay_server/transcript_store.h"
+#include "service/server/kept_text.h"
 
 namespace holdfast::inline service {
 
@@ -37,6 +38,9 @@ class ServedStreams {
  private:
   void follow_own_name();
   void follow_bulletin();
+  void connect_lines();
+  void recall_ends();
+  void keep_ends();
   void shut_out_revoked();
   void keep_seats_for_later(const HostOffer& offer);
   void keep_epilogues(Instant now);
@@ -60,6 +64,8 @@ class ServedStreams {
   tl::expected<Address, std::string> own_address_;  // as other servers of a campus reach that
   std::optional<ControlLink> control_;
   std::optional<BulletinCourier> courier_;
+  std::map<LectureId, sys_seconds> ends_;  // as EndVote's, until a bulletin has them
+  std::optional<KeptText> ends_file_;      // with a state folder
   std::optional<AttendanceTaker> attendance_;
   Instant roll_call_at_ = kLongAgo;
   std::optional<TranscriptStore> transcripts_;  // with a state folder

@@ -3,10 +3,26 @@
 #include <fstream>
 #include <sstream>
 
-namespace holdfast::inline service {
+#include "control/plan/durable_file.h"
+#include "service/server/log.h"
 
-KeptText::KeptText(EventLoop& loop, const std::filesystem::path& path)
-    : writer_(loop, std::nullopt, [path, text = text_](bool /*is_asked*/) {
+namespace holdfast::inline service {
+namespace {
+
+void store_durably(const std::filesystem::path& path, const std::string& text) try {
+  replace_file(path, {reinterpret_cast<const std::uint8_t*>(text.data()), text.size()});
+} catch (const std::runtime_error& error) {
+  log_event(LogLevel::kWarn, "file not kept", {{"cause", error.what()}});
+}
+
+}  // namespace
+
+KeptText::KeptText(EventLoop& loop, const std::filesystem::path& path, Outlasts outlasts)
+    : writer_(loop, std::nullopt, [path, outlasts, text = text_](bool /*is_asked*/) {
+        if (outlasts == Outlasts::kPowerCut) {
+          store_durably(path, text->get());
+          return SideThread::Sequel();
+        }
         std::error_code ignored;
         std::filesystem::create_directories(path.parent_path(), ignored);
         const std::string fresh = path.string() + ".new";

@@ -11,7 +11,9 @@ namespace holdfast::inline service {
 // error.
 class KeptText {
  public:
-  KeptText(EventLoop& loop, const std::filesystem::path& path);
+  enum class Outlasts : std::uint8_t { kProcess, kPowerCut };
+
+  KeptText(EventLoop& loop, const std::filesystem::path& path, Outlasts outlasts = Outlasts::kProcess);
 
   [[nodiscard]] std::string kept() const { return text_->get(); }
   void keep(std::string text);

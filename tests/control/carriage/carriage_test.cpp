@@ -43,7 +43,7 @@ class EndVoteTest : public testing::Test {
   }
 
   bool ends_within(std::chrono::seconds span) {
-    for (const Instant end = now + span; now < end && !voters[0].vote.is_won(now); now += 1s) {
+    for (const Instant end = now + span; now < end && !voters[0].vote.end(); now += 1s) {
       for (Voter& voter : voters) {
         voter.time.wall += 1s;
         voter.vote.keep_house(now, voter.time, is_deserted && voter.address.port == 0, voter);
@@ -53,7 +53,12 @@ class EndVoteTest : public testing::Test {
         }
       }
     }
-    return voters[0].vote.is_won(now);
+    return voters[0].vote.end().has_value();
+  }
+
+  void restart(std::uint16_t number, sys_seconds until = kUntil) {
+    voters[number].vote = EndVote(RelayId{number});
+    voters[number].vote.follow({.booking = {.until = until}, .plan = {.is_recalled = true}}, bulletin);
   }
 
   Instant now{1h};
@@ -67,6 +72,33 @@ TEST_F(EndVoteTest, EndsALectureAfterItsTimeThoughThePresenterOnlyHungUp) {
   EXPECT_FALSE(voters[1].vote.has_voted());
   EXPECT_TRUE(ends_within(3s));
   EXPECT_TRUE(voters[1].vote.has_voted());
+}
+
+TEST_F(EndVoteTest, TellsItsEndToRelaysThatDoNotCarryTheLectureOrHaveRestarted) {
+  ASSERT_TRUE(ends_within(2min));
+  EXPECT_EQ(voters[1].vote.end(), kUntil);
+  EXPECT_EQ(voters[2].vote.end(), kUntil);
+  is_deserted = false;
+  restart(0);
+  restart(1);
+  voters[0].time = {kUntil - 24h, false, 1h};
+  EXPECT_TRUE(ends_within(3s));
+}
+
+TEST_F(EndVoteTest, DoesNotBindARelayThatKnowsOfALaterEnd) {
+  ASSERT_TRUE(ends_within(2min));
+  restart(0, kUntil + 3h);
+  EXPECT_FALSE(ends_within(1h));
+}
+
+TEST_F(EndVoteTest, CountsARelayThatRestartsAfterTheTimeAsHavingVoted) {
+  is_deserted = false;
+  restart(1);
+  ASSERT_FALSE(ends_within(59s));
+  EXPECT_FALSE(voters[1].vote.has_voted());
+  ASSERT_FALSE(ends_within(2s));
+  EXPECT_TRUE(voters[1].vote.has_voted());
+  EXPECT_FALSE(voters[2].vote.has_voted());
 }
 
 TEST_F(EndVoteTest, LetsOneOverrunThroughADropout) {
