@@ -15,4 +15,5 @@
 **Cost.** A host that runs late finds a really slow link only if its queue is that much longer. One that stalls for 55 ms every few seconds finds no policer.
 
 **What stays.** `browser.unknown` then ran eight times, four at once on two cores. No relay kept to fewer seats, but two runs failed that case because viewers had really frozen. In one of them the fleet page said that a relay's own link had been full for 1 s, with a queue of 10 ms.
-That comes from the heartbeats' gauge, which excuses only long pauses. It refuses nobody. The next thing to try is a flag in the heartbeat of a server that runs late.
+That comes from the heartbeats' gauge, which excuses only long pauses. It refuses nobody. The next thing to try is a flag in the heartbeat of a server that runs late. That has not been tried.
+`ALateHost.ShowsNoQueueOnARelaysLink` shows it (`late-host-shows-a-queue`): an encoder that gets a turn every 140 ms reads a queue of 93 ms on a link that has none.

@@ -17,7 +17,9 @@
 **Test.** `test_a_relays_host_has_no_cameras_password_and_no_presenters_key` in `operations.campus_status`, and `operations.manual`.
 
 **Cost.** One more file. A campus of 0.6.0 stays as it was until its operator adds the key, since nothing in its files tells a pool host from a relay's.
-0.6.0 refuses the key as unknown, so a campus that goes back must take it out, and its presenters' keys change. The manual lacked that step until the script of steward/07 failed on it.
+0.6.0 refuses the key as unknown, so a campus that goes back must take it out, and its presenters' keys change. The manual lacked that step until the script of steward/07 failed on it. It also told an upgraded campus to put the key "in every file that has it", which none did.
+`tests/finds/steward/there-and-back.py` follows the changelog with the real 0.6.0: an upgrade under a lecture with no change of a file, the new key, and the way back. A camera's lecture and a presenter's played after each step, also with a lecture open throughout, and the way back restored the old presenters' keys.
+The keys must differ, since those of 0.6.0 follow from what every relay has. The refusal stays open as `new-key-on-going-back`, in `ConfigTest.TheStarterFileOfACampusHasNoKeyThatVersion060Refuses`.
 
 **What a relay's host can still do.** It reads the streams, takes captions, speaks for a server, and serves the presenter's page. So it must still be one that you trust.
 

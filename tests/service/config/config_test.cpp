@@ -3,7 +3,9 @@
 #include <sys/stat.h>
 
 #include <fstream>
+#include <set>
 
+#include "kits/known_kit/known_issue.h"
 #include "service/access/secrets.h"
 #include "service/access/ticket.h"
 #include "service/config/fitness.h"
@@ -290,6 +292,25 @@ TEST_F(ConfigTest, TheFileAndTheLinksOfACampusOfVersion060StillWork) {
   EXPECT_NO_THROW(require_fit(settings.recorder));
   expect_sample_links(samples, settings.relay.access, "physics");
   EXPECT_EQ(student_id("s1025", "physics"), RevocationId{0x25ab642c2272560c}) << "stored revocations hold it";
+}
+
+TEST_F(ConfigTest, TheStarterFileOfACampusHasNoKeyThatVersion060Refuses) {
+  const KnownIssue issue("new-key-on-going-back", "0.6.0 wrote no input_secret");
+  const auto keys_of = [](const std::filesystem::path& path) {
+    std::set<std::string> keys;
+    std::ifstream file(path);
+    for (std::string line; std::getline(file, line);) {
+      if (!line.starts_with('#') && line.find(" = ") != std::string::npos)
+        keys.insert(line.substr(0, line.find(' ')));
+    }
+    return keys;
+  };
+  write_starter_config(sources.file,
+                       {.relays = {"r"}, .controls = {"c"}, .agents = {"a"}, .recorders = {"t"}});
+  const std::set<std::string> known =
+      keys_of(HOLDFAST_SOURCE_DIR "/tests/service/config/0.6.0/holdfast.toml");
+  for (const std::string& key : keys_of(sources.file))
+    EXPECT_TRUE(known.contains(key)) << "0.6.0 wrote no " << key;
 }
 
 TEST_F(ConfigTest, KeepsStateWhereSystemdSaysOrElseBesideAFileThatIsOnADisk) {
