@@ -23,4 +23,4 @@ A relay that has consented says so in its reports, and then confirms nothing alo
 So they cannot end the first unless control refuses the change in the second. Any rule has such a pair for some set of relays, or else lets one dead relay forbid every later end.
 Nor do relays end a lecture if all have restarted since they heard control, as they then have only their own clocks.
 
-A relay that joins during a split is not asked. If it alone confirms a later end, the class beyond the split is told of the end at the former one.
+A relay that joins during a split is not asked. If it alone confirms a later end, the class beyond the split is told of the end at the former one (`end-beyond-a-split`). Both have an expected failure in `EndVoteTest`.

@@ -16,6 +16,8 @@ That is safe within one set of voters, but another independent test found two ne
 
 The old bug costs 10 s, and the first new one breaks check 9. A relay that was down for 12 s also never became a voter again, so the gain held only for the first loss (`ballot/01`).
 
+Without a tie-break it is right that such a relay is no voter again. With two voters the loss of either relay shuts the lecture for those 10 s, and with one voter only the loss of that one does.
+
 With two of three voters lost, as in seed 7650012, no rule can help. The leader cannot tell that from a split, beyond which control has started another encoder with those two voters. That is [the known conflict](refused-with-seats-free.md).
 
 **Test.** `ACampusThatLosesHalfOfItsRelays.RefusesNobody`, marked `false-full`. Two tests of `relay.ReplacedInASplit` fail if half of the voters suffice again.

@@ -138,6 +138,31 @@ TEST_F(EndVoteTest, IsNotHeldUnderAControlHostOfTheLastRelease) {
   EXPECT_FALSE(ends_within(1h));
 }
 
+TEST_F(EndVoteTest, EndsALectureThoughAllRelaysHaveRestartedSinceTheyHeardControl) {
+  for (Voter& voter : voters) {
+    restart(voter.address.port);
+    voter.time.is_controls = false;
+  }
+  const bool has_ended = ends_within(1h);
+  voters[2].time.is_controls = true;
+  ends_within(1s);
+  restart(0);
+  ASSERT_TRUE(ends_within(12s));
+  const KnownIssue issue("no-end-without-control", "its class still waits");
+  EXPECT_TRUE(has_ended) << "its class still waits";
+}
+
+TEST_F(EndVoteTest, WaitsForARelayThatJoinedBeyondASplitAndKeepsALaterEnd) {
+  Bulletin later = bulletin;
+  Voter& newcomer = voters.emplace_back(3);
+  later.hosts[host_of(RelayId{3})].offer.address = newcomer.address;
+  newcomer.vote.follow({.booking = {.until = kUntil + 3h}}, later);
+  newcomer.is_cut_off = true;
+  ASSERT_FALSE(ends_within(59s));
+  const KnownIssue issue("end-beyond-a-split", "at the former time");
+  EXPECT_FALSE(ends_within(1h)) << "it has ended at the former time";
+}
+
 TEST_F(EndVoteTest, EndsALectureThoughARelayIsDownWithControl) {
   voters[2].is_cut_off = true;
   ASSERT_FALSE(ends_within(59s));
