@@ -30,7 +30,7 @@ In each row the encoder gets the same bytes at the same times in both cases.
 | one case | the other | what is done |
 |---|---|---|
 | A sender with no sound sends nothing, since its slide stands. | Its link has stalled on a private slide. | That picture is kept only once something newer comes. |
-| The sender's stamps have lost time. | A queue stands on its way. | It counts as a queue, and as much is lost after a pause. Once it has not shrunk for 2 minutes, only 30 s of it count, or one such freeze would cost every later pause as much. |
+| The sender's stamps have lost time. | A queue stands on its way. | It counts as a queue, and as much is lost after a pause. A limit of 30 s on that [let private seconds in](bugs/v06-curtain-freeze-or-queue.md). |
 | The sender is live. | It has been late from its first packet on, as with OBS's stream delay. | It counts as live, since otherwise nothing could ever be kept. |
 
 ## Tests

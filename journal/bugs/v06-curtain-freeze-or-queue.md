@@ -18,13 +18,21 @@ A stock sender refutes that. FFmpeg with `-muxrate 400000` and `udp://…?bitrat
 
 In the second row the queue had not shrunk after 42 s, so the guess would have kept about 10 private seconds. It was not built. The first two senders differ in nothing that the encoder can rely on: a constant rate can freeze too. Any rule loses public seconds of one, or keeps private seconds of the other.
 
-**What is open.** The rule errs both ways.
+**The limit of 30 s was a hole** (`queue-taken-for-a-freeze`). A queue that had not shrunk for 2 minutes counted for 30 s at most, so that a sender which slept through a break would not lose as much after it. That is the third row. The limit is deleted.
 
-- `freeze-taken-for-a-queue`: as much as the freeze is lost after each switch. From 2 minutes after the freeze, that is at most 30 s. To undo the dating would let private seconds in after every stall.
-- `queue-taken-for-a-freeze`: that limit is the third row. Without it, a sender that slept through a break of 15 minutes would lose the 15 minutes after it.
+On real processes, a link held a UDP sender's packets for 45 s, from 185 s before the switch on. The copy's first picture was from 9.8 s before the switch with the limit, and from 4.8 s after it without. Each ran once.
 
-A sender that starts anew, with new stamps, ends both.
+**Why no rule cures both.** Take two senders whose screens happen to show the same pictures in the same order.
+
+1. The first freezes for T, with its stamps. Afterwards each picture leaves as it is made.
+2. The second goes on, but its link stalls for T, and afterwards carries just its rate.
+
+The encoder gets the same bytes at the same instants from both. What comes in the T after a switch is public from the first, and private from the second. So whatever it keeps of the first, it keeps of the second. To hang up does not help, since a queue may lie before the part that calls again. To wait does not, since the second never catches up.
+
+So one of two promises must give. Privacy wins: an operator can avoid the loss by restarting the sender, and nobody can take back what students have seen.
+
+**What is open** (`freeze-taken-for-a-queue`), and its cost. As much as the stamps lack is lost after each switch, now with no limit. That also holds for stamps that run slow by over one part in 5,000. A mark holds no more than 109 minutes, so past that all is lost after a switch. A lecture that is recorded from its opening loses nothing, and new stamps or the next lecture end it.
 
 **Not tried.** RTCP's reports and a playlist's dates give the sender's time of day, which could tell the two apart for those inputs. MPEG-TS and RTMP need carry none.
 
-**Tests.** `SenderClock.TakesASenderThatFrozeToBeLiveAgain` and `SenderClock.RemembersADeepQueueThatNeverDrains` are expected to fail, by no more than 53 s and 15 s.
+**Tests.** `SenderClock.RemembersADeepQueueThatNeverDrains`. `SenderClock.TakesASenderThatFrozeToBeLiveAgain` is expected to fail, by no more than 53 s. A test that asserted the limit now asserts the whole hour.

@@ -28,6 +28,8 @@ constexpr Duration kShortestStall = 150ms;
 // How far a sender's pictures may trail its sound.
 constexpr Duration kInterleave = 1s;
 constexpr Duration kBacklogArrives = 1s;
+// A copier holds a few seconds for an encoder that has yet to answer.
+constexpr Duration kLongestBacklog = 30s;
 // Near the end of a file, the reader keeps only so far ahead.
 constexpr Duration kEnoughInHand = 1s;
 constexpr Duration kFilePollPeriod = 20ms;
@@ -70,7 +72,7 @@ SenderClock::Opening opening_of(const Demuxer& demuxer) {
   const Duration waited = demuxer.is_copy() ? now - demuxer.called_at().value_or(now) : 0s;
   return {.latency = demuxer.latency(),
           .settles_at = now + segment + kBacklogArrives,
-          .doubt = segment + std::min(waited, SenderClock::kLongestQueue),
+          .doubt = segment + std::min(waited, kLongestBacklog),
           .begins_live = demuxer.is_page()};
 }
 

@@ -9,9 +9,6 @@ namespace {
 // A sender's clock may be slow by one part in so many.
 constexpr int kDrift = 5000;
 constexpr Duration kLongestFlowingGap = 1s;
-constexpr Duration kWindow = 10s;
-constexpr std::size_t kSteadyWindows = 12;
-constexpr Duration kJitter = 1s;
 // A sender that starts anew does so at about the same stamp.
 constexpr Duration kSameStart = 1s;
 // An opening may begin again from the last key.
@@ -23,21 +20,6 @@ void trim(std::map<Duration, Instant>& origins) {
 }
 
 }  // namespace
-
-void SenderClock::Sender::note_origin(Instant origin, Duration passed) {
-  least_origin = std::min(least_origin, origin - passed / kDrift) + passed / kDrift;
-  recent_origins.back() = std::min(recent_origins.back(), origin);
-  flowed += passed;
-  if (flowed < kWindow) return;
-  flowed = {};
-  if (recent_origins.back() < std::ranges::max(recent_origins) - kJitter)
-    recent_origins = {recent_origins.back()};
-  if (recent_origins.size() == kSteadyWindows) {
-    least_origin = std::max(least_origin, recent_origins.front() - kLongestQueue);
-    recent_origins.pop_front();
-  }
-  recent_origins.push_back(kNever);
-}
 
 void SenderClock::open(const Opening& opening) {
   const std::scoped_lock lock(mutex_);
@@ -62,7 +44,7 @@ void SenderClock::on_read(Instant now, Duration stamp, Duration offset, bool is_
 
   const Duration passed = std::clamp(now - std::exchange(read_at_, now), 0us, kLongestFlowingGap);
   sender_->last_stamp = own;
-  sender_->note_origin(sent - own, passed);
+  sender_->least_origin = std::min(sender_->least_origin, sent - own - passed / kDrift) + passed / kDrift;
   earliest_origins_.rbegin()->second = sender_->least_origin - offset;
 
   const Instant origin = sent - stamp;

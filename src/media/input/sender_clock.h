@@ -1,6 +1,5 @@
 #pragma once
 
-#include <deque>
 #include <map>
 #include <mutex>
 #include <optional>
@@ -11,13 +10,10 @@ namespace holdfast::inline media {
 
 // Tells when a live sender made what bears a stamp. Stamps may lose time, but gain none. So nothing was made
 // later than the arrival of any later stamp allows, nor earlier than the least delay that was ever seen.
+// That is never forgotten, since a queue may stand for good and still bring what was private.
 // Any thread may call.
 class SenderClock {
  public:
-  // A sender that has not begun to catch up for minutes is still believed to be so late. For the rest, its
-  // stamps have lost time.
-  static constexpr Duration kLongestQueue = 30s;
-
   struct Opening {
     Duration latency{};  // for which every packet is known to be held on its way
     // Until then the least delay may not have been seen, and all may be older by `doubt`.
@@ -39,11 +35,6 @@ class SenderClock {
     Duration first_stamp;
     Duration last_stamp;
     Instant least_origin = kNever;
-    // The least of each window since it last caught up at all. The last has had packets for `flowed`.
-    std::deque<Instant> recent_origins{kNever};
-    Duration flowed{};
-
-    void note_origin(Instant origin, Duration passed);
   };
 
   std::mutex mutex_;

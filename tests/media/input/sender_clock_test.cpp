@@ -84,13 +84,13 @@ TEST(SenderClock, DoubtsTheFirstPacketsOfAnOpening) {
   EXPECT_EQ(clock.made(kStart + 7s, 7s, kStart).value().earliest, kStart - 11s);
 }
 
-TEST(SenderClock, TakesStampsThatHaveLongBeenFarBehindToHaveLostTime) {
+TEST(SenderClock, BoundsBothWaysStampsThatHaveLongBeenFarBehind) {
   SenderClock clock;
   clock.on_read(kStart, 0s);
   for (Duration stamp = 1s; stamp <= 3min; stamp += kPeriod) clock.on_read(kStart + 1h + stamp, stamp);
   const Instant now = kStart + 1h + 3min;
   const Made made = clock.made(now, 3min, now).value();
-  EXPECT_EQ((now - made.earliest + 500ms) / 1s, 30);
+  EXPECT_EQ((now - made.earliest + 500ms) / 1s, 3600);
   EXPECT_EQ(made.latest, now);
 }
 
@@ -113,10 +113,8 @@ TEST(SenderClock, TakesASenderThatFrozeToBeLiveAgain) {
 }
 
 TEST(SenderClock, RemembersADeepQueueThatNeverDrains) {
-  const auto private_s = (45s - greatest_age(45s, 140s)).count();
-  ASSERT_LE(private_s, 15);
-  const KnownIssue issue("queue-taken-for-a-freeze", "private_s");
-  EXPECT_EQ(private_s, 0);
+  EXPECT_EQ(greatest_age(45s, 140s), 45s);
+  EXPECT_EQ(greatest_age(15min, 30min), 15min);
 }
 
 TEST(SenderClock, TakesAPageThatHasSleptToBeLiveAgain) {
