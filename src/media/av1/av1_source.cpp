@@ -162,6 +162,7 @@ void Av1Source::encode(Instant now, const EncodeRequest& request) {
 
 void Av1Source::encode_join_key(Instant /*now*/, FrameId spine) {
   invariant(spine != FrameId{} && spine == spine_id_, "a join key is of the newest finished spine frame");
+  if (!may_replay_pages_) spine_.page.clear();
   join_key_thread_.post([this, spine, from = spine_, dates = spine_dates_] {
     finish({to_encoded(spine, true, join_keys_.encode(from)), dates});
   });

@@ -43,6 +43,8 @@ class Av1Source : public Source {
     caller_ = std::move(caller);
   }
   [[nodiscard]] bool may_await_presenter() const { return may_await_presenter_; }
+  // A join key that replays a page is half the size, but its bytes hold earlier pictures. Call it first.
+  void keep_the_past_out_of_keys() { may_replay_pages_ = false; }
   // No picture will follow the one shown.
   void hold_still();
   // A recording shows no picture while this says that it is off.
@@ -122,6 +124,7 @@ class Av1Source : public Source {
   SlotTable slots_before_;      // the frame under way
   bool has_reference_ = false;  // of the coded size
   bool is_resuming_ = false;
+  bool may_replay_pages_ = true;
   Instant page_live_since_ = kNever;  // of the input whose frames a join key may replay
   FrameId spine_id_{};
   Spine spine_;

@@ -42,7 +42,9 @@ class InputSource final : public Av1Source {
         notice_(options.notice),
         on_sound_(options.on_sound),
         shown_for_(options.shown_for),
-        is_one_of_a_pair_(options.is_one_of_a_pair) {}
+        is_one_of_a_pair_(options.is_one_of_a_pair) {
+    if (options.may_go_off_the_record) keep_the_past_out_of_keys();
+  }
 
   Outcome feed(const std::string& url, const std::string& passphrase, WantedTracks wanted) {
     if (url == kDemoInput) {

@@ -24,7 +24,8 @@ struct InputOptions {
   Duration playout = kDefaultPlayout;
   Duration shown_for{};           // how long the drawn desktop has been running already
   bool is_one_of_a_pair = false;  // of encoders, which must play a live input at the same time
-  unsigned threads = 0;           // for each codec of the process; with 0, one for each core, from 4 to 8
+  bool may_go_off_the_record = false;
+  unsigned threads = 0;  // for each codec of the process; with 0, one for each core, from 4 to 8
   // These three may be called on any thread, and never after the source is destroyed.
   std::function<void()> wake = [] {};  // a take_ call or state() has something new
   std::function<void(const std::string&)> notice = [](const std::string&) {};  // a log line, free of secrets

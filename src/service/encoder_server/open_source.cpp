@@ -34,6 +34,7 @@ std::unique_ptr<Source> open_source(const EncoderSettings& settings, EventLoop& 
        .playout = settings.playout_ms ? *settings.playout_ms * 1ms : kDefaultPlayout,
        .shown_for = shown_for(settings),
        .is_one_of_a_pair = settings.encoders.size() > 1,
+       .may_go_off_the_record = settings.may_go_off_the_record,
        .threads = settings.threads,
        .wake = [&loop] { loop.wake(); },
        .notice = log_input,

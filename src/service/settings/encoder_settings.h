@@ -27,6 +27,8 @@ struct EncoderSettings {
   std::optional<std::uint32_t> playout_ms;
   std::uint32_t threads = 0;  // of each codec; with zero they follow from the cores
   double ends_after_s = 300;  // with no source; zero for never
+  // On a campus, recording can be turned on and off with no word to the encoder.
+  bool may_go_off_the_record = false;
   std::uint32_t generation = 0;
   std::string replaces;  // HOST:PORT of the generation before
   // With "voters", keys stay apart even if an encoder is replaced while it is cut off. That is off since it

@@ -5,7 +5,6 @@
 #include "kits/av1_kit/pictures.h"
 #include "kits/av1_kit/planning.h"
 #include "kits/av1_kit/station.h"
-#include "kits/known_kit/known_issue.h"
 #include "media/av1/obu.h"
 
 namespace holdfast {
@@ -51,8 +50,8 @@ TEST(Av1Source, ReplaysNoFrameOfTheSenderBeforeInAJoinKey) {
 }
 
 TEST(Av1Source, PutsNothingThatHasLeftTheScreenInACheckpoint) {
-  const KnownIssue issue("earlier-page-in-a-key", "was taken off");
   Station station;
+  station.keep_the_past_out_of_keys();
   const SharedPicture picture = varied_pictures({640, 360}).front();
   const FrameId key = station.capture(picture).id;
   station.encode(monotonic_now(), {.id = key, .kind = FrameKind::kSharedKey});
@@ -67,6 +66,7 @@ TEST(Av1Source, PutsNothingThatHasLeftTheScreenInACheckpoint) {
   station.encode_join_key(monotonic_now(), spine);
   const Bytes checkpoint = station.result().payload;
   EXPECT_TRUE(std::ranges::search(checkpoint, first).empty()) << "it has what was taken off the screen";
+  EXPECT_EQ(temporal_units(checkpoint).size(), 1U);
 }
 
 TEST(Av1Source, MarksALatePictureItsKeysAndItsRepeatsUntilItIsConfirmed) {
