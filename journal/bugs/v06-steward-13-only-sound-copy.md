@@ -23,4 +23,17 @@
 
 **Cost.** One field in the note, and two requests between recorders. Equal archives need neither. A twin whose own copy is longer keeps that, and then does not stand in.
 
-**What stays open.** An archive counts as mended when it has its former digest or size, so a twin's other entries can hide a smaller loss. The note does not say which entries were lost. The cure is to store each stretch's digest beside the archive, which has not been tried.
+## Another part hid the loss
+
+**How it showed.** An archive counted as mended when it had its former digest or size. So a twin's other entries hid a smaller loss, the sound copy was replaced, and the list said `ready`. It was found by reading, and shown in a unit test.
+
+**Fix.** Size is no longer evidence. An ended archive has a list of its entries beside it, whose sum must be the note's digest. It is mended when each of those is back, or when it has its former digest. The note then names that digest, by which a twin that shared the damage and the operator's list know it too.
+
+| not built | why |
+|---|---|
+| Only the former digest counts. | A twin that gives back the loss with its own checkpoints would leave both `damaged` for good. |
+| A digest for each stretch. | The same, since those checkpoints fall in the same stretches. |
+
+**Cost.** A file of 8 bytes an entry, about 2 MB for an hour, and a field in the note. In doubt it now says `damaged` of what may be whole: if the list is lost too, or 0.6.0 made none, and the twin's archive is not the same as the lost one; or if a late pause blanks a damaged archive.
+
+**Tests.** `SoundCopy.StaysThoughATwinGivesAsMuchOfAnotherPart`, and the three after it.

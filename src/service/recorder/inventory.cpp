@@ -63,6 +63,14 @@ const Inventory::Totals& Inventory::refresh() {
   return totals_;
 }
 
+std::vector<std::uint64_t> Inventory::identities() const {
+  std::vector<std::uint64_t> all;
+  for (const auto& [stretch, items] : stretches_)
+    std::ranges::transform(items.sorted, std::back_inserter(all), &Item::identity);
+  std::ranges::sort(all);
+  return all;
+}
+
 // Each stretch, and its digest.
 std::string Inventory::summary() const {
   std::vector<std::uint64_t> numbers;

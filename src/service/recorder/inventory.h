@@ -28,6 +28,9 @@ class Inventory {
   // Takes in what has been written since the last call.
   const Totals& refresh();
 
+  // Of its entries, sorted.
+  [[nodiscard]] std::vector<std::uint64_t> identities() const;
+
   // These three are a conversation: one recorder's summary, the other's request, and the first one's answer.
   [[nodiscard]] std::string summary() const;
   [[nodiscard]] std::vector<std::string> requests(std::string_view summary) const;

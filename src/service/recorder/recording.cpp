@@ -4,6 +4,7 @@
 #include "core/wire/lecture_id.h"
 #include "media/archive/archive_reader.h"
 #include "service/recorder/copy_files.h"
+#include "service/recorder/entry_list.h"
 #include "service/server/log.h"
 
 namespace holdfast::inline service {
@@ -131,6 +132,7 @@ Inventory& Recording::inventory() {
     auto fresh = std::make_unique<Inventory>(folder_);
     if (note_.upgraded_at != std::chrono::sys_seconds{}) fresh->redate(note_.upgraded_at);
     compare_with_note(fresh->refresh());
+    lost_ = note_.is_damaged() ? find_lost_entries(folder_, note_.sound_digest, *fresh) : std::nullopt;
     inventory_ = std::move(fresh);
   }
   const Inventory::Totals& totals = inventory_->refresh();
@@ -138,10 +140,7 @@ Inventory& Recording::inventory() {
   blank_pauses();
   note_.digest = totals.digest;
   note_.bytes = totals.bytes;
-  if (note_.makes_up_for(note_)) {
-    note_.sound_digest = note_.sound_bytes = 0;
-    if (note_.has_sound_copy) outdate_copy();
-  }
+  if (note_.is_damaged() && (note_.digest == note_.sound_digest || (lost_ && lost_->empty()))) note_mended();
   if (totals.first <= totals.last) {
     note_.from = floor<seconds>(totals.first);
     note_.until = floor<seconds>(totals.last);
@@ -159,9 +158,29 @@ void Recording::compare_with_note(const Inventory::Totals& totals) {
             {{"lecture", format_lecture_id(note_.lecture)}, {"lost_bytes", note_.bytes - totals.bytes}});
   if (!note_.is_damaged()) {
     std::tie(note_.sound_digest, note_.sound_bytes) = std::tie(note_.digest, note_.bytes);
+    note_.mended_digest = 0;
     note_.has_sound_copy = note_.copy != 0 && note_.copy_state == Copy::kWhole;
   }
   ++commons_->losses;
+}
+
+void Recording::note_mended() {
+  note_.mended_digest = std::exchange(note_.sound_digest, 0);
+  note_.sound_bytes = 0;
+  lost_.reset();
+  if (note_.has_sound_copy) outdate_copy();
+}
+
+void Recording::list_entries() {
+  if (!inventory_ || !note_.has_ended || note_.is_deleted || note_.is_damaged()) return;
+  if (std::exchange(listed_digest_, note_.digest) == note_.digest) return;
+  try {
+    write_entry_list(folder_, *inventory_);
+  } catch (const std::runtime_error& error) {
+    // Then only the former digest mends it.
+    log_event(LogLevel::kWarn, "entries not listed",
+              {{"lecture", format_lecture_id(note_.lecture)}, {"cause", error.what()}});
+  }
 }
 
 void Recording::blank_pauses() {
@@ -206,7 +225,8 @@ void Recording::learn(const RecordingNote& other) {
   if (note_.stream.empty()) note_.stream = other.stream;
   if (note_.title.empty() || (!note_.has_ended && !other.title.empty())) note_.title = other.title;
   const Duration age = note().age;
-  if (!note_.has_ended) {
+  const bool had_ended = note_.has_ended;
+  if (!had_ended) {
     if (fs::exists(folder_)) inventory();
     note_.has_ended = other.has_ended;
   }
@@ -215,6 +235,7 @@ void Recording::learn(const RecordingNote& other) {
     note_.live_until = note_.last_picture;
   set_age(other.life == note_.life ? std::max(age, other.age) : age);
   publish();
+  if (!had_ended) list_entries();
 }
 
 void Recording::learn_pauses(const Pauses& pauses, const RecordingClock& clock,
@@ -253,6 +274,7 @@ void Recording::review() {
               {{"lecture", format_lecture_id(note_.lecture)}, {"copy", doubted}});
     outdate_copy();
   }
+  list_entries();
   if (!note_.has_ended || is_blanking_) {
     inventory();
   } else if (monotonic_now() - used_at_ > kRestAfter) {
@@ -267,15 +289,21 @@ void Recording::read_again() {
   inventory_.reset();
   filler_.reset();
   if (fs::create_directory(folder_)) stored_ = 0;
+  listed_digest_ = 0;
   inventory();
   publish();
 }
 
 void Recording::share_damage(const RecordingNote& other) {
   const std::scoped_lock lock(mutex_);
-  if (note_.is_deleted || note_.is_damaged()) return;
-  note_.sound_digest = other.sound_digest;
-  note_.sound_bytes = note_.bytes + other.sound_bytes - std::min(other.bytes, other.sound_bytes);
+  if (note_.is_deleted) return;
+  if (note_.is_damaged() && other.makes_up_for(note_)) {
+    note_mended();
+  } else if (!note_.is_damaged() && other.is_damaged() && !note_.makes_up_for(other)) {
+    std::tie(note_.sound_digest, note_.sound_bytes) = std::tie(other.sound_digest, other.sound_bytes);
+  } else {
+    return;
+  }
   publish();
 }
 
@@ -354,6 +382,7 @@ void Recording::bury(std::uint64_t life, bool has_expired) {
            .life = life};
   fit_from_ = ++repairs_;
   is_blanking_ = false;
+  listed_digest_ = 0;
   show();
   inventory_.reset();
   filler_.reset();
@@ -459,6 +488,9 @@ std::size_t Recording::fill(ByteView answer, std::string_view summary, bool know
   } catch (const std::system_error&) {
     filler_.reset();
     throw;
+  }
+  for (const ArchiveEntry& entry : entries) {
+    if (lost_) lost_->erase(entry.identity());
   }
   if (is_repair) {
     filled_in_ = 0;

@@ -40,7 +40,7 @@ class Recording {
   void review();
   // The same, when the files are no longer what they were.
   void read_again();
-  // It has just what that damaged one has.
+  // It has just what that one has, and so is as damaged or as mended.
   void share_damage(const RecordingNote& other);
   void set_lacks_end(bool lacks_end);
   std::uint32_t number_next_copy();
@@ -73,6 +73,8 @@ class Recording {
  private:
   Inventory& inventory();
   void compare_with_note(const Inventory::Totals& totals);
+  void note_mended();
+  void list_entries();
   void blank_pauses();
   void outdate_copy();
   void bury(std::uint64_t life, bool has_expired);
@@ -96,6 +98,8 @@ class Recording {
   std::optional<Ledger::Mark> marked_;
   std::unique_ptr<Inventory> inventory_;  // only while it is in use
   std::unique_ptr<ArchiveWriter> filler_;
+  std::optional<std::set<std::uint64_t>> lost_;  // what a damaged archive still lacks, if that is known
+  std::uint64_t listed_digest_ = 0;
   std::optional<RecordingClock> clock_;
   Instant used_at_;
   std::size_t filled_in_ = 0;  // since the last repair

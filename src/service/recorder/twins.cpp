@@ -183,7 +183,7 @@ void Twins::compare(Twin& twin, RecordingNote theirs, bool is_taped) {
     if (is_final) twin.exhausted[theirs.lecture] = digests();
   }
   if (is_final && !is_taped && digests().first == digests().second) {
-    if (theirs.is_damaged()) recording->share_damage(theirs);
+    recording->share_damage(theirs);
     if (theirs.lacks_end && !own.has_ended) recording->set_lacks_end(true);
   }
   if (is_final && !is_taped && own.lacks_end && !theirs.lacks_end) recording->set_lacks_end(false);

@@ -79,6 +79,7 @@ std::string write_notes(const std::vector<RecordingNote>& notes) {
     if (note.sound_digest != 0) list.back()["sound_digest"] = note.sound_digest;
     if (note.has_sound_copy) list.back()["sound_copy"] = true;
     if (note.sound_bytes != 0) list.back()["sound_bytes"] = note.sound_bytes;
+    if (note.mended_digest != 0) list.back()["mended_digest"] = note.mended_digest;
     if (note.upgraded_at != std::chrono::sys_seconds{})
       list.back()["upgraded_at"] = note.upgraded_at.time_since_epoch().count();
     for (const auto& [revision, pause] : note.pauses) {
@@ -124,6 +125,7 @@ std::vector<RecordingNote> read_notes(std::string_view text) try {
                        .lacks_end = each.value("lacks_end", false),
                        .sound_digest = number("sound_digest"),
                        .sound_bytes = number("sound_bytes"),
+                       .mended_digest = number("mended_digest"),
                        .has_sound_copy = each.value("sound_copy", false),
                        .upgraded_at = time("upgraded_at"),
                        .format = number("format")};

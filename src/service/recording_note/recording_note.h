@@ -64,6 +64,7 @@ struct RecordingNote {
   // What the archive had, for as long as it lacks some of that.
   std::uint64_t sound_digest = 0;
   std::uint64_t sound_bytes = 0;
+  std::uint64_t mended_digest = 0;       // the last sound_digest of which it has got every entry back
   bool has_sound_copy = false;           // it was made before that damage, and so cannot be made again
   std::chrono::sys_seconds upgraded_at;  // entries from before then are dated by their arrival, as 0.6.0 did
   std::uint64_t format = kFormat;
@@ -72,7 +73,7 @@ struct RecordingNote {
 
   [[nodiscard]] bool is_damaged() const { return sound_bytes > 0; }
   [[nodiscard]] bool makes_up_for(const RecordingNote& damaged) const {
-    return digest == damaged.sound_digest || bytes >= damaged.sound_bytes;
+    return digest == damaged.sound_digest || (mended_digest != 0 && mended_digest == damaged.sound_digest);
   }
   [[nodiscard]] bool is_paused() const { return !has_ended && is_off_the_record(pauses, Pause::kOpen - 1us); }
   // All that it had has been blanked.

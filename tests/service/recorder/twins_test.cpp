@@ -1,6 +1,5 @@
 #include "service/recorder/twins.h"
 
-#include "kits/known_kit/known_issue.h"
 #include "library_rig.h"
 #include "service/access/secrets.h"
 #include "service/recorder/archive_routes.h"
@@ -223,8 +222,53 @@ TEST_F(SoundCopy, IsMadeAgainOnlyOnceAllThatWasLostIsBack) {
 TEST_F(SoundCopy, StaysThoughATwinGivesAsMuchOfAnotherPart) {
   record_and_damage(*library);
   EXPECT_EQ(fetch(*library->find(id), *record(twin, {frame_at(60), frame_at(61)})), 2U);
-  const KnownIssue issue("damage-hidden-by-size", "what was lost is not back");
   EXPECT_TRUE(note().has_sound_copy) << "what was lost is not back";
+  library->find(id)->read_again();
+  EXPECT_TRUE(note().is_damaged());
+  visit();
+  EXPECT_TRUE(note().is_damaged());
+  EXPECT_FALSE(twin.note_of(id).makes_up_for(note()));
+}
+
+TEST_F(SoundCopy, GoesOnceWhatWasLostIsBackAmongAnotherPart) {
+  record_and_damage(*library);
+  const RecordingNote damaged = note();
+  fetch(*library->find(id), *record(twin, {frame_at(2), frame_at(60), frame_at(61)}));
+  library->find(id)->read_again();
+  EXPECT_TRUE(note().has_sound_copy);
+  fetch(*library->find(id), *record(twin, {frame_at(3)}));
+  EXPECT_FALSE(note().is_damaged());
+  EXPECT_EQ(note().copy_state, RecordingNote::Copy::kUnfinished);
+  EXPECT_TRUE(read_notes(write_notes({note()})).at(0).makes_up_for(damaged));
+}
+
+TEST_F(SoundCopy, StaysIfTheListOfEntriesIsDamagedTooUntilTheArchiveIsAsBefore) {
+  record_and_damage(*library);
+  std::filesystem::resize_file(folder / "entries", 0);
+  library->find(id)->read_again();
+  EXPECT_TRUE(note().has_sound_copy);
+  fetch(*library->find(id), *record(twin, {frame_at(2), frame_at(3)}));
+  EXPECT_FALSE(note().is_damaged());
+}
+
+TEST_F(SoundCopy, OfATwinIsKeptUntilThatOneKnowsThatAllIsBack) {
+  record(*library, {frame_at(1)});
+  serve_whole_copy();
+  record_and_damage(twin);
+  visit();
+  const auto fetch_from_a_third = [&](const std::vector<ArchiveEntry>& entries) {
+    Bytes answer;
+    for (const ArchiveEntry& entry : entries) append_entry(answer, id, entry);
+    library->find(id)->fill(answer);
+  };
+  fetch_from_a_third({frame_at(60), frame_at(61), frame_at(62)});
+  EXPECT_TRUE(note().has_sound_copy);
+  fetch_from_a_third({frame_at(2), frame_at(3)});
+  fetch(*twin.find(id), *library->find(id));
+  twin.find(id)->share_damage(note());
+  EXPECT_FALSE(twin.note_of(id).is_damaged());
+  visit();
+  EXPECT_FALSE(note().is_damaged());
 }
 
 TEST_F(TwoRecorders, OneWithAnEmptyDiskKeepsTheOthersDeletion) {
