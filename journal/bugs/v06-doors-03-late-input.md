@@ -19,4 +19,4 @@ That missed a sender with no sound, which counts as away only after 3 s or not a
 
 That left [four more holes](v06-hush-01-stalls-near-a-pauses-end.md).
 
-**The fix that stands.** All of the above is deleted, with its tests and its three fields. [Each picture and packet says when it was made](../dating-late-inputs.md). An ingest host tells the encoder its call's latency in the copy's name. `TappedLate.*` and `SenderClock.*` test it.
+**The fix that stands.** All of the above is deleted, with its tests and its three fields. [Each picture and packet says when it was made](../dating-late-inputs.md). An ingest host tells the encoder its call's latency in the copy's name. `TappedLate.*`, `SenderClock.*` and `operations.late_input` test it.

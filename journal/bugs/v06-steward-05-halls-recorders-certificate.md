@@ -6,6 +6,6 @@
 
 **Cause.** A recorder told its certificate's times only to control, which a hall lacks.
 
-**Fix.** They are in its metrics, which `status` and `HoldfastCertificateExpiring` read.
+**Fix.** They are in its metrics, which `status` and `HoldfastRecorderCertificateExpiring` read.
 
 **Test.** `operations.alert_rules`. Only the find's script shows the line in `status`.

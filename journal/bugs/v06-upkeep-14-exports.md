@@ -6,6 +6,6 @@ Independent tests of the operator's upkeep and of the pages found these.
 
 **Cause.** They shared a draft, and nothing looked for the mark of the end.
 
-**Fix.** The draft is locked. A missing end and damaged bytes are named on standard error. The exit code stays 0, since exporting a lecture that goes on is no fault.
+**Fix.** The draft is locked. A missing end and damaged bytes are named on standard error. The exit code at first stayed 0, and [is now 3](v06-p18-partial-export.md).
 
 **Tests.** `Replay.AnExportIsRefusedWhileAnotherWritesItsFile` and `Replay.AnExportSaysWhyItMayNotBeTheWholeLecture`.

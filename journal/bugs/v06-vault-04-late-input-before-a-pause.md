@@ -19,4 +19,4 @@ So it was undone. A captioner in the room has no delay, and captions need the ol
 
 **Fix.** [Each picture and packet says when it was made](../dating-late-inputs.md). A recorder listens until a picture from after the switch comes, and one that starts during a pause listens again. The script's copy now has all 12.0 s.
 
-**Test.** `TappedLate.*`.
+**Tests.** `TappedLate.*` and `operations.late_input`.

@@ -4,11 +4,15 @@ import ctypes
 import importlib
 import json
 import os
+import random
 import re
 import sqlite3
 import subprocess
 import sys
+import threading
 import time
+from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 sys.path.append(str(Path(__file__).absolute().parents[1] / "tally"))
@@ -205,6 +209,111 @@ def one_pool_host(folder):
     time.sleep(20)
     code, text = campus.command("status", "--wait", "20")
     return code == 0, f"expected exit 0; got {code}, {json.dumps(text)}"
+
+
+def catalogue(campus):
+    return sqlite3.connect(campus.hosts["control-1"].disk / "catalogue.sqlite", timeout=30, check_same_thread=False)
+
+
+def state_and_doors(campus, lecture):
+    return (campus.api(f"/lectures/{lecture['id']}")["state"],
+            {campus.ask(name, f"/join?ticket={lecture['ticket']}")["status"] for name in campus.roles["relay"]})
+
+
+def longer_under_a_lock(folder):
+    campus = Campus(folder)
+    lecture, ends = campus.book("physics", 60, input="test", max_mbps=0.5), int(time.time()) + 60
+    campus.until_live(lecture)
+    time.sleep(ends - 3 - time.time())
+    (database := catalogue(campus)).execute("BEGIN IMMEDIATE")
+    threading.Timer(6, database.rollback).start()
+    longer = campus.ask("control-1", "/lectures", lecture["fields"] | {"until": rig.iso(ends + 3600)}, campus.tokens, 20)
+    time.sleep(135)
+    got = state_and_doors(campus, lecture)
+    return got == (("live", {200}) if longer["status"] == 200 else ("ended", {410})), (
+        f"expected it to be live if and only if the change was confirmed; got {longer['status']} and {got}")
+
+
+def restore_after_an_end_by_time(folder):
+    campus = Campus(folder)
+    lecture, control = campus.book("physics", input="test", max_mbps=0.5), campus.hosts["control-1"]
+    campus.until_live(lecture)
+    catalogue(campus).backup(backup := sqlite3.connect(":memory:"))
+    campus.api("/lectures", lecture["fields"] | {"until": rig.iso(time.time() + 60)})
+    time.sleep(240)
+    control.stop()
+    backup.backup(catalogue(campus))
+    control.start()
+    time.sleep(15)
+    got = state_and_doors(campus, lecture)
+    return got == ("ended", {410}), f"expected it to stay ended; got {got}"
+
+
+def helm_that_hears_one_host(folder):
+    campus = Campus(folder, control=2)
+    first = campus.book("physics", input="test", max_mbps=0.5)
+    campus.until_live(first)
+    spare, helm = sorted(campus.roles["control"], key=lambda name: campus.ask(name, "/hosts", None, campus.tokens)["steers"])
+
+    def ask(path, body=None):
+        return campus.ask(spare, path, body, campus.tokens, 10)
+    before = ask(f"/lectures/{first['id']}")["plan"]
+    with campus.cut(helm, [*campus.roles["agent"], *campus.roles["ingest"], "relay-2", "relay-3"]):
+        second = campus.book("maths", input="test", max_mbps=0.5)
+        is_live = comes_true(lambda: ask(f"/lectures/{second['id']}")["state"] == "live", 30)
+        time.sleep(20)
+        after = ask(f"/lectures/{first['id']}")["plan"]
+    return is_live and before == after, f"expected a live lecture, and the other's plan kept; got {is_live}, {after}"
+
+
+def change_to_the_test_picture(folder):
+    campus = Campus(folder)
+    lecture = campus.book("physics")
+    presenter = campus.present(lecture["keys"]["presenter_urls"][0])
+    campus.until_live(lecture)
+    change = campus.ask("control-1", "/lectures", lecture["fields"] | {"input": "test"}, campus.tokens, 20)
+    time.sleep(10)
+    got = change["status"], presenter.poll(), state_and_doors(campus, lecture)
+    return got == (409, None, ("live", {200})), f"expected a refusal, and the presenter on the air; got {got}"
+
+
+def two_clocks_a_day_ahead(folder):
+    campus, start = Campus(folder), time.time() + 86400
+    today = campus.book("physics", input="test", max_mbps=0.5)
+    tomorrow = campus.book("physics", **{"from": rig.iso(start), "until": rig.iso(start + 3600)})
+    campus.until_live(today)
+    for seconds in (86400, 0):
+        for name in ("control-1", "relay-1"):
+            rig.set_clock(name, seconds)
+        time.sleep(10)
+    got = state_and_doors(campus, today), state_and_doors(campus, tomorrow)[0]
+    return got == (("live", {200}), "planned"), f"expected today's lecture alone to be on; got {got}"
+
+
+def odd_requests_under_a_lock(folder):
+    campus, dice = Campus(folder, {"control": "attendance_days = 30"}), random.Random(1)
+    lecture, database = campus.book("physics"), catalogue(campus)
+    odd = [None, True, -1, 0, 2**64, 1e308, "", "x" * 5000, "\0", "\ud800", "9999-12-31T23:59:59Z", [], [None], {}]
+    bodies = {"/lectures": lecture["fields"] | {"stream": "b", "title": "t", "site": "", "record": "no", "max_mbps": 1},
+              "/tickets": {"stream": "physics", "until": lecture["fields"]["until"], "for": "ada", "from": None},
+              "/revocations": {"students": ["ada"], "links": [], "ids": [], "stream": "physics"},
+              "/revocations/undo": {"students": ["ada"], "ids": []}, "/courses": {"course": "7", "stream": "physics"}}
+    requests = [(path, body | {field: value}) for path, body in bodies.items() for field in body for value in odd]
+    requests += [(path, json.dumps(value)) for path in (*bodies, "/timetable") for value in odd]
+    requests += [(path + value, None) for value in ("", "-1", "9" * 40, "%00", "%ff", "%") for path in (
+        "/lectures/", "/lectures?since=", "/lectures?stream=", "/students?find=", "/attendance?lecture=")]
+    dice.shuffle(requests)
+    statuses = Counter()
+    with ThreadPoolExecutor(16) as pool:
+        for first in range(0, len(requests), 16):
+            database.execute("BEGIN EXCLUSIVE")
+            answers = pool.map(lambda each: campus.fetch("control-1", *each, campus.tokens, 20)[0],
+                               requests[first:first + 16])
+            time.sleep(1)
+            database.rollback()
+            statuses.update(answers)
+    return campus.hosts["control-1"].process.poll() is None and not statuses[0] + statuses[500], (
+        f"expected control to live, and to answer each with a cause; got {dict(statuses)}")
 
 
 rig.main(globals()[sys.argv[2]])
