@@ -227,7 +227,8 @@ def longer_under_a_lock(folder):
     time.sleep(ends - 3 - time.time())
     (database := catalogue(campus)).execute("BEGIN IMMEDIATE")
     threading.Timer(6, database.rollback).start()
-    longer = campus.ask("control-1", "/lectures", lecture["fields"] | {"until": rig.iso(ends + 3600)}, campus.tokens, 20)
+    fields = lecture["fields"] | {"until": rig.iso(ends + 3600)}
+    longer = campus.ask("control-1", "/lectures", fields, campus.tokens, 20)
     time.sleep(135)
     got = state_and_doors(campus, lecture)
     return got == (("live", {200}) if longer["status"] == 200 else ("ended", {410})), (
@@ -253,7 +254,8 @@ def helm_that_hears_one_host(folder):
     campus = Campus(folder, control=2)
     first = campus.book("physics", input="test", max_mbps=0.5)
     campus.until_live(first)
-    spare, helm = sorted(campus.roles["control"], key=lambda name: campus.ask(name, "/hosts", None, campus.tokens)["steers"])
+    spare, helm = sorted(campus.roles["control"],
+                         key=lambda name: campus.ask(name, "/hosts", None, campus.tokens)["steers"])
 
     def ask(path, body=None):
         return campus.ask(spare, path, body, campus.tokens, 10)
