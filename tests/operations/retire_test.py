@@ -6,6 +6,7 @@ import threading
 import unittest
 
 from control_rig import ControlTest
+from known_issue import known_issue
 
 HOST = {"host": "recorder-1", "state": "up", "retired": False, "site": "", "address": "", "lectures": 0, "viewers": 0}
 RETIRED = HOST | {"retired": True, "handed_over": False}
@@ -27,6 +28,14 @@ class RetireTest(ControlTest):
         hosts = [{"host": f"recorder-{n}", "address": f"127.0.0.1:{self.apis[0]}"} for n in (1, 2)]
         self.stand_in(lambda: {"hosts": hosts}, lambda: [notes.pop(0)])
         self.assertEqual(self.holdfast("recording", "list").split()[1], "damaged")
+
+    @known_issue("ready-at-one-recorder", r"\['ready', 'coding'\] != ")
+    def test_a_recording_is_not_ready_while_either_recorder_still_codes_it(self):
+        note = {"lecture": "1d7c305300000001", "stream": "law", "ended": True, "digest": 1, "bytes": 100}
+        notes = [note | {"copy_state": state} for state in (1, 0, 0, 1)]
+        hosts = [{"host": f"recorder-{n}", "address": f"127.0.0.1:{self.apis[0]}"} for n in (1, 2)]
+        self.stand_in(lambda: {"hosts": hosts}, lambda: [notes.pop(0)])
+        self.assertEqual([self.holdfast("recording", "list").split()[1] for _ in range(2)], ["coding", "coding"])
 
     def retire(self, lists, code=0):
         self.stand_in(lambda: {"hosts": [lists.pop(0)]}, lambda: RETIRED)
