@@ -14,6 +14,7 @@ import unittest
 from concurrent.futures import ThreadPoolExecutor
 
 from control_rig import READER, SECRET, WRITER, ControlTest, derive, in_seconds
+from known_issue import known_issue
 from rig import HOLDFAST, until
 
 
@@ -120,6 +121,15 @@ class KeptChangesTest(ControlTest):
             time.sleep(0.2)
             self.relay.send_signal(signal.SIGCONT)
             self.assertTrue(answer.result()[0] == 200 or time.time() - began > 0.5)
+
+    @known_issue("empty-catalogue", "404 not found in")
+    def test_an_emptied_catalogue_does_not_deny_an_open_lecture_while_its_relay_is_unheard(self):
+        lecture, _ = self.open_hall()
+        self.kill(self.control)
+        self.relay.send_signal(signal.SIGSTOP)
+        os.remove(self.database())
+        self.serve_control()
+        self.assertIn(self.call(f"/lectures/{lecture}/end", "")[0], (202, 503))
 
     def test_a_host_that_lacks_the_new_key_is_named_though_there_is_no_new_bulletin(self):
         self.open_hall()
