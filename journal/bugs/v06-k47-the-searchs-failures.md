@@ -49,3 +49,32 @@ These were read and left:
 | 11001030, 11001036, 11001173 | A drain runs out while every other relay is dead or cut off. `sim` notes no kill, since it counts those relays' seats. |
 | 11000217 | A refused joiner is seated after all, and its welcome takes longer than its nominal round trip. The checker then calls its first key needless. |
 | 8320203 | Two relays restart within the playout delay, and starved watchers of three others take their seats first. That is no regression: of 60 seeds of its scenario, 11 evict in 0.6.0 and 14 at 226cc201. |
+
+## Seeds that looked like regressions
+
+An independent test found three wide seeds that passed at 226cc201 and failed after b098db45. Any change moves some seeds, so each scenario was played on seeds 1 to 60, before and after.
+
+| scenario | fails before | after | verdict |
+|---|---|---|---|
+| 94100267 | 13 | 7 | Chance. |
+| 94100481 | 6 | 2 | Chance. |
+| 94100153 | 5 | 26 | More than chance. With its drains and its long split moved at random by up to 2 s, 54 of 200 fail before and 71 after. |
+
+In 94100153, relay 0's drain used to finish 0.25 s after a split began. Since b098db45 it does not, and both relays' drains run out 1.9 s apart, just after both encoders have restarted. Those who are in mid-handover then get a key, which is `needless-key`.
+By reading, that is the price of [moving nobody to a relay that has no frames](v06-k10-draining-relay-says-full.md), and we kept the rule. Of 300 fresh wide seeds, four fail only at 226cc201, and none only now.
+
+Two seeds of `--lectures` fail in the same way in 0.6.0:
+
+- 9410174 loses the leader and half of the voters in a split, so its watchers need a key that no side can make. That is `lost-seat`.
+- In 9410249 control is dead, and the leader is paused over its lecture's end. `sim` stops a lecture's encoders 1 s after the end even then, so nobody is left to say that the source has ended. A real agent keeps them until a bulletin ends the lecture. It passes without either fault.
+
+## The latest search
+
+| search, 300 seeds each | first seed | failed | stuck | evicted |
+|---|---|---|---|---|
+| ordinary | 13100000 | 17 (5.7%) | 0 | 0 |
+| `--wide` | 13200000 | 25 (8.3%), and 29 of the same at 226cc201 | 0 | 0 |
+| `--lectures` | 13300000 | 24 (8.0%) | 2 | 0 |
+| `--slow` | 13400000 | 13 (4.3%) | 0 | 0 |
+
+None broke checks 1, 2, 3 or 9. The two stuck seeds, 13300060 and 13300155, empty every living relay while control is dead, and fail alike in 0.6.0. Such a relay knows of no lecture and no other relay. `ACampusWhoseRelaysLoseTheirDisksWhileControlIsDown.LeavesNobodyStuck` shows that, marked `stuck`.

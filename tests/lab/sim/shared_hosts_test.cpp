@@ -138,6 +138,25 @@ TEST(ACampusThatLosesHalfOfItsRelays, RefusesNobody) {
   }
 }
 
+TEST(ACampusWhoseRelaysLoseTheirDisksWhileControlIsDown, LeavesNobodyStuck) {
+  for (const std::string disk : {"kept", "wiped"}) {
+    SmallCampus campus(2, 21, Json::object());
+    campus.add_lecture("algebra");
+    campus.add_students("algebra", 2, 1, 3, 4);
+    campus.json["events"] = {
+        {{"at_s", 5}, {"kind", "kill"}, {"for_s", nullptr}, {"who", {{"role", "control"}}}},
+        {{"at_s", 6}, {"kind", "kill"}, {"for_s", 1}, {"state", disk}, {"who", {{"relay_ids", {0, 1}}}}}};
+    const SimulatedRun run = campus.run();
+    ASSERT_EQ(run.report.viewers.admitted, 2U);
+    if (disk == "kept") {
+      run.expect_all_checks();
+      continue;
+    }
+    const KnownIssue issue("stuck", R"((return.late|return.stuck|return.unsettled|seats.lost) \([12]\))");
+    run.expect_all_checks();
+  }
+}
+
 TEST(ACampusThatSplitsInHalf, KeepsItsKeysApart) {
   SmallCampus campus(2, 30, Json::object());
   campus.add_lecture("algebra");
