@@ -46,6 +46,7 @@ struct RecordingPause {
   sys_seconds from;            // zero if the lecture opened so
   sys_seconds until;           // zero while it is off
   bool began_earlier = false;  // at some time before `from`, under release 0.6.0
+  bool was_lost = false;       // by a restored control service, which may have denied it to a recorder
 
   friend bool operator==(const RecordingPause&, const RecordingPause&) = default;
 };

@@ -132,6 +132,7 @@ void fields(auto io, Is<RecordingPause> auto& self) {
   io("from", self.from);
   io("until", self.until);
   io("began_earlier", self.began_earlier);
+  io("was_lost", self.was_lost);
 }
 
 void fields(auto io, Is<ListedHost> auto& self) {

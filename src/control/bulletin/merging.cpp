@@ -62,12 +62,16 @@ void take_lectures(Bulletin& next, const Bulletin& other) {
   }
 }
 
+bool needs_pauses(const Bulletin& bulletin, LectureId id, const std::vector<RecordingPause>& pauses) {
+  const bool was_turned_off = !pauses.empty() && pauses.back().from != sys_seconds{};
+  return bulletin.lectures.contains(id) || (was_turned_off && bulletin.ended.contains(id));
+}
+
 // A restored control service can give a pause the number of one that it has lost. Recorders know a pause by
-// its number, so the later of the two gets a new one, by which `last_number` rises.
+// its number, and each may know that for either, so both are listed under new ones. By those `last_number` rises.
 void take_pauses(Bulletin& next, const Bulletin& other, std::uint64_t& last_number) {
   for (const auto& [id, pauses] : other.pauses) {
-    const bool was_turned_off = !pauses.empty() && pauses.back().from != sys_seconds{};
-    if (!next.lectures.contains(id) && !(was_turned_off && next.ended.contains(id))) continue;
+    if (!needs_pauses(next, id, pauses)) continue;
     std::vector<RecordingPause>& own = next.pauses[id];
     std::vector<RecordingPause> displaced;
     for (const RecordingPause& pause : pauses) {
@@ -83,6 +87,8 @@ void take_pauses(Bulletin& next, const Bulletin& other, std::uint64_t& last_numb
     for (const RecordingPause& pause : displaced) {
       const auto same = std::ranges::find(own, pause.from, &RecordingPause::from);
       if (same == own.end()) {
+        const RecordingPause rival = *std::ranges::find(own, pause.revision, &RecordingPause::revision);
+        own.emplace_back(rival).revision = ++last_number;
         own.emplace_back(pause).revision = ++last_number;
       } else {
         same->until = std::max(same->until, pause.until);
@@ -91,14 +97,24 @@ void take_pauses(Bulletin& next, const Bulletin& other, std::uint64_t& last_numb
   }
 }
 
-bool reuses_a_pauses_number(const Bulletin& next, const Bulletin& last) {
+bool lists(const Bulletin& bulletin, LectureId id, const RecordingPause& pause) {
+  const auto listed = bulletin.pauses.find(id);
+  return listed != bulletin.pauses.end() && std::ranges::any_of(listed->second, [&](const RecordingPause& own) {
+    return own.from == pause.from && own.revision >= pause.revision;
+  });
+}
+
+void mark_lost_pauses(Bulletin& next, const Bulletin& own) {
+  for (auto& [id, pauses] : next.pauses) {
+    for (RecordingPause& pause : pauses) pause.was_lost = pause.was_lost || !lists(own, id, pause);
+  }
+}
+
+bool forgets_pauses(const Bulletin& next, const Bulletin& last) {
+  if (next.ends_listed_from == sys_seconds{}) return false;  // release 0.6.0 lists none
   return std::ranges::any_of(last.pauses, [&](const auto& each) {
-    const auto listed = next.pauses.find(each.first);
-    const auto is_replaced = [&](const RecordingPause& pause) {
-      return std::ranges::count(listed->second, pause.revision, &RecordingPause::revision) > 0 &&
-             std::ranges::count(listed->second, pause.from, &RecordingPause::from) == 0;
-    };
-    return listed != next.pauses.end() && std::ranges::any_of(each.second, is_replaced);
+    const auto is_lost = [&](const RecordingPause& pause) { return !lists(next, each.first, pause); };
+    return needs_pauses(next, each.first, each.second) && std::ranges::any_of(each.second, is_lost);
   });
 }
 
@@ -110,7 +126,7 @@ bool forgets_lectures(const Bulletin& next, const Bulletin& last) {
     return kept == next.lectures.end() ? !next.has_ended(each.first)
                                        : kept->second.booking.changed_at < each.second.booking.changed_at;
   };
-  return std::ranges::any_of(last.lectures, is_dropped) || reuses_a_pauses_number(next, last) ||
+  return std::ranges::any_of(last.lectures, is_dropped) || forgets_pauses(next, last) ||
          std::ranges::any_of(last.ended, [&](const auto& each) { return !next.has_ended(each.first); }) ||
          std::ranges::any_of(last.closed, [&](const auto& each) { return lacks_end(next, each.second); });
 }
@@ -124,6 +140,7 @@ Bulletin merged(const Bulletin& own, const Bulletin& theirs) {
   take_lectures(next, earlier);
   std::uint64_t last_number = std::max(own.revision, theirs.revision);
   take_pauses(next, earlier, last_number);
+  mark_lost_pauses(next, own);
   if (next == later && later.revision >= earlier.revision) return next;
   next.revision = last_number + 1;
   for (auto& [id, lecture] : next.lectures) {

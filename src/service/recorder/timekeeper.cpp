@@ -81,11 +81,13 @@ void Timekeeper::follow(Instant now, ArchiveWallTime wall, Instant current_at, c
       if (pause.began_earlier) first_listed = pause.revision;
       Pause& own = listed[pause.revision];
       // This recorder may have been restored with control, which then had nothing newer and was wrong.
-      const bool may_be_old = now < started_at_ + kHandedBackWithin && pause.revision < bulletin.revision &&
-                              !pauses_.contains(pause.revision);
+      const bool may_be_old = !pauses_.contains(pause.revision) &&
+          (pause.was_lost || (now < started_at_ + kHandedBackWithin && pause.revision < bulletin.revision));
       const Instant earliest = may_be_old ? kLongAgo : std::min(current_at, now);
       const auto date = [&](sys_seconds stamp, bool is_end = false) {
-        return as_dated_then(clock_.at(std::clamp<Instant>(now - (wall - stamp), earliest, now)), is_end);
+        // A date to come shows that it has missed a step of the campus's time.
+        const ArchiveWallTime campus = stamp > wall + kSleep ? ArchiveWallTime(bulletin.made_at) : wall;
+        return as_dated_then(clock_.at(std::clamp<Instant>(now - (campus - stamp), earliest, now)), is_end);
       };
       if (pause.until != sys_seconds{}) own.until = date(pause.until, /*is_end=*/true) + kUnseenDelay;
       if (pause.from != sys_seconds{}) {

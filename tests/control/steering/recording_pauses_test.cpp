@@ -14,15 +14,31 @@ TEST(RecordingPauses, OfAnEndedLectureComeBackToARestoredControlHostThatHasGoneO
       .revision = 9, .made_at = kNoon + 1h, .pauses = {{id, {{5, kNoon + 1min, kNoon + 2min}}}}};
   of_a_host.end(kNoon + 1h, id);
   const Bulletin restored{.revision = 3, .made_at = kNoon + 2h, .ends_listed_from = kNoon - 1h};
-  EXPECT_EQ(merged(restored, of_a_host).pauses, of_a_host.pauses);
+  EXPECT_EQ(merged(restored, of_a_host).pauses,
+            (decltype(Bulletin::pauses){{id, {{5, kNoon + 1min, kNoon + 2min, false, /*was_lost=*/true}}}}));
+}
+
+TEST(RecordingPauses, AreHandedBackToARestoredControlHostThatLacksNothingElse) {
+  constexpr sys_seconds kNoon{1'800'000'000s};
+  const LectureId id = lecture_id_at("hall", kNoon);
+  for (const bool has_ended : {false, true}) {
+    const Bulletin of_a_host{.revision = 6, .made_at = kNoon + 2min, .lectures = {{id, {}}},
+                             .pauses = {{id, {{5, kNoon + 1min, kNoon + 2min}}}}};
+    Bulletin restored{.revision = 7, .made_at = kNoon + 3min, .lectures = {{id, {}}}, .ends_listed_from = kNoon};
+    if (has_ended) restored.end(kNoon + 3min, id);
+    EXPECT_TRUE(forgets_lectures(restored, of_a_host));
+    EXPECT_FALSE(forgets_lectures(merged(restored, of_a_host), of_a_host));
+  }
 }
 
 TEST(RecordingPauses, ThatGotOneNumberAcrossARestoreAreBothKept) {
   constexpr sys_seconds kNoon{1'800'000'000s};
   const LectureId id = lecture_id_at("hall", kNoon);
-  const RecordingPause lost{5, kNoon + 1min, kNoon + 2min};
+  const auto lost = [&](std::uint64_t number, bool was_lost) {
+    return RecordingPause{number, kNoon + 1min, kNoon + 2min, false, was_lost};
+  };
   const Bulletin of_a_host{
-      .revision = 6, .made_at = kNoon + 2min, .lectures = {{id, {}}}, .pauses = {{id, {lost}}}};
+      .revision = 6, .made_at = kNoon + 2min, .lectures = {{id, {}}}, .ends_listed_from = kNoon, .pauses = {{id, {lost(5, false)}}}};
   for (const std::uint64_t revision : {5U, 6U, 7U}) {
     Bulletin restored = of_a_host;
     restored.revision = revision;
@@ -30,7 +46,7 @@ TEST(RecordingPauses, ThatGotOneNumberAcrossARestoreAreBothKept) {
     restored.pauses[id] = {{5, kNoon + 3min}};
     EXPECT_TRUE(forgets_lectures(restored, of_a_host));
     const Bulletin next = merged(restored, of_a_host);
-    EXPECT_EQ(next.pauses.at(id), (std::vector<RecordingPause>{lost, {next.revision - 1, kNoon + 3min}}));
+    EXPECT_EQ(next.pauses.at(id), (std::vector<RecordingPause>{lost(5, true), lost(next.revision - 2, true), {next.revision - 1, kNoon + 3min, {}, false, true}}));
     for (const Bulletin& old : {restored, of_a_host}) {
       EXPECT_GT(next.pauses.at(id).back().revision, old.revision);
       EXPECT_FALSE(forgets_lectures(next, old));

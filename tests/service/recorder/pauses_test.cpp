@@ -1,3 +1,4 @@
+#include "control/bulletin/merging.h"
 #include "core/base/age_mark.h"
 #include "library_rig.h"
 #include "service/recorder/assurance.h"
@@ -150,6 +151,44 @@ TEST(Timekeeper, PlacesAPauseThatItMissedLateInALectureAndARestoredControlHadDen
   EXPECT_EQ(assurance.until(), kStart + 300s) << "a wrong clock erases nothing from before the break";
   for (Duration at = 363s; at <= 420s; at += 1s) assurance.on_nothing_new(kStart + at);
   EXPECT_EQ(assurance.until(), kStart + 420s);
+}
+
+// A host gives control what it knew before the restore. The recorder has been told "nothing new" until then.
+void hand_back(Timekeeper& times, Duration at, const Bulletin& restored, const Bulletin& of_a_host) {
+  times.follow(kStart + at, kNoon + at, kStart + at - 1s, read_bulletin(write_bulletin(merged(restored, of_a_host))), kLecture);
+}
+
+TEST(Timekeeper, PlacesAPauseThatIsHandedBackHoweverSoonOrLate) {
+  const Bulletin of_a_host{.revision = 7, .made_at = kNoon - 30s, .lectures = {{kLecture, {}}},
+                           .pauses = {{kLecture, {{7, kNoon - 30s}}}}};
+  for (const Duration at : {5s, 600s}) {
+    Timekeeper times(kStart, kNoon, {});
+    hand_back(times, at, {.revision = 3}, of_a_host);
+    EXPECT_EQ(times.pauses(), (Pauses{{7, {kNoon - 30s}}}));
+  }
+}
+
+TEST(Timekeeper, PlacesAMissedPauseThoughItKnowsAnotherByItsNumber) {
+  const RecordingPause earlier{5, kNoon + 100s, kNoon + 110s};
+  const RecordingPause later{5, kNoon + 200s, kNoon + 210s};
+  const auto listing = [](const RecordingPause& pause) {
+    return Bulletin{.revision = 6, .made_at = pause.until, .lectures = {{kLecture, {}}}, .pauses = {{kLecture, {pause}}}};
+  };
+  for (const RecordingPause& known : {earlier, later}) {
+    Timekeeper times(kStart, kNoon, {});
+    times.follow(kStart + 220s, kNoon + 220s, kStart, listing(known), kLecture);
+    hand_back(times, 300s, listing(later), listing(earlier));
+    for (const auto& [at, is_kept] : {std::pair{99s, true}, {105s, false}, {150s, true}, {205s, false}, {213s, true}})
+      EXPECT_EQ(times.is_on_the_record(kNoon + at), is_kept) << at.count();
+  }
+}
+
+TEST(Timekeeper, PlacesAMissedPauseThoughItAlsoMissedAStepOfTheCampusesTime) {
+  Timekeeper times(kStart, kNoon, {});
+  times.follow_campus(kStart, kNoon);
+  times.follow(kStart + 30s, kNoon + 100s, kStart,
+               {.made_at = kNoon + 100s, .pauses = {{kLecture, {{7, kNoon + 80s, kNoon + 90s}}}}}, kLecture);
+  EXPECT_EQ(times.pauses(), (Pauses{{7, {kNoon + 10s, kNoon + 22s}}}));
 }
 
 TEST(Timekeeper, EndsAPauseThatControlHasForgotten) {
