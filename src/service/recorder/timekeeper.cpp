@@ -16,6 +16,7 @@ constexpr Duration kLeadError = 100ms;
 constexpr Duration kEpochError = 500ms;
 constexpr Duration kSleep = 2s;
 constexpr Duration kSourceAwaited = 3s;
+constexpr Duration kLongestBacklog = 4min;
 
 }  // namespace
 
@@ -38,7 +39,10 @@ void Timekeeper::follow_source(Instant now, std::uint32_t epoch, SourceTime sour
     if (epoch == bearings_.epoch) {
       clock_ = {now, bearings_.epoch_began + source_now};
     } else if (const auto lead = std::exchange(bearings_.lead, std::nullopt)) {
-      bearings_.former_leads[clock_.at(started_at_)] = *lead;
+      // The new clock also dates what the relays have kept of this epoch.
+      auto& former = bearings_.former_leads;
+      const ArchiveWallTime since = clock_.at(std::min(started_at_, now - std::min(source_now, kLongestBacklog)));
+      former[former.empty() ? since : std::max(since, former.rbegin()->first + 1us)] = *lead;
     }
   }
   // A machine that is suspended counts no time. Only the source shows that, since any date may be set.
