@@ -10,4 +10,4 @@
 
 **Test.** `RecordingPauses.ThatGotOneNumberAcrossARestoreAreBothKept`.
 
-**What is left,** from reading the code. A recorder that missed the earlier pause, and hears of the later one before the merge, keeps the earlier one on the record.
+**What that left,** found by reading. A recorder that missed the earlier pause, and heard of the later one before the merge, took the earlier one's number for known. Now both are listed under new numbers, and [marked as lost](v06-screen-01-restored-control-moves-a-pause.md), so they are placed by their dates (`Timekeeper.PlacesAMissedPauseThoughItKnowsAnother…`).

@@ -10,4 +10,14 @@
 
 **Test.** `Archive.AWriteThatFailsLeavesOnlyWholeEntries`.
 
-**What is open.** By reading, a crash or a power cut in mid-write can leave the same. That needs the blanking to date a torn entry by its head.
+## After a crash
+
+A crash or a power cut in mid-write left the same, as a unit test showed. No real power cut was tried.
+
+**Fix.** A scan notes each run of bytes that is no entry, and a pause overwrites those too. They are dated by their own head, or else by the heads around them, and taken to be as late as the archive's latest input. They are read again first, and spared if they have become an entry. A sound head stays, so a torn entry is still no damage.
+
+**Not chosen.** Cutting every file back at a start would also cut one that is being restored.
+
+**Cost.** Damaged bytes beside a pause are overwritten though they may be public. No reader could use them. A file with no sound head at all is left alone, since it may be of another lecture, and so is a sector that cannot be written.
+
+**Tests.** `OffTheRecord.WhatACrashLeft…` and `OffTheRecord.AnEntryThatWasStillBeingWritten…`.

@@ -68,7 +68,8 @@ bool needs_pauses(const Bulletin& bulletin, LectureId id, const std::vector<Reco
 }
 
 // A restored control service can give a pause the number of one that it has lost. Recorders know a pause by
-// its number, and each may know that for either, so both are listed under new ones. By those `last_number` rises.
+// its number, and each may know that for either, so both are listed under new ones. By those `last_number`
+// rises.
 void take_pauses(Bulletin& next, const Bulletin& other, std::uint64_t& last_number) {
   for (const auto& [id, pauses] : other.pauses) {
     if (!needs_pauses(next, id, pauses)) continue;
@@ -99,9 +100,10 @@ void take_pauses(Bulletin& next, const Bulletin& other, std::uint64_t& last_numb
 
 bool lists(const Bulletin& bulletin, LectureId id, const RecordingPause& pause) {
   const auto listed = bulletin.pauses.find(id);
-  return listed != bulletin.pauses.end() && std::ranges::any_of(listed->second, [&](const RecordingPause& own) {
-    return own.from == pause.from && own.revision >= pause.revision;
-  });
+  return listed != bulletin.pauses.end() &&
+         std::ranges::any_of(listed->second, [&](const RecordingPause& own) {
+           return own.from == pause.from && own.revision >= pause.revision;
+         });
 }
 
 void mark_lost_pauses(Bulletin& next, const Bulletin& own) {

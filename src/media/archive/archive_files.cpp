@@ -35,7 +35,30 @@ Bytes read_part(const fs::path& path, std::uint64_t offset, std::uint64_t most) 
   return bytes;
 }
 
+void overwrite(const Descriptor& file, const fs::path& path, std::uint64_t offset, ByteView bytes) {
+  errno = ENOSPC;  // a short write sets none
+  const auto written = ::pwrite(file.get(), bytes.data(), bytes.size(), static_cast<off_t>(offset));
+  check_system(written == std::ssize(bytes) ? 0 : -1, path);
+}
+
 }  // namespace
+
+void ArchiveFiles::File::note_scraps(const ParsedEntry& parsed, std::size_t bytes_at_hand) {
+  // The last scan may have ended within this one.
+  if (!scraps.empty() && scraps.back().offset == scanned) scraps.pop_back();
+  const std::size_t size = std::min(parsed.size, bytes_at_hand);
+  if (!scraps.empty() && scraps.back().awaits_head()) {
+    Scrap& last = scraps.back();
+    last.size = scanned + (parsed.date ? 0 : size) - last.offset;
+    if (parsed.date)
+      last.dates = {std::min(last.dates.from, *parsed.date), std::max(last.dates.from, *parsed.date)};
+  } else if (!parsed.date && last_date && bytes_at_hand >= kEntryHeadBytes) {
+    scraps.push_back({scanned, size, {*last_date, ArchiveWallTime::max()}});
+  }
+  if (!parsed.date) return;
+  last_date = parsed.date;
+  if (!parsed.entry) scraps.push_back({scanned, parsed.size, {*parsed.date, *parsed.date}});
+}
 
 void ArchiveFiles::find_files() {
   std::vector<fs::path> found;
@@ -96,14 +119,16 @@ void ArchiveFiles::scan_file(std::uint32_t number, const Visitor& visit) {
   Bytes bytes;
   ByteView rest;
   for (;;) {
-    auto [entry, size] = parse_entry(rest, lecture_);
+    ParsedEntry parsed = parse_entry(rest, lecture_);
+    const std::size_t size = parsed.size;
     if (size > rest.size()) {
       rest = bytes = read_part(file.path, file.scanned, std::max(size, kScanBytes));
-      if (size > rest.size()) return;
+      if (size > rest.size()) return file.note_scraps(parse_entry(rest, lecture_), rest.size());
       continue;
     }
-    if (entry) {
-      visit(*std::move(entry), {file.scanned, static_cast<std::uint32_t>(size), number});
+    file.note_scraps(parsed, rest.size());
+    if (parsed.entry) {
+      visit(*std::move(parsed.entry), {file.scanned, static_cast<std::uint32_t>(size), number});
     } else {
       damaged_bytes_ += size;
     }
@@ -129,12 +154,39 @@ void ArchiveFiles::blank(std::span<const EntryPlace> places) const {
       blank.kind = EntryKind::kBlank;
       blank.body.assign(place.size - kEntryHeadBytes, 0);
       append_entry(bytes, lecture_, blank);
-      errno = ENOSPC;  // a short write sets none
-      const auto written = ::pwrite(file.get(), bytes.data(), bytes.size(), static_cast<off_t>(place.offset));
-      check_system(written == std::ssize(bytes) ? 0 : -1, path);
+      overwrite(file, path, place.offset, bytes);
     }
     check_system(::fdatasync(file.get()), path);
   }
+}
+
+void ArchiveFiles::blank_scraps(const std::function<bool(const DateSpan&)>& goes) {
+  for (File& file : files_) {
+    const auto is_gone = [&](const Scrap& scrap) { return goes(scrap.dates); };
+    for (const Scrap& scrap : file.scraps) {
+      if (is_gone(scrap)) blank_scrap(file.path, scrap);
+    }
+    std::erase_if(file.scraps, is_gone);
+  }
+}
+
+void ArchiveFiles::blank_scrap(const fs::path& path, const Scrap& scrap) const try {
+  const Bytes bytes = read_part(path, scrap.offset, scrap.size);
+  // Its writer may have finished it since, or the disk have failed only for a moment.
+  for (std::size_t at = 0; at < bytes.size();) {
+    const ParsedEntry parsed = parse_entry(ByteView(bytes).subspan(at), lecture_);
+    if (parsed.entry) return;
+    at += parsed.size;
+  }
+  // The head stays, lest a torn entry count as damage.
+  const std::size_t head = parse_entry(bytes, lecture_).date ? kEntryHeadBytes : 0;
+  const Bytes zeros(bytes.size() - head);
+  if (std::ranges::equal(ByteView(bytes).subspan(head), zeros)) return;
+  const Descriptor file(check_system(::open(path.c_str(), O_WRONLY | O_CLOEXEC), path));
+  overwrite(file, path, scrap.offset + head, zeros);
+  check_system(::fdatasync(file.get()), path);
+} catch (const std::system_error& error) {
+  if (error.code() != std::errc::io_error) throw;  // a bad sector must not keep the rest from being read
 }
 
 }  // namespace holdfast::inline media

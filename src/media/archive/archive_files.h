@@ -28,20 +28,35 @@ class ArchiveFiles {
   [[nodiscard]] std::optional<ArchiveEntry> load(EntryPlace place) const;
   // Overwrites each with a blank of its size, which a power cut does not undo.
   void blank(std::span<const EntryPlace> places) const;
+  // Overwrites what is left of torn and damaged entries, if `goes` says so of the dates that they may have.
+  void blank_scraps(const std::function<bool(const DateSpan&)>& goes);
 
   // None until a file has been found.
   [[nodiscard]] LectureId lecture() const { return lecture_; }
   [[nodiscard]] std::uint64_t damaged_bytes() const { return damaged_bytes_; }
 
  private:
+  // Bytes that are no entry. With no head of their own, they are dated by the heads around them.
+  struct Scrap {
+    std::uint64_t offset = 0;
+    std::uint64_t size = 0;
+    DateSpan dates;
+
+    [[nodiscard]] bool awaits_head() const { return dates.until == ArchiveWallTime::max(); }
+  };
   struct File {
+    void note_scraps(const ParsedEntry& parsed, std::size_t bytes_at_hand);
+
     std::filesystem::path path;
     std::uint64_t scanned = 0;
+    std::optional<ArchiveWallTime> last_date;
+    std::vector<Scrap> scraps;
   };
 
   void find_files();
   bool read_head(File& file);
   void scan_file(std::uint32_t number, const Visitor& visit);
+  void blank_scrap(const std::filesystem::path& path, const Scrap& scrap) const;
 
   std::vector<std::filesystem::path> copies_;
   std::vector<File> files_;

@@ -104,13 +104,15 @@ ParsedEntry parse_entry(ByteView bytes, LectureId lecture) {
     return {.size = static_cast<std::size_t>(next - bytes.begin())};
   }
   const std::size_t whole = kEntryHeadBytes + size;
-  if (whole > bytes.size()) return {.size = whole};
-  const ByteView body = bytes.subspan(kEntryHeadBytes, size);
-  if (checksum(body, raw(lecture)) != body_check) return {.size = whole};
-  entry.captured = SourceTime{captured};
   entry.received = ArchiveWallTime{Duration{received}};
+  ParsedEntry parsed{.size = whole, .date = entry.received};
+  if (whole > bytes.size()) return parsed;
+  const ByteView body = bytes.subspan(kEntryHeadBytes, size);
+  if (checksum(body, raw(lecture)) != body_check) return parsed;
+  entry.captured = SourceTime{captured};
   entry.body.assign(body.begin(), body.end());
-  return {std::move(entry), whole};
+  parsed.entry = std::move(entry);
+  return parsed;
 }
 
 }  // namespace holdfast::inline media

@@ -55,6 +55,7 @@ struct ParsedEntry {
   std::optional<ArchiveEntry> entry;
   // With no entry, so many bytes are damaged. If it is more than there are, the entry is not all there yet.
   std::size_t size = 0;
+  std::optional<ArchiveWallTime> date;  // if its head is sound
 };
 ParsedEntry parse_entry(ByteView bytes, LectureId lecture);
 

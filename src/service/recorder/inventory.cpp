@@ -49,6 +49,7 @@ const Inventory::Totals& Inventory::refresh() {
     const std::uint64_t identity = entry.identity();
     const auto later = std::ranges::lower_bound(items.sorted, identity, {}, &Item::identity);
     const Item item{identity, place, entry.received, entry.made()};
+    latest_input_ = std::max(latest_input_, item.date - item.made.from);
     items.first = std::min(items.first, item.made.from);
     items.last = std::max(items.last, item.made.until);
     if (later != items.sorted.end() && later->identity == identity) return items.repeats.push_back(item);
@@ -178,6 +179,12 @@ void Inventory::blank(const Pauses& pauses) {
       totals_.last = std::max(totals_.last, item.date);
     }
   }
+}
+
+void Inventory::blank_scraps(const Pauses& pauses) {
+  files_.blank_scraps([&](const DateSpan& dates) {
+    return is_off_the_record(pauses, dates.from - latest_input_, dates.until);
+  });
 }
 
 void Inventory::blank_if(const std::function<bool(const Item&)>& goes) {

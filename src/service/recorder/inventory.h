@@ -47,6 +47,8 @@ class Inventory {
   [[nodiscard]] std::optional<ArchiveWallTime> earliest_in(const Pauses& pauses) const;
   // Overwrites those entries on the disk, and the frames that were coded as changes of their pictures.
   void blank(const Pauses& pauses);
+  // The same for what a crash has left of such entries.
+  void blank_scraps(const Pauses& pauses);
 
  private:
   struct Item {
@@ -75,6 +77,7 @@ class Inventory {
   std::map<Stretch, Items> stretches_;
   std::map<std::uint32_t, Duration> origins_;  // the date at which each epoch's clock began
   ArchiveWallTime upgraded_at_;
+  Duration latest_input_{};  // the most by which an entry came after it was made
   Totals totals_;
 };
 

@@ -147,6 +147,7 @@ Inventory& Recording::inventory() {
   }
   if (std::exchange(was_live_, false)) note_.live_until = std::max(note_.live_until, note_.until);
   show();
+  inventory_->blank_scraps(note_.pauses);
   return *inventory_;
 }
 

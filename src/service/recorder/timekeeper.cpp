@@ -41,7 +41,8 @@ void Timekeeper::follow_source(Instant now, std::uint32_t epoch, SourceTime sour
     } else if (const auto lead = std::exchange(bearings_.lead, std::nullopt)) {
       // The new clock also dates what the relays have kept of this epoch.
       auto& former = bearings_.former_leads;
-      const ArchiveWallTime since = clock_.at(std::min(started_at_, now - std::min(source_now, kLongestBacklog)));
+      const ArchiveWallTime since =
+          clock_.at(std::min(started_at_, now - std::min(source_now, kLongestBacklog)));
       former[former.empty() ? since : std::max(since, former.rbegin()->first + 1us)] = *lead;
     }
   }
@@ -85,7 +86,8 @@ void Timekeeper::follow(Instant now, ArchiveWallTime wall, Instant current_at, c
       if (pause.began_earlier) first_listed = pause.revision;
       Pause& own = listed[pause.revision];
       // This recorder may have been restored with control, which then had nothing newer and was wrong.
-      const bool may_be_old = !pauses_.contains(pause.revision) &&
+      const bool may_be_old =
+          !pauses_.contains(pause.revision) &&
           (pause.was_lost || (now < started_at_ + kHandedBackWithin && pause.revision < bulletin.revision));
       const Instant earliest = may_be_old ? kLongAgo : std::min(current_at, now);
       const auto date = [&](sys_seconds stamp, bool is_end = false) {

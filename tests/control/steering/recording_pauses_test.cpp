@@ -22,9 +22,12 @@ TEST(RecordingPauses, AreHandedBackToARestoredControlHostThatLacksNothingElse) {
   constexpr sys_seconds kNoon{1'800'000'000s};
   const LectureId id = lecture_id_at("hall", kNoon);
   for (const bool has_ended : {false, true}) {
-    const Bulletin of_a_host{.revision = 6, .made_at = kNoon + 2min, .lectures = {{id, {}}},
+    const Bulletin of_a_host{.revision = 6,
+                             .made_at = kNoon + 2min,
+                             .lectures = {{id, {}}},
                              .pauses = {{id, {{5, kNoon + 1min, kNoon + 2min}}}}};
-    Bulletin restored{.revision = 7, .made_at = kNoon + 3min, .lectures = {{id, {}}}, .ends_listed_from = kNoon};
+    Bulletin restored{
+        .revision = 7, .made_at = kNoon + 3min, .lectures = {{id, {}}}, .ends_listed_from = kNoon};
     if (has_ended) restored.end(kNoon + 3min, id);
     EXPECT_TRUE(forgets_lectures(restored, of_a_host));
     EXPECT_FALSE(forgets_lectures(merged(restored, of_a_host), of_a_host));
@@ -37,8 +40,11 @@ TEST(RecordingPauses, ThatGotOneNumberAcrossARestoreAreBothKept) {
   const auto lost = [&](std::uint64_t number, bool was_lost) {
     return RecordingPause{number, kNoon + 1min, kNoon + 2min, false, was_lost};
   };
-  const Bulletin of_a_host{
-      .revision = 6, .made_at = kNoon + 2min, .lectures = {{id, {}}}, .ends_listed_from = kNoon, .pauses = {{id, {lost(5, false)}}}};
+  const Bulletin of_a_host{.revision = 6,
+                           .made_at = kNoon + 2min,
+                           .lectures = {{id, {}}},
+                           .ends_listed_from = kNoon,
+                           .pauses = {{id, {lost(5, false)}}}};
   for (const std::uint64_t revision : {5U, 6U, 7U}) {
     Bulletin restored = of_a_host;
     restored.revision = revision;
@@ -46,7 +52,10 @@ TEST(RecordingPauses, ThatGotOneNumberAcrossARestoreAreBothKept) {
     restored.pauses[id] = {{5, kNoon + 3min}};
     EXPECT_TRUE(forgets_lectures(restored, of_a_host));
     const Bulletin next = merged(restored, of_a_host);
-    EXPECT_EQ(next.pauses.at(id), (std::vector<RecordingPause>{lost(5, true), lost(next.revision - 2, true), {next.revision - 1, kNoon + 3min, {}, false, true}}));
+    EXPECT_EQ(next.pauses.at(id),
+              (std::vector<RecordingPause>{lost(5, true),
+                                           lost(next.revision - 2, true),
+                                           {next.revision - 1, kNoon + 3min, {}, false, true}}));
     for (const Bulletin& old : {restored, of_a_host}) {
       EXPECT_GT(next.pauses.at(id).back().revision, old.revision);
       EXPECT_FALSE(forgets_lectures(next, old));

@@ -2,6 +2,7 @@
 """A recorder misses a pause, since it is cut off from control. Control is restored, and hears that recorder first.
 
 With `empty` control gets a new disk, with `twin` a second recorder knows the pause, and with `chance` nobody waits.
+With `late` the others come after 70 s.
 """
 import contextlib
 import time
@@ -24,7 +25,7 @@ def body(folder):
     others = [name for name in campus.names if name != "recorder-1"]
     with contextlib.nullcontext() if rig.option("chance") else campus.cut("control-1", others):
         control.start()
-        time.sleep(4)
+        time.sleep(70 if rig.option("late") else 4)
     time.sleep(10)
     return lecture.finish()
 

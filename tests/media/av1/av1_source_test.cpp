@@ -5,6 +5,7 @@
 #include "kits/av1_kit/pictures.h"
 #include "kits/av1_kit/planning.h"
 #include "kits/av1_kit/station.h"
+#include "kits/known_kit/known_issue.h"
 #include "media/av1/obu.h"
 
 namespace holdfast {
@@ -67,6 +68,21 @@ TEST(Av1Source, PutsNothingThatHasLeftTheScreenInACheckpoint) {
   const Bytes checkpoint = station.result().payload;
   EXPECT_TRUE(std::ranges::search(checkpoint, first).empty()) << "it has what was taken off the screen";
   EXPECT_EQ(temporal_units(checkpoint).size(), 1U);
+}
+
+TEST(Av1Source, DatesASilentSendersStillSlideAsOfNow) {
+  Station station;
+  const Instant now = monotonic_now();
+  const Instant shown = now - 8s;
+  station.show(std::make_shared<Picture>(PictureSize{64, 64}), shown, Made{shown, shown});
+  Capture repeat;
+  while (repeat.at < now) repeat = *wait_for([&] { return station.take_capture(monotonic_now()); });
+  station.encode(monotonic_now(), {.id = repeat.id, .kind = FrameKind::kSharedKey});
+  const Age age = age_of_picture(station.result().payload);
+  ASSERT_EQ(age.least, 0s);
+  ASSERT_LE(age.most, 2 * (repeat.at - shown));
+  const KnownIssue issue("still-slide-after-a-pause", "would touch the pause");
+  EXPECT_EQ(age.most, 0s) << "its span would touch the pause";
 }
 
 TEST(Av1Source, MarksALatePictureItsKeysAndItsRepeatsUntilItIsConfirmed) {

@@ -117,6 +117,14 @@ TEST(SenderClock, RemembersADeepQueueThatNeverDrains) {
   EXPECT_EQ(greatest_age(15min, 30min), 15min);
 }
 
+// As with a sender's own stream delay, its packets come as a live sender's would.
+TEST(SenderClock, SeesADelayThatWasThereFromTheFirstPacket) {
+  const auto private_s = (10s - greatest_age(0s, 1min)).count();
+  ASSERT_LE(private_s, 10);
+  const KnownIssue issue("delay-inside-the-sender", "private_s");
+  EXPECT_EQ(private_s, 0);
+}
+
 TEST(SenderClock, TakesAPageThatHasSleptToBeLiveAgain) {
   SenderClock clock;
   for (const Duration stamp : {0s, 10s}) clock.on_read(kStart + stamp, stamp);

@@ -1,5 +1,6 @@
 #include "control/bulletin/merging.h"
 #include "core/base/age_mark.h"
+#include "kits/known_kit/known_issue.h"
 #include "library_rig.h"
 #include "service/recorder/assurance.h"
 
@@ -29,6 +30,50 @@ TEST_F(OffTheRecord, WhatWasTakenBeforeAPauseWasKnownLeavesTheDiskAndTheCopy) {
   recording->read_again();
   EXPECT_EQ(note().digest, digest);
   EXPECT_FALSE(note().is_damaged());
+}
+
+TEST_F(OffTheRecord, WhatACrashLeftOfAnEntryLeavesTheDiskToo) {
+  const auto line = [&](const std::string& words, Duration at) {
+    Bytes bytes;
+    append_entry(bytes, id, {EntryKind::kCaption, 1, at, date(at), caption_body(1, words + " and so on")});
+    return std::string(bytes.begin(), bytes.end());
+  };
+  const auto torn = [](const std::string& entry) { return entry.substr(0, entry.size() - 1); };
+  const auto headless = [](const std::string& entry) { return '\0' + entry.substr(1); };
+  int part = 1;
+  const auto leave = [&](const std::string& bytes) {
+    ArchiveWriter(folder, id).write(std::vector{frame_at(2)});
+    std::ofstream(folder / (std::to_string(++part) + ".hfa"), std::ios::app) << bytes;
+  };
+  record();
+  leave(torn(line("<private end>", 10s)));
+  leave(torn(line("<private body>", 10s)) + '\0' + line("<public line>", 20s));
+  leave(headless(line("<private head>", 10s)));
+  leave(headless(line("<private middle>", 10s)) + line("<public line>", 20s));
+  leave(headless(line("<public middle>", 3s)) + line("<public line>", 4s) + torn(line("<public end>", 20s)));
+  restart();
+  const auto damage = [&] {
+    ArchiveFiles files({folder});
+    files.scan([](const ArchiveEntry& /*entry*/, EntryPlace /*place*/) {});
+    return files.damaged_bytes();
+  };
+  const std::uint64_t damaged = damage();
+  library->find(id)->learn_pauses({{7, {date(5s), date(15s)}}}, RecordingClock());
+  EXPECT_THAT(bytes_on_disk(),
+              AllOf(Not(HasSubstr("<private")), HasSubstr("<public middle>"), HasSubstr("<public end>")));
+  EXPECT_EQ(damage(), damaged);
+}
+
+TEST_F(OffTheRecord, AnEntryThatWasStillBeingWrittenIsNoScrap) {
+  Bytes bytes = write_archive_head(id);
+  append_entry(bytes, id, frame_at(1));
+  std::filesystem::create_directories(folder);
+  std::ofstream(folder / "1.hfa") << std::string(bytes.begin(), bytes.end() - 1);
+  ArchiveFiles files({folder});
+  files.scan([](const ArchiveEntry& /*entry*/, EntryPlace /*place*/) {});
+  std::ofstream(folder / "1.hfa", std::ios::app) << static_cast<char>(bytes.back());
+  files.blank_scraps([](const DateSpan& /*dates*/) { return true; });
+  EXPECT_EQ(bytes_on_disk(), std::string(bytes.begin(), bytes.end()));
 }
 
 TEST_F(OffTheRecord, IsNotFetchedFromATwinWhateverItsClock) {
@@ -155,11 +200,15 @@ TEST(Timekeeper, PlacesAPauseThatItMissedLateInALectureAndARestoredControlHadDen
 
 // A host gives control what it knew before the restore. The recorder has been told "nothing new" until then.
 void hand_back(Timekeeper& times, Duration at, const Bulletin& restored, const Bulletin& of_a_host) {
-  times.follow(kStart + at, kNoon + at, kStart + at - 1s, read_bulletin(write_bulletin(merged(restored, of_a_host))), kLecture);
+  Bulletin next = merged(restored, of_a_host);
+  next.pauses = read_bulletin(write_bulletin({.pauses = next.pauses})).pauses;
+  times.follow(kStart + at, kNoon + at, kStart + at - 1s, next, kLecture);
 }
 
 TEST(Timekeeper, PlacesAPauseThatIsHandedBackHoweverSoonOrLate) {
-  const Bulletin of_a_host{.revision = 7, .made_at = kNoon - 30s, .lectures = {{kLecture, {}}},
+  const Bulletin of_a_host{.revision = 7,
+                           .made_at = kNoon - 30s,
+                           .lectures = {{kLecture, {}}},
                            .pauses = {{kLecture, {{7, kNoon - 30s}}}}};
   for (const Duration at : {5s, 600s}) {
     Timekeeper times(kStart, kNoon, {});
@@ -172,13 +221,15 @@ TEST(Timekeeper, PlacesAMissedPauseThoughItKnowsAnotherByItsNumber) {
   const RecordingPause earlier{5, kNoon + 100s, kNoon + 110s};
   const RecordingPause later{5, kNoon + 200s, kNoon + 210s};
   const auto listing = [](const RecordingPause& pause) {
-    return Bulletin{.revision = 6, .made_at = pause.until, .lectures = {{kLecture, {}}}, .pauses = {{kLecture, {pause}}}};
+    return Bulletin{
+        .revision = 6, .made_at = pause.until, .lectures = {{kLecture, {}}}, .pauses = {{kLecture, {pause}}}};
   };
   for (const RecordingPause& known : {earlier, later}) {
     Timekeeper times(kStart, kNoon, {});
     times.follow(kStart + 220s, kNoon + 220s, kStart, listing(known), kLecture);
     hand_back(times, 300s, listing(later), listing(earlier));
-    for (const auto& [at, is_kept] : {std::pair{99s, true}, {105s, false}, {150s, true}, {205s, false}, {213s, true}})
+    for (const auto& [at, is_kept] :
+         {std::pair{99s, true}, {105s, false}, {150s, true}, {205s, false}, {213s, true}})
       EXPECT_EQ(times.is_on_the_record(kNoon + at), is_kept) << at.count();
   }
 }
@@ -189,6 +240,19 @@ TEST(Timekeeper, PlacesAMissedPauseThoughItAlsoMissedAStepOfTheCampusesTime) {
   times.follow(kStart + 30s, kNoon + 100s, kStart,
                {.made_at = kNoon + 100s, .pauses = {{kLecture, {{7, kNoon + 80s, kNoon + 90s}}}}}, kLecture);
   EXPECT_EQ(times.pauses(), (Pauses{{7, {kNoon + 10s, kNoon + 22s}}}));
+}
+
+TEST(Timekeeper, MovesAMissedPauseWhenItHearsOfASmallStepOfTheCampusesTime) {
+  const Bulletin bulletin{.made_at = kNoon + 25s, .pauses = {{kLecture, {{7, kNoon + 15s, kNoon + 25s}}}}};
+  Timekeeper times(kStart, kNoon, {});
+  times.follow_campus(kStart, kNoon);
+  times.follow(kStart + 30s, kNoon + 35s, kStart, bulletin, kLecture);
+  times.follow_campus(kStart + 35s, kNoon + 40s);
+  times.follow(kStart + 35s, kNoon + 40s, kStart, bulletin, kLecture);
+  const auto private_s = (times.pauses().at(7).from - (kNoon + 10s)) / 1s;
+  ASSERT_LE(private_s, 5);
+  const KnownIssue issue("pause-across-a-missed-step", "private_s");
+  EXPECT_EQ(private_s, 0);
 }
 
 TEST(Timekeeper, EndsAPauseThatControlHasForgotten) {
@@ -277,6 +341,37 @@ TEST(Timekeeper, PlacesAPauseFromBeforeARestartThoughItThenHeardNeitherControlNo
   EXPECT_TRUE(times.is_on_the_record(kNoon + 9s));
   EXPECT_EQ(read_notes(write_notes({{.bearings = times.bearings()}})).at(0).bearings, times.bearings());
   EXPECT_FALSE(times.is_on_the_record(kNoon + 15s)) << "what it took before the restart";
+}
+
+// It was down from 16 s until 60 s after noon, its clock has changed by `error`, and a new epoch began at 20
+// s. Recording was off from 30 s until 40 s, which it hears only after the relays have given it that time.
+Timekeeper back_in_a_new_epoch(Duration error) {
+  Timekeeper times(kStart + 60s, kNoon + 60s + error,
+                   {.until = kNoon + 16s, .bearings = {.lead = 0s, .epoch = 1, .epoch_began = kNoon - 1h}});
+  times.follow_source(kStart + 60s, 2, 40s);
+  times.follow_campus(kStart + 70s, kNoon + 70s);
+  times.follow(kStart + 70s, kNoon, kLongAgo, {.pauses = {{kLecture, {{7, kNoon + 30s, kNoon + 40s}}}}},
+               kLecture);
+  return times;
+}
+
+TEST(Timekeeper, PlacesAPauseInItsAbsenceOnTheClockThatDatesTheRelaysBacklog) {
+  for (const Duration error : {-2min, 0min, 2min}) {
+    const Timekeeper times = back_in_a_new_epoch(error);
+    for (const auto& [at, is_kept] : {std::pair{29s, true}, {30s, false}, {40s, false}, {43s, true}}) {
+      EXPECT_EQ(times.is_on_the_record(times.clock().at(kStart + at)), is_kept)
+          << error.count() << ' ' << at.count();
+    }
+  }
+}
+
+TEST(Timekeeper, KeepsWhatItTookBeforeItsClockWasSetBack) {
+  const Timekeeper times = back_in_a_new_epoch(-2min);
+  int lost_s = 0;
+  for (Duration at = -1h; at <= 16s; at += 1s) lost_s += times.is_on_the_record(kNoon + at) ? 0 : 1;
+  ASSERT_LE(lost_s, 12);
+  const KnownIssue issue("recorders-clock-set-back", "lost_s");
+  EXPECT_EQ(lost_s, 0);
 }
 
 }  // namespace
