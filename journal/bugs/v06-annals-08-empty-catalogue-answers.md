@@ -10,5 +10,5 @@
 
 **Test.** `test_an_emptied_catalogue_gives_no_answer_before…` in `operations.kept_changes`.
 
-**What remains.** If no host calls within that time, control cannot tell the loss of its disk from a new campus. To answer 503 until every host of its file has reported would let one host that is not yet installed block a new campus's first booking.
+**What remains.** If no host calls within that time, control cannot tell the loss of its disk from a new campus. If only the database is lost it could, by `control.clock` or by having run before, but does not: that is open, and has not been tried. To answer 503 until every host of its file has reported would let one host that is not yet installed block a new campus's first booking.
 `test_an_emptied_catalogue_does_not_deny_an_open_lecture…` shows it (`empty-catalogue`).

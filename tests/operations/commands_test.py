@@ -24,6 +24,12 @@ class WrongServerTest(SecuredFleetTest):
         self.assertIn("has stopped", self.holdfast("drain", "--id", 11, env=settings))
 
 
+class CopyTest(ProcessTest):
+    def test_one_that_a_recorder_starts_says_in_json_why_it_failed(self):
+        line = self.run_to_end(HOLDFAST, "replay", self.folder, "/dev/null/copy", "--follow", code=2)
+        self.assertIn("/dev/null/copy", json.loads(line)["cause"])
+
+
 class StopTest(SecuredFleetTest):
     def test_a_relay_that_stops_logs_the_visits_that_it_cuts_off(self):
         self.watch()

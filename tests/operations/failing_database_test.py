@@ -107,6 +107,9 @@ class FailingDatabaseTest(WithPostgresql, ControlTest):
         stopped_at = time.monotonic()
         self.api("/revocations", {"students": ["ada"]}, index=1)
         self.assertLess(time.monotonic() - stopped_at, 8)
+        first.send_signal(signal.SIGCONT)
+        until("it to go on", lambda: self.call("/revocations", {"students": ["eve"]})[0] == 200)
+        self.assertNotRegex(first.log.read_text(), r"(?m)^[^{]", "the server's notice is logged as plain text")
 
     def test_control_starts_before_its_database_and_shows_that_it_waits(self):
         self.crash_database()

@@ -65,6 +65,17 @@ class HallStatusTest(ProcessTest):
         self.serve("relay", "--id", 1)
         self.holdfast("status", "--wait", 60)
 
+    def test_a_recorder_that_fails_is_named(self):
+        self.add(f'[recorders.1]\naddress = "127.0.0.1:{free_port()}"\nlisten = "127.0.0.1:{free_port()}"\n')
+        self.serve("encoder")
+        disk = self.folder / "disk"
+        recorder = self.serve("recorder", "--id", 1, "--dir", disk)
+        disk.rename(self.folder / "aside")
+        disk.touch()
+        self.serve("relay", "--id", 1)
+        until("its fault", lambda: "recorder failing" in recorder.log.read_text())
+        until("that in the status", lambda: "Recorder 1 is failing" in self.holdfast("status", code=1))
+
 
 if __name__ == "__main__":
     unittest.main()

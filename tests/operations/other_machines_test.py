@@ -3,6 +3,7 @@
 import contextlib
 import http.client
 import json
+import re
 import sqlite3
 import threading
 import time
@@ -18,6 +19,7 @@ HOST = READER | {"X-Holdfast-Command": derive(SECRET, "host reports")}
 
 class WithMachines:
     ahead_s = kept = 0
+    is_unheard = False
 
     def add_machine(self, number):
         ended = threading.Event()
@@ -25,6 +27,8 @@ class WithMachines:
         def report():
             said = {"offer": {"id": f"ingest-{number}", "machine": f"machine-{number}"}}
             while not ended.wait(0.3):
+                if self.is_unheard:
+                    continue
                 said |= {"clock_ms": int(1000 * (time.time() + self.ahead_s)), "kept": self.kept}
                 with contextlib.suppress(OSError, http.client.HTTPException):
                     status, text = self.call("/reports", said, HOST)
@@ -77,6 +81,22 @@ class OtherMachinesTest(WithMachines, ControlTest):
         self.until_hosts(4)
         self.until_door(self.book("lab")[1], "open")
         self.assertEqual(self.door(ticket), "open")
+
+    def test_control_that_starts_with_a_fast_clock_answers_by_the_other_machines(self):
+        self.ahead_s = -3 * 3600
+        for number in (1, 2):
+            self.add_machine(number)
+        self.until_hosts(4)
+        lecture, _ = self.book("hall", self.ahead_s, self.ahead_s + 3600)
+        until("both machines on the list", lambda: {"machine-1", "machine-2"} <= set(re.findall(
+            r"machine-\d", self.sql("SELECT content FROM revisions WHERE name = 'bulletin'")[0][0])))
+        self.kill(self.control)
+        self.is_unheard = True
+        began = time.monotonic()
+        self.serve_control()
+        threading.Timer(0.2, setattr, (self, "is_unheard", False)).start()
+        status, text = self.call("/tickets", {"lecture": lecture})
+        self.assertTrue(status == 200 or time.monotonic() - began > 2, f"{text}, before its wait was over")
 
     def test_a_recorder_is_told_only_a_time_that_most_machines_have(self):
         def is_told():

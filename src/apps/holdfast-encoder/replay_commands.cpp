@@ -7,6 +7,7 @@
 #include "media/replay/publish.h"
 #include "media/replay/replay_copy.h"
 #include "service/recording_note/recording_note.h"
+#include "service/server/log.h"
 #include "transport/net/clock.h"
 
 namespace holdfast::inline apps {
@@ -23,6 +24,26 @@ struct ReplayFlags {
   std::filesystem::path output;
   bool follows = false;
 };
+
+void log_cause(const char* cause) {
+  log_event(LogLevel::kError, "copy", {{"cause", cause}});
+}
+
+void log_complaint(void* /*context*/, int level, const char* format, va_list arguments) {
+  std::array<char, 512> text{};
+  if (level <= AV_LOG_ERROR && std::vsnprintf(text.data(), text.size(), format, arguments) > 0)
+    log_cause(text.data());
+}
+
+// One that follows writes into a recorder's log.
+int fail(const ReplayFlags& flags, const std::exception& error, int code) {
+  if (flags.follows) {
+    log_cause(error.what());
+  } else {
+    std::cerr << "holdfast: " << error.what() << '\n';
+  }
+  return code;
+}
 
 int replay(const ReplayFlags& flags) try {
   ArchiveReader reader(flags.archives, CodecId::kAv1);
@@ -44,8 +65,9 @@ int replay(const ReplayFlags& flags) try {
     std::this_thread::sleep_for(kArchivePoll);
   }
 } catch (const NoRealPictures& error) {
-  std::cerr << "holdfast: " << error.what() << '\n';
-  return kExitNoPictures;
+  return fail(flags, error, kExitNoPictures);
+} catch (const std::exception& error) {
+  return fail(flags, error, kExitBadInput);
 }
 
 std::function<int()> declare_replay(CLI::App& app) {
@@ -57,6 +79,7 @@ std::function<int()> declare_replay(CLI::App& app) {
   app.add_flag("--follow", flags->follows, "Go on as the archive grows, until the lecture ends");
   return [flags] {
     av_log_set_level(AV_LOG_ERROR);
+    if (flags->follows) av_log_set_callback(log_complaint);
     return replay(*flags);
   };
 }

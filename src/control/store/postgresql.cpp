@@ -288,6 +288,8 @@ class Postgresql final : public Database {
     // The command that has just waited for a silent server has no time to do so again.
     if (Clock::now() - began_at >= kShortestTimeout) seeks_standby_at_ = Clock::now() + kLongestCheck;
     if (!is_connected()) fail();
+    // libpq would print them into the log as plain text. What matters also fails a command.
+    PQsetNoticeProcessor(connection_.get(), [](void* /*own*/, const char* /*notice*/) {}, nullptr);
     require_any_text();
     PQsetnonblocking(connection_.get(), 1);
     PQsendQuery(connection_.get(), kSession);

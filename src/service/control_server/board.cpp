@@ -61,6 +61,12 @@ CampusView Board::view() const {
   return view;
 }
 
+bool Board::is_time_agreed() const {
+  const HeardHosts hosts = view().hosts;
+  const auto own = std::chrono::floor<Duration>(std::chrono::system_clock::now());
+  return do_most_machines_have(campus_clock(own, hosts, machine_), own, hosts, machine_);
+}
+
 std::optional<HeardHosts> Board::hosts_to_steer(const Bulletin& bulletin) const {
   const std::scoped_lock lock(mutex_);
   const Instant now = monotonic_now();

@@ -49,6 +49,8 @@ class Board {
   void count_change() { ++changes_; }
   [[nodiscard]] std::uint64_t changes() const { return changes_; }
   [[nodiscard]] CampusView view() const;
+  // Most machines have been heard to have the time that `view` gives.
+  [[nodiscard]] bool is_time_agreed() const;
   [[nodiscard]] const std::string& machine() const { return machine_; }
   // Nothing while it is too soon to act on them.
   [[nodiscard]] std::optional<HeardHosts> hosts_to_steer(const Bulletin& bulletin) const;

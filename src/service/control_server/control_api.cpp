@@ -141,12 +141,19 @@ HttpResponse ControlApi::operator()(const HttpRequest& request) {
                                             : "this needs control.token, in the header X-Holdfast-Command");
   }
   if (request.method == "POST" && request.path() == "/reports") return hear(request);
-  if (request.method == "POST" && request.path() == "/launches") return sign_in_(request);
+  if (request.method == "POST" && request.path() == "/launches") return pass_to_sign_in(request);
   return pass_to_clerk(request);
 }
 
+HttpResponse ControlApi::pass_to_sign_in(const HttpRequest& request) {
+  if (monotonic_now() < first_asked_at_ + kLongestCatchingUp && !board_.is_time_agreed())
+    return {.later = [this, request] { return pass_to_sign_in(request); }};
+  return sign_in_(request);
+}
+
 HttpResponse ControlApi::pass_to_clerk(HttpRequest request) {
-  // An empty catalogue lists none of the hosts that are about to hand their bulletins back.
+  // An empty catalogue lists none of the hosts that are about to hand their bulletins back. And until hosts
+  // have reported, it has only its own clock to go by.
   const Instant not_before = is_from_host(request) ? kLongAgo : first_asked_at_ + kLongestCatchingUp;
   Clerk* clerk = is_change(request) ? for_changes_.get() : for_questions_.get();
   if (is_from_host(request)) clerk = for_hosts_.get();
@@ -163,7 +170,8 @@ HttpResponse ControlApi::pass_to_clerk(HttpRequest request) {
                                            asked = std::move(request)] {
     --clerk->waiting;
     if (is_from_host(asked) && asked.is_abandoned()) return plain(503, "its caller has given up");
-    while (monotonic_now() < not_before && board_.view().bulletin->revision == 0)
+    while (monotonic_now() < not_before &&
+           (board_.view().bulletin->revision == 0 || !board_.is_time_agreed()))
       std::this_thread::sleep_for(10ms);
     while (is_change(asked) && monotonic_now() < came_at + kLongestCatchingUp && may_be_behind(board_.view()))
       std::this_thread::sleep_for(10ms);

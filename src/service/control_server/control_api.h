@@ -23,6 +23,7 @@ class ControlApi {
   struct Clerk;
 
   HttpResponse hear(const HttpRequest& request);
+  HttpResponse pass_to_sign_in(const HttpRequest& request);
   HttpResponse pass_to_clerk(HttpRequest request);
 
   ControlSettings settings_;
