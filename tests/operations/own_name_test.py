@@ -109,6 +109,20 @@ class OwnNameTest(ControlTest):
                      "relay-1 at UDP 127.0.0.1:7403"):
             self.assertRegex(told, f"FAIL .*{door}")
 
+    def test_doctor_names_the_closed_ports_of_rtmp_and_of_a_recorder(self):
+        self.hosts_config.write_text(self.hosts_config.read_text() + '[ingest]\nrtmp_listen = "127.0.0.1:1935"\n')
+        self.serve_host("ingest", "--listen", "127.0.0.1:9000")
+        self.serve_host("recorder", "--address", "127.0.0.1:7405", "--dir", self.folder / "disk",
+                        "--advertise", "127.0.0.1")
+        self.until_hosts(2)
+        self.assertNotIn("at TCP", self.holdfast("doctor", code=1), "it fails only for want of a relay and an agent")
+        self.run_to_end("nft", "add table ip wall; add chain ip wall in { type filter hook input priority 0; }; "
+                        "add rule ip wall in tcp dport {1935, 7405} drop")
+        self.addCleanup(self.run_to_end, "nft", "delete table ip wall")
+        told = self.holdfast("doctor", code=1)
+        for door in ("ingest-1 at TCP 127.0.0.1:1935", "recorder-1 at TCP 127.0.0.1:7405"):
+            self.assertRegex(told, f"FAIL .*{door}")
+
 
 class BrokenPoolTest(WithStatus, PoolRig):
     def test_agents_that_can_run_no_encoder_get_no_lecture(self):

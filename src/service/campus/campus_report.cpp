@@ -51,6 +51,7 @@ json describe(const HostVerdict& verdict) {
       {"address", host.address},
       {"page", host.page},
       {"fleet_address", host.fleet_address},
+      {"tcp_ports", host.tcp_ports},
       {"present", verdict.is_present},
       {"state", verdict.state},
       {"level", kLevelNames.at(raw(verdict.level))},

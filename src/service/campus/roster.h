@@ -18,8 +18,9 @@ struct RosterHost {
   std::uint32_t id = 0;
   std::string site;
   std::string address;
-  std::string page;           // where an ingest host takes the presenter's page, if it does
-  std::string fleet_address;  // of a relay or a recorder
+  std::string page;                    // where an ingest host takes the presenter's page, if it does
+  std::string fleet_address;           // of a relay or a recorder
+  std::vector<std::string> tcp_ports;  // an ingest host's for RTMP and WHIP, or a recorder's own; HOST:PORT
   bool is_retired = false;
   std::optional<Duration> silence;  // since its last report, if there has been one
   // The rest is by that report.

@@ -157,6 +157,22 @@ void check_fleet_ports(Checkup& checkup, const json& hosts, const std::string& f
   }
 }
 
+void check_tcp_ports(Checkup& checkup, const json& hosts) {
+  std::vector<std::pair<std::string, std::future<ProbeResult>>> tries;
+  for (const json& host : hosts) {
+    if (host.at("present") != true) continue;
+    for (const json& port : host.value("tcp_ports", json::array())) {
+      if (const auto place = parse_host_port(text(port))) {
+        tries.emplace_back(fill("{name} at TCP ", host) + text(port),
+                           std::async(std::launch::async, probe_tcp, *place));
+      }
+    }
+  }
+  for (auto& [door, each] : tries) {
+    if (const ProbeResult answer = each.get(); !answer) checkup.fail("ports", door + ": " + answer.error());
+  }
+}
+
 void check_lectures(Checkup& checkup, const json& status) {
   for (const json& finding : status.at("findings")) {
     const std::string area = finding.at("area");
@@ -227,6 +243,7 @@ Checkup check_campus(const Sources& sources, const Settings& settings, const std
     check_pool_ports(checkup, status["hosts"]);
     check_fleet_ports(checkup, status["hosts"], settings.control.server.fleet_secret);
     check_doors(checkup, status["hosts"], settings.control.server.fleet_secret, ca_file);
+    check_tcp_ports(checkup, status["hosts"]);
     check_lectures(checkup, status);
   } catch (const ServerError&) {
     checkup.skip("hosts", "no control host answers");

@@ -1,6 +1,7 @@
 #include "service/console/probes.h"
 
 #include <array>
+#include <boost/asio/ip/tcp.hpp>
 #include <optional>
 
 #include "service/access/seal.h"
@@ -118,6 +119,21 @@ ProbeResult probe_srt(const HostPort& place) {
                           exchange.send(request);
                           return now + kRetryPeriod;
                         });
+  });
+}
+
+ProbeResult probe_tcp(const HostPort& place) {
+  return resolve_address(place).and_then([](const Address& peer) {
+    const Instant began_at = monotonic_now();
+    ProbeResult result = tl::unexpected(std::string("no answer; a firewall may drop it"));
+    boost::asio::io_context context;
+    boost::asio::ip::tcp::socket socket(context);
+    socket.async_connect(
+        {boost::asio::ip::make_address(format_ip(peer)), peer.port}, [&](boost::system::error_code error) {
+          result = error ? ProbeResult(tl::unexpected(error.message())) : monotonic_now() - began_at;
+        });
+    context.run_for(kPatience);
+    return result;
   });
 }
 

@@ -25,4 +25,7 @@ ProbeResult probe_fleet_port(const HostPort& place, const std::string& fleet_sec
 // Begins a call to an SRT listener, and goes no further than its first answer.
 ProbeResult probe_srt(const HostPort& place);
 
+// Connects, and says nothing.
+ProbeResult probe_tcp(const HostPort& place);
+
 }  // namespace holdfast::inline service

@@ -45,6 +45,15 @@ std::map<HostId, Taken> take_bookings(sys_seconds now, const CampusView& view) {
   return taken;
 }
 
+std::vector<std::string> tcp_ports_of(const HostOffer& offer) {
+  if (offer.id.kind == HostKind::kRecorder) return {format_address(offer.address)};
+  std::vector<std::string> ports;
+  for (const std::string& url : {offer.entrances.rtmp, offer.entrances.rtmps, offer.entrances.whip}) {
+    if (!url.empty()) ports.push_back(url.substr(url.rfind('/') + 1));
+  }
+  return ports;
+}
+
 // Against this host's own clock and not the campus's time, so that a wrong one here shows too.
 Duration clock_error(const HeardHost& host) {
   const auto now = std::chrono::floor<Duration>(std::chrono::system_clock::now());
@@ -65,6 +74,7 @@ RosterHost describe(const HeardHost& host, const Taken& taken) {
                                            : offer.contact.substr(0, offer.contact.find('#')),
           .page = offer.entrances.page,
           .fleet_address = has_fleet_port ? format_address(offer.address) : "",
+          .tcp_ports = tcp_ports_of(offer),
           .is_retired = host.is_retired,
           .silence = host.has_reported ? std::optional(host.silence) : std::nullopt,
           .life = report.life,
