@@ -39,6 +39,16 @@ class CatalogueFileTest(CourseTest):
         files = (Path(self.database()), self.folder / "state", self.disk(1), self.disk(1).parent)
         self.assertEqual([each for each in files if each.stat().st_mode & 0o047 != 0o040], [])
 
+    def test_the_group_can_list_an_agents_sockets_and_call_none(self):
+        self.serve_course(with_picture=True)
+        folder = self.disk(1).with_name("agent-1.encoders")
+
+        def has_a_private_socket():
+            with contextlib.suppress(FileNotFoundError):
+                return any(each.stat().st_mode & 0o077 == 0 for each in folder.iterdir())
+        until("a socket for its owner alone", has_a_private_socket)
+        self.assertEqual(folder.stat().st_mode & 0o077, 0o050)
+
     def test_the_manuals_backup_waits_for_a_commit(self):
         self.serve_control()
         self.api("/revocations", {"students": ["ada"]})

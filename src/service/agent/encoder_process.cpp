@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <sys/file.h>
 #include <sys/socket.h>
+#include <sys/stat.h>
 #include <sys/un.h>
 
 #include <csignal>
@@ -15,7 +16,9 @@ namespace {
 
 int open_private_folder(const std::filesystem::path& path) {
   std::filesystem::create_directories(path);
-  std::filesystem::permissions(path, std::filesystem::perms::owner_all);
+  using std::filesystem::perms;
+  // The group may list it for a backup.
+  std::filesystem::permissions(path, perms::owner_all | perms::group_read | perms::group_exec);
   return check_system(open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC), path);  // NOLINT(*-vararg)
 }
 
@@ -65,6 +68,7 @@ std::unique_ptr<EncoderProcess> EncoderProcess::start(EventLoop& loop, const std
   const Descriptor listener(open_socket(0));
   unlink(socket.c_str());
   check_system(call_with_path(bind, listener.get(), socket), "cannot make a socket in fleet.state_dir");
+  check_system(chmod(socket.c_str(), S_IRUSR | S_IWUSR), "cannot close a socket to other users");
   check_system(listen(listener.get(), SOMAXCONN), "cannot listen");
   std::unique_ptr<EncoderProcess> process(new EncoderProcess(loop, socket));
   process->pid_ = spawn({program, "encoder", "--pooled"}, listener.get());

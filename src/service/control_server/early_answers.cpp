@@ -19,7 +19,7 @@ using Line = std::array<std::string, 6>;
 bool append(const fs::path& path, const LtiLaunch& launch) {
   std::ofstream file(path, std::ios::app);
   std::error_code error;
-  fs::permissions(path, fs::perms::owner_read | fs::perms::owner_write, error);
+  fs::permissions(path, fs::perms::owner_read | fs::perms::owner_write | fs::perms::group_read, error);
   if (error) return false;
   const Line line{launch.nonce, launch.student, launch.name,
                   launch.email, launch.course,  launch.course_title};
