@@ -24,6 +24,26 @@ At first any step up to that time would do, from any address, and an independent
 
 **Tests.** `plan.AStayer.*`, `plan.Plans.ASourceThatOutlastsAnEndIsLeftOverAfterARestartToo` and `operations.redial`.
 
+**Two outputs at two addresses** (herald/05). The encoder noted the backup's address, so the first output's next call began the lecture. A direct backup now counts as from its first output's address, as a copied one did (`ingest.AnSrtCall.OfABackupIsFromItsHallsFirstAddress`). Its own port is then not probed.
+
 **Still open.** A sender that is killed and started anew looks just like the next presenter at that desk, and goes on the air. The first test of a new call killed its sender, and is back in `operations.redial` as the known issue `restarted-after-the-end`.
 
 **Cost.** A display or a capture card that comes back no longer begins a lecture. If a presenter pulls the plug after the end, the next one at that address needs `lecture start` or a second call within the next 5 minutes.
+
+## After a power cut
+
+The note of the address outlasts the encoder's restart. So if the power fails while a presenter has stayed on, the next one at that address is withheld (`dark-after-a-power-cut`). 0.6.0 showed them.
+
+No rule gets both of these right. In each the servers lose power, and come back with the same disks.
+
+1. The desk loses power too. The next presenter starts a sender there.
+2. The desk stays on, with the last presenter's screen. Its sender exits at the broken call, and a script starts it again.
+
+Both calls come from one address, with a new port, a new socket id and new stamps. In both, the old port is closed. They may come at the same instant, since a network too takes time to come back.
+
+| not built | why |
+|---|---|
+| Forget the address at a restart, or at a new boot of the host. | The second is then shown to the next class. |
+| Withhold for only 5 minutes from the cut. | The same, 5 minutes later. |
+
+The first costs a command or a second call, and the second cannot be taken back. So it stays as it is.

@@ -13,5 +13,6 @@ A sender also closes its port when its call breaks. So a refusal there counts as
 
 **Cost.** A relay of 0.6.0 passes on no goodbye. Until it is upgraded, the next presenter at the address of one who stayed on needs `lecture start` for 5 minutes.
 
-**Still open.** libsrt does not tell a shutdown from a time-out, so a goodbye after 2.5 s with no data is missed. `SrtDoor` sees that packet and could tell.
-By reading, a refusal still counts if the copy outlasts the presenter's call: when a killed relay is back within 3 s, or when a latency of 2 s or more delays the copy's end.
+That rule was wrong both ways for a direct call, and [was replaced](v06-herald-01-03-goodbyes.md).
+
+**Still open.** By reading, a refusal still counts if the copy outlasts the presenter's call: when a killed relay is back within 3 s, or when a latency of 2 s or more delays the copy's end.

@@ -30,8 +30,8 @@ class ByteFeed {
   virtual int read(std::span<std::uint8_t> into) = 0;
   // If it can tell what has arrived beyond what it has given, a time since which something has.
   [[nodiscard]] virtual std::optional<Instant> heard_until() const { return std::nullopt; }
-  // It could tell of its sender's goodbye, and has had none.
-  [[nodiscard]] virtual bool lacks_goodbye() const { return false; }
+  // Nothing if it could not tell of its sender's goodbye.
+  [[nodiscard]] virtual std::optional<bool> has_had_goodbye() const { return std::nullopt; }
   // These four are as in SrtCall.
   [[nodiscard]] virtual Duration latency() const { return {}; }
   [[nodiscard]] virtual std::string presenter() const { return {}; }

@@ -96,7 +96,9 @@ class Demuxer {
   [[nodiscard]] Duration longest_segment() const { return is_playlist() ? segments_->longest() : Duration{}; }
   [[nodiscard]] std::string presenter() const { return feed_ ? feed_->presenter() : ""; }
   [[nodiscard]] Duration latency() const { return feed_ ? feed_->latency() : Duration{}; }
-  [[nodiscard]] bool lacks_goodbye() const { return feed_ && feed_->lacks_goodbye(); }
+  [[nodiscard]] std::optional<bool> has_had_goodbye() const {
+    return feed_ ? feed_->has_had_goodbye() : std::nullopt;
+  }
   [[nodiscard]] bool is_copy() const { return feed_ && feed_->is_copy(); }
   // Whether the last packet had arrived some time before it could be read.
   [[nodiscard]] bool was_held() const { return flushes_ || gate_.stop() != TsGate::Stop::kNone; }

@@ -120,7 +120,7 @@ Playback::~Playback() {
 tl::expected<void, std::string> Playback::run(const std::stop_token& stop) {
   auto ended = read_to_end(stop);
   if (const Instant lately = monotonic_now() - kSilenceOfABreak;
-      read_at_ < lately || woken_at_ > lately || demuxer_->lacks_goodbye())
+      woken_at_ > lately || !demuxer_->has_had_goodbye().value_or(read_at_ >= lately))
     output_.note_break(pictures_.track ? read_at_ : kLongAgo, demuxer_->presenter());
   tell_of_lost_part();
   play_out(stop);

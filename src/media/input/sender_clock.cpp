@@ -9,8 +9,8 @@ namespace {
 // A sender's clock may be slow by one part in so many.
 constexpr int kDrift = 5000;
 constexpr Duration kLongestFlowingGap = 1s;
-// A sender that starts anew does so at about the same stamp.
-constexpr Duration kSameStart = 1s;
+// A sender that starts anew does so at about the same stamp. FFmpeg's is 1.4 s, and most others' zero.
+constexpr Duration kSameStart = 3s;
 // An opening may begin again from the last key.
 constexpr Duration kLongestRepeat = 10s;
 constexpr std::size_t kMostOrigins = 4096;
@@ -34,7 +34,8 @@ void SenderClock::on_read(Instant now, Duration stamp, Duration offset, bool is_
   const Instant sent = now - opening_.latency;
   const Duration own = stamp - offset;
   if (is_joint || earliest_origins_.empty()) {
-    if (!sender_ || own < std::max(sender_->first_stamp + kSameStart, sender_->last_stamp - kLongestRepeat))
+    if (!sender_ || own < std::max(sender_->first_stamp + kSameStart, sender_->last_stamp - kLongestRepeat) ||
+        sent - own < sender_->least_origin - kLongestRepeat)
       sender_ = Sender{.first_stamp = own, .last_stamp = own};
     offset_ = offset;
     earliest_origins_.erase(earliest_origins_.lower_bound(stamp), earliest_origins_.end());

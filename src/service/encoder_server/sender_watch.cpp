@@ -27,7 +27,7 @@ void SenderWatch::probe(Instant now, const std::string& place, Instant heard_unt
     refused_at_ = kNever;
     socket_.reset();
     const auto address = parse_address(place);
-    if (!address) return;
+    if (!address || address->port == 0) return;
     const int family = is_ipv4(*address) ? AF_INET : AF_INET6;
     const SocketAddress name = to_socket_address(*address, family);
     socket_.emplace(socket(family, SOCK_DGRAM | SOCK_CLOEXEC | SOCK_NONBLOCK, 0));

@@ -73,6 +73,8 @@ class LectureFeed {
   // Until the call ends, or must. False if it must. `watch` sees what is passed on, and may end it.
   bool pass_on_all(const std::stop_token& stop, SrtCall& call,
                    const std::function<void(ByteView)>& watch = {});
+  // The call has ended with no goodbye, so its presenter may be back.
+  void note_break() { copies_.note_end(/*has_hung_up=*/false); }
   // Its entrance is about to hang up.
   void end_for(std::string cause) { cause_ = std::move(cause); }
 

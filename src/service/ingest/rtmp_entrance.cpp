@@ -60,6 +60,7 @@ class RtmpCall {
   void run(const std::stop_token& stop) {
     try {
       converse(stop);
+      if (feed_ && !session_.has_said_goodbye()) feed_->note_break();
     } catch (const CallError& error) {
       session_.refuse(error.what());
       connection_.write(session_.take_replies());

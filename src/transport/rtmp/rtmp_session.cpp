@@ -113,6 +113,8 @@ void RtmpSession::answer(ByteView command) {
     send_command({"_result", transaction, {}, double{kOnlyStream}});
   } else if (name == "publish" && !target_) {
     target_ = join_url(connection_, value_at<std::string>(values, 3));
+  } else if (is_accepted_ && (name == "FCUnpublish" || name == "deleteStream" || name == "closeStream")) {
+    has_said_goodbye_ = true;
   }
 }
 

@@ -24,6 +24,7 @@ class RtmpSession {
   Bytes take_replies() { return std::exchange(replies_, {}); }
 
   [[nodiscard]] const std::optional<Target>& target() const { return target_; }
+  [[nodiscard]] bool has_said_goodbye() const { return has_said_goodbye_; }
   void accept();
   void refuse(const std::string& cause);
 
@@ -44,6 +45,7 @@ class RtmpSession {
   AmfObject connection_;
   std::optional<Target> target_;
   bool is_accepted_ = false;
+  bool has_said_goodbye_ = false;
 };
 
 }  // namespace holdfast::inline transport

@@ -17,8 +17,9 @@ constexpr int kProgram = 1;
 constexpr int kAbovePid = 0xe000;
 constexpr int kAboveLength = 0xf000;
 constexpr Duration kTablePeriod = 100ms;
-// So that a frame which is a little older than the first has no negative time.
-constexpr Duration kFirstStamp = 10s;
+// So that a frame which is a little older than the first has no negative time. It is far from where senders
+// of MPEG-TS begin, or an encoder would take this call for the queue of an earlier one.
+constexpr Duration kFirstStamp = 12h;
 
 void append_stamp(Bytes& to, std::uint64_t kind, Duration stamp) {
   const auto ticks = static_cast<std::uint64_t>((stamp + kFirstStamp) / 1ms) * 90;

@@ -111,12 +111,12 @@ std::optional<std::size_t> SrtCall::read(std::span<std::uint8_t> into) {
   return 0;
 }
 
-// libsrt does not tell why a call ended, and a sender that gives up during a stall closes it too.
+// libsrt does not tell why a call ended. A sender that gives up closes it too, also during a stall.
 std::optional<bool> SrtCall::has_hung_up() const {
   if (over_at_ == kNever) return std::nullopt;
   if (is_copy()) return has_read_goodbye_;
   const Instant lately = over_at_ - kSilenceOfABreak;
-  return heard_until_ > lately && woken_at_ < lately;
+  return (socket_->echo ? socket_->echo->load() : heard_until_) > lately && woken_at_ < lately;
 }
 
 const Bytes& SrtCall::goodbye() {

@@ -72,6 +72,12 @@ SrtDoor::Caller SrtDoor::caller(std::uint32_t alias) {
   return found == visits_.end() ? Caller{} : found->second.caller;
 }
 
+SrtEcho::HeardAt SrtDoor::watch(std::uint32_t alias) {
+  const std::scoped_lock lock(mutex_);
+  const auto found = visits_.find(alias);
+  return found == visits_.end() ? nullptr : found->second.echo.watch();
+}
+
 ServedCalls SrtDoor::served() {
   const Instant now = monotonic_now();
   const std::scoped_lock lock(mutex_);
@@ -99,8 +105,9 @@ void SrtDoor::pass_in(Instant now, const Address& from, ByteView packet) {
     alias = aliases_.emplace(from, fresh).first;
     visits_[fresh].caller.address = from;
   }
+  Visit& visit = visits_[alias->second];
+  packet = visit.echo.from_caller(now, packet);
   if (is_handshake(packet)) {
-    Visit& visit = visits_[alias->second];
     if (now - visit.asked_at > kAbandonedHandshake) visit.began = visit.asked_at = now;
     // A far caller would have been heard again meanwhile, so a whole period of silence was a lost request.
     const Duration lost = (now - visit.asked_at) / kRequestPeriod * kRequestPeriod;
@@ -135,7 +142,7 @@ void SrtDoor::pass_out(Instant now) {
       visit->second.served_at = now;
       std::memcpy(&visit->second.socket_id, &packet[kDestinationAt], sizeof(std::uint32_t));
     }
-    outer_.send(visit->second.caller.address, packet);
+    outer_.send(visit->second.caller.address, visit->second.echo.from_libsrt(packet));
   }
 }
 

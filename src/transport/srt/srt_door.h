@@ -8,6 +8,7 @@
 #include "core/base/time.h"
 #include "transport/net/descriptor.h"
 #include "transport/net/udp_socket.h"
+#include "transport/srt/srt_echo.h"
 
 namespace holdfast::inline transport {
 
@@ -31,6 +32,8 @@ class SrtDoor {
 
   // Any thread may call.
   [[nodiscard]] Caller caller(std::uint32_t alias);
+  // As SrtEcho::watch(). Nothing if it knows no such caller.
+  SrtEcho::HeardAt watch(std::uint32_t alias);
   // With the former ones that may still be waiting.
   [[nodiscard]] ServedCalls served();
 
@@ -41,6 +44,7 @@ class SrtDoor {
     Instant asked_at = kLongAgo;
     Instant served_at = kLongAgo;  // when libsrt last sent it more than a handshake
     std::uint32_t socket_id = 0;
+    SrtEcho echo;
   };
 
   void pass_in(Instant now, const Address& from, ByteView packet);

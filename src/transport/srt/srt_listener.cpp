@@ -99,7 +99,8 @@ class SrtListener::Call final : public SrtCall {
       : SrtCall(caller.socket, caller.peer, listener.tell_, caller.kind),
         listener_(listener),
         label_(caller.label),
-        presenter_(format_address(presenter_of_copy(caller.copy_name).value_or(caller.peer))),
+        presenter_(format_address(
+            presenter_of_copy(caller.copy_name).value_or(caller.kind.backs.value_or(caller.peer)))),
         called_at_(caller.called_at),
         latency_to_copier_(caller.latency_to_copier),
         is_copy_(!caller.copy_name.empty()) {

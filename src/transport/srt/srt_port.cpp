@@ -96,6 +96,7 @@ std::optional<SrtPort::Caller> SrtPort::accept(std::chrono::milliseconds patienc
   const SRTSOCKET id = srt_accept(socket_->id(), &peer.any, &size);
   if (id == SRT_INVALID_SOCK) return std::nullopt;
   const auto socket = std::make_shared<SrtSocket>(SRT_EPOLL_IN, id);
+  socket->echo = door_->watch(alias_of(peer.any));
   return Caller{socket, door_->caller(alias_of(peer.any)).address, stream_id_of(id),
                 socket->get(SRTO_RCVLATENCY)};
 }

@@ -8,6 +8,7 @@
 #include "core/base/bytes.h"
 #include "transport/net/addresses.h"
 #include "transport/net/socket_address.h"
+#include "transport/srt/srt_echo.h"
 
 namespace holdfast::inline transport {
 
@@ -88,6 +89,9 @@ class SrtSocket {
     SRT_EPOLL_EVENT event{};
     return srt_epoll_uwait(poll_, &event, 1, milliseconds) != 0;
   }
+
+  // When its caller last showed that it hears this end. Only a call that came through a door has one.
+  SrtEcho::HeardAt echo;
 
  private:
   static SRTSOCKET create() {

@@ -3,11 +3,13 @@
 #include <gtest/gtest.h>
 #include <opus.h>
 
+#include <algorithm>
 #include <deque>
 
 #include "core/base/random.h"
 #include "kits/known_kit/known_issue.h"
 #include "media/input/opus_packer.h"
+#include "transport/rtmp/ts_writer.h"
 
 namespace holdfast {
 namespace {
@@ -123,6 +125,33 @@ TEST(SenderClock, SeesADelayThatWasThereFromTheFirstPacket) {
   ASSERT_LE(private_s, 10);
   const KnownIssue issue("delay-inside-the-sender", "private_s");
   EXPECT_EQ(private_s, 0);
+}
+
+Duration first_stamp_of_a_remuxed_call() {
+  TsWriter writer;
+  writer.put(kStart, opus_frame(Bytes{0}, 1), 0s);
+  const Bytes packets = writer.take(kStart + 1min);
+  const ByteView stamp = ByteView(packets).subspan(
+      std::ranges::search(packets, Bytes{0x80, 0xc0, 0x0a}).end() - packets.begin());
+  const std::int64_t ticks = (std::int64_t{stamp[0] & 0xe} << 29) | (stamp[1] << 22) | (stamp[2] >> 1 << 15) |
+                             (stamp[3] << 7) | (stamp[4] >> 1);
+  return ticks / 90 * 1ms;
+}
+
+// Each sends for 6 s, a minute after the one before.
+TEST(SenderClock, TakesNoLectureForTheQueueOfASoundCheck) {
+  const Duration rtmp = first_stamp_of_a_remuxed_call();
+  for (const std::vector<Duration>& starts :
+       {std::vector<Duration>{0s, 1400ms}, {1400ms, rtmp, rtmp, 1400ms}}) {
+    SenderClock clock;
+    Instant now = kStart;
+    for (const Duration start : starts) {
+      now += 1min;
+      clock.open({});
+      for (const Duration played : {0s, 6s}) clock.on_read(now + played, start + played);
+      EXPECT_EQ(clock.made(now + 6s, start, now).value().earliest, now) << start / 1ms;
+    }
+  }
 }
 
 TEST(SenderClock, TakesAPageThatHasSleptToBeLiveAgain) {

@@ -1,2 +1,2 @@
 find_package(fmt REQUIRED)
-holdfast_test(holdfast_ingest holdfast_known_kit fmt::fmt PkgConfig::srt)
+holdfast_test(holdfast_ingest holdfast_known_kit holdfast_rtmp fmt::fmt PkgConfig::srt)

@@ -3,8 +3,10 @@
 #include <gtest/gtest.h>
 
 #include "core/wire/lecture_id.h"
+#include "service/ingest/rtmp_entrance.h"
 #include "service/server/snapshot.h"
 #include "transport/net/clock.h"
+#include "transport/rtmp/rtmp_session.h"
 #include "transport/srt/copy_name.h"
 #include "transport/srt/srt_listener.h"
 #include "transport/srt/srt_socket.h"
@@ -17,6 +19,14 @@ constexpr sys_seconds kNine{500'000h};
 
 Address free_address() {
   return UdpSocket(loopback_address(0)).local_address();
+}
+
+Address free_tcp_address() {
+  const Descriptor probe(socket(AF_INET, SOCK_STREAM, 0));
+  SocketAddress name = to_socket_address(loopback_address(0), AF_INET);
+  socklen_t size = sizeof name.v4;
+  EXPECT_EQ(bind(probe.get(), &name.any, size) + getsockname(probe.get(), &name.any, &size), 0);
+  return loopback_address(ntohs(name.v4.sin_port));
 }
 
 bool eventually(const std::function<bool()>& holds) {
@@ -45,6 +55,31 @@ class Presenter {
   SrtSocket socket{SRT_EPOLL_OUT};
   std::atomic<bool> is_silent = false;
   std::jthread sender;
+};
+
+// Carries one presenter's packets to a port, and back.
+class Link {
+ public:
+  explicit Link(const Address& port) : port_(port) {}
+  [[nodiscard]] Address address() const { return socket_.local_address(); }
+
+  std::atomic<bool> is_cut_toward_presenter = false;
+
+ private:
+  void carry(const std::stop_token& stop) {
+    for (Address presenter; !stop.stop_requested(); std::this_thread::sleep_for(1ms)) {
+      socket_.receive([&](const Address& from, ByteView packet) {
+        if (from != port_) presenter = from;
+        if (from != port_ || !is_cut_toward_presenter)
+          socket_.send(from == port_ ? presenter : port_, packet);
+      });
+      socket_.flush();
+    }
+  }
+
+  const Address port_;
+  UdpSocket socket_{loopback_address(0)};
+  std::jthread thread_{[this](const std::stop_token& stop) { carry(stop); }};
 };
 
 // An encoder's port for its source.
@@ -221,6 +256,34 @@ TEST_F(Entrance, ReportsNoCallThatHasLapsed) {
   }
 }
 
+TEST_F(Entrance, KeepsThePlaceOfAnRtmpCallThatEndsWithNoGoodbye) {
+  using enum RtmpMessage::Type;
+  const Inlet inlet(reception.key_of(physics));
+  plan(physics, {inlet.slot()});
+  for (const bool says_goodbye : {true, false}) {
+    const Address place = free_tcp_address();
+    std::optional<RtmpEntrance> rtmp(std::in_place, place, nullptr, reception);
+    const Descriptor call(socket(AF_INET, SOCK_STREAM, 0));
+    const SocketAddress name = to_socket_address(place, AF_INET);
+    ASSERT_EQ(connect(call.get(), &name.any, sizeof name.v4), 0);
+    const auto say = [&](const RtmpMessage& message, Bytes bytes = {}) {
+      append_rtmp_message(bytes, message);
+      send(call.get(), bytes.data(), bytes.size(), MSG_NOSIGNAL);
+    };
+    const std::string path = format_lecture_id(physics) + "?key=" + reception.key_of(physics);
+    say({kCommand, write_amf({"publish", 2.0, {}, path})}, Bytes(3073, 3));
+    ASSERT_TRUE(eventually([&, before = inlet.heard().calls] {
+      say({kSound, {0x2f, 0}});
+      return inlet.heard().calls > before && inlet.heard().messages > 0;
+    }));
+    if (says_goodbye) say({kCommand, write_amf({"deleteStream", 3.0, {}, 1.0})});
+    shutdown(call.get(), SHUT_WR);
+    ASSERT_TRUE(eventually([&] { return reception.lectures_with_a_call().empty(); }));
+    rtmp.reset();
+    EXPECT_EQ(reception.places().write(wall_us_now()).empty(), says_goodbye);
+  }
+}
+
 TEST(APresentersPlace, OutlastsARestartOfTheirHostForOneCall) {
   constexpr std::uint64_t kSecond = 1'000'000;
   CallPlaces places;
@@ -298,31 +361,53 @@ TEST(ACopy, EndsWithAGoodbyeIfItsPresenterLeavesButNotIfItsCopierDoes) {
   }
 }
 
-// Whether a call with a latency of 3 s counts as hung up, if it is closed 3 s after its last packet.
-bool is_goodbye_after_silence(bool stalls) {
+struct Spell {
+  bool is_silent = false;
+  bool is_cut = false;
+  bool stalls = false;
+};
+
+// Whether a call with a latency of 3 s counts as hung up, if it is closed after some seconds of that.
+bool is_goodbye_after(Spell spell) {
   const Address port = free_address();
   const auto listener =
       SrtListener::open({.place = {"127.0.0.1", port.port}, .options = {{"latency", "3000000"}}},
                         [](const std::string& /*line*/) {})
           .value();
-  std::optional<Presenter> presenter(std::in_place, port, "", "");
+  Link link(port);
+  std::optional<Presenter> presenter(std::in_place, link.address(), "", "");
   const std::unique_ptr<SrtCall> call = listener->answer({});
   std::array<std::uint8_t, SRT_LIVE_MAX_PLSIZE> message{};
   while (call->heard_until() == kLongAgo && call->read(message)) {
   }
-  presenter->is_silent = !stalls;
-  const Instant end = monotonic_now() + 3s;
-  if (stalls) std::this_thread::sleep_for(2800ms);
+  presenter->is_silent = spell.is_silent;
+  link.is_cut_toward_presenter = spell.is_cut;
+  const Instant end = monotonic_now() + (spell.is_cut ? 4500ms : 3s);
+  if (spell.stalls) std::this_thread::sleep_for(2800ms);
   while (monotonic_now() < end) call->read(message);
   presenter.reset();
   while (!call->has_hung_up().has_value()) call->read(message);
   return call->has_hung_up() == true;
 }
 
-TEST(AnSrtCall, HasNoGoodbyeAfterASilenceOrAStallWhateverItsLatency) {
-  auto after_a_stall = std::async(std::launch::async, is_goodbye_after_silence, true);
-  EXPECT_FALSE(is_goodbye_after_silence(false));
-  EXPECT_FALSE(after_a_stall.get());
+TEST(AnSrtCall, HasNoGoodbyeAfterAnOutageOrAStallWhateverItsLatency) {
+  std::vector<std::future<bool>> verdicts;
+  for (const Spell spell : {Spell{.is_silent = true, .is_cut = true}, {.is_cut = true}, {.stalls = true}})
+    verdicts.push_back(std::async(std::launch::async, is_goodbye_after, spell));
+  for (std::size_t at = 0; at < verdicts.size(); ++at) EXPECT_FALSE(verdicts[at].get()) << at;
+}
+
+// A stall of the test's own would rightly hide one.
+TEST(AnSrtCall, HasAGoodbyeOnAStillScreen) {
+  EXPECT_TRUE(eventually([] { return is_goodbye_after({.is_silent = true}); }));
+}
+
+TEST(AnSrtCall, OfABackupIsFromItsHallsFirstAddress) {
+  const Address port = free_address();
+  const auto listener =
+      SrtListener::open({.place = {"127.0.0.1", port.port}}, [](const std::string& /*line*/) {}).value();
+  const Presenter backup(port, "backup-of-192.0.2.7", "");
+  EXPECT_EQ(listener->answer({})->presenter(), "192.0.2.7:0");
 }
 
 TEST(APresentersPlace, OutlastsARestartOfAHallsRelayAndOfItsEncoder) {
@@ -347,9 +432,10 @@ TEST(APresentersPlace, OutlastsNoBreakInAHall) {
   const Inlet inlet("");
   const Address port = free_address();
   const auto relay = start_relay(port, inlet, "");
-  std::optional<Presenter> last(std::in_place, port, "", "", 1);
+  Link link(port);
+  std::optional<Presenter> last(std::in_place, link.address(), "", "", 1);
   ASSERT_TRUE(inlet.comes_to_hear(1));
-  last->is_silent = true;
+  last->is_silent = link.is_cut_toward_presenter = true;
   std::this_thread::sleep_for(kSilenceOfABreak + 200ms);
   last.reset();
   const Instant broke_at = monotonic_now();
