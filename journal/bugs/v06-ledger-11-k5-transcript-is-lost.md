@@ -14,4 +14,4 @@
 
 **Cost.** Each relay rewrites and syncs a lecture's file after a new line, on a thread of its own, and keeps two more copies in memory. Captions of a lecture that is not recorded are now on relays' disks while it lasts, and on that of a dead relay until it starts again.
 
-**What is left.** A line is confirmed before it is synced. Its age after a restart goes by the relay's clock.
+**What is left.** A line is confirmed before it is synced. In a hall, its age after a restart goes by the relay's clock, and on a campus [by control's](v06-almanac-01-02-stored-captions-dates.md).

@@ -10,12 +10,24 @@
 #include "transport/net/places.h"
 
 namespace holdfast::inline service {
+namespace {
+
+// Whether its recording has been turned on or off since it opened.
+bool was_switched(const Bulletin& bulletin, LectureId lecture) {
+  const auto pauses = bulletin.pauses.find(lecture);
+  return pauses != bulletin.pauses.end() &&
+         std::ranges::any_of(pauses->second, [](const RecordingPause& pause) {
+           return pause.from != sys_seconds{} || pause.until != sys_seconds{};
+         });
+}
+
+}  // namespace
+
 ServedStreams::ServedStreams(const RelaySettings& settings, const ServedStream::Server& server)
     : settings_(settings), server_(server) {
   revocations_.take(settings.access);
   if (const std::filesystem::path folder = settings.server.state_dir; !folder.empty()) {
-    transcripts_.emplace(server.basics.clock().now(), server.basics.loop(),
-                         folder / (name_on_disk(settings) + ".transcripts"));
+    transcripts_.emplace(server.basics.loop(), folder / (name_on_disk(settings) + ".transcripts"));
   }
   if (!settings.server.is_of_campus()) {
     front_ = streams_.try_emplace({}, settings, server).first->second.router();
@@ -186,9 +198,15 @@ void ServedStreams::take_attendance(Instant now) {
   attendance_->add(std::move(seen));
 }
 
-void ServedStreams::keep_transcripts(Instant now) {
+void ServedStreams::keep_transcripts() {
   for (auto& [id, stream] : streams_) {
-    if (Transcript* transcript = stream.transcript()) transcripts_->keep(now, stream.lecture(), *transcript);
+    Transcript* transcript = stream.transcript();
+    if (transcript == nullptr) continue;
+    const TranscriptStore::Now now{server_.basics.clock().now(),
+                                   std::chrono::floor<Duration>(std::chrono::system_clock::now()),
+                                   control_ ? control_->campus_time(monotonic_now()) : std::nullopt};
+    transcripts_->keep(now, stream.lecture(), *transcript,
+                       control_ && was_switched(control_->bulletin(), stream.lecture()));
   }
   transcripts_->forget_if([this](LectureId lecture) {
     if (control_) return control_->bulletin().has_ended(lecture) && !streams_.contains(lecture);
@@ -251,7 +269,7 @@ void ServedStreams::keep_house(Instant now, HostReport report, bool has_lapsed_c
       ++each;
     }
   }
-  if (transcripts_) keep_transcripts(now);
+  if (transcripts_) keep_transcripts();
   if (control_) keep_ends();
   if (control_) revocations_.keep_house(now, control_->is_current());
   if (courier_) courier_->keep_house(now);

@@ -45,7 +45,7 @@ class ServedStreams {
   void keep_seats_for_later(const HostOffer& offer);
   void keep_epilogues(Instant now);
   void take_attendance(Instant now);
-  void keep_transcripts(Instant now);
+  void keep_transcripts();
   ServedStream& serve(const LecturePlan& plan);
 
   RelaySettings settings_;

@@ -15,10 +15,8 @@ namespace {
 using nlohmann::json;
 
 constexpr Duration kRetryPeriod = 5s;
-
-Duration wall_time() {
-  return std::chrono::floor<Duration>(std::chrono::system_clock::now().time_since_epoch());
-}
+// The file is written again for a date that is further off.
+constexpr Duration kDateError = 100ms;
 
 }  // namespace
 
@@ -57,33 +55,33 @@ struct TranscriptStore::Disk {
   std::set<LectureId> changed;
 };
 
-TranscriptStore::TranscriptStore(Instant now, EventLoop& loop, const std::filesystem::path& folder)
+TranscriptStore::TranscriptStore(EventLoop& loop, const std::filesystem::path& folder)
     : disk_(std::make_shared<Disk>(folder)), writer_(loop, kRetryPeriod, [disk = disk_](bool /*is_asked*/) {
         disk->write_changes();
         return SideThread::Sequel();
       }) {
   std::error_code absent;
-  for (const auto& entry : std::filesystem::directory_iterator(folder, absent)) load(now, entry.path());
+  for (const auto& entry : std::filesystem::directory_iterator(folder, absent)) load(entry.path());
 }
 
-void TranscriptStore::load(Instant now, const std::filesystem::path& file) try {
+void TranscriptStore::load(const std::filesystem::path& file) try {
   const auto id = parse_hex_id(file.filename().string());
   if (!id) {
     // What a power cut left half written.
     std::filesystem::remove(file);
     return;
   }
-  Transcript& lines = kept_[LectureId{*id}].lines;
+  Kept& kept = kept_[LectureId{*id}];
   std::ifstream stream(file);
   const std::scoped_lock lock(disk_->mutex);
   for (std::string text; std::getline(stream, text);) {
     const json read = json::parse(text);
-    wire::CaptionLine line;
-    read.at("id").get_to(line.id);
-    read.at("after").get_to(line.after);
-    read.at("text").get_to(line.text);
-    line.age = std::max(wall_time() - Duration(read.at("posted_us").get<std::int64_t>()), Duration{});
-    lines.add(now, line);
+    Line line{.posted = Date(Duration(read.at("posted_us").get<std::int64_t>())),
+              .is_campus_time = read.value("campus_time", false)};
+    read.at("id").get_to(line.caption.id);
+    read.at("after").get_to(line.caption.after);
+    read.at("text").get_to(line.caption.text);
+    kept.add(std::move(line));
     disk_->texts[LectureId{*id}] += text + '\n';
   }
   if (!stream.eof()) throw std::system_error(errno, std::generic_category());
@@ -92,27 +90,68 @@ void TranscriptStore::load(Instant now, const std::filesystem::path& file) try {
             {{"file", file.string()}, {"cause", error.what()}});
 }
 
-void TranscriptStore::keep(Instant now, LectureId lecture, Transcript& transcript) {
+std::string TranscriptStore::Line::as_json() const {
+  const json written{{"id", caption.id},
+                     {"after", caption.after},
+                     {"posted_us", posted.time_since_epoch().count()},
+                     {"campus_time", is_campus_time},
+                     {"text", caption.text}};
+  return written.dump(-1, ' ', false, json::error_handler_t::replace) + '\n';
+}
+
+void TranscriptStore::Kept::add(Line line) {
+  if (lines.size() < Transcript::kMostLines && places.try_emplace(line.caption.id, lines.size()).second)
+    lines.push_back(std::move(line));
+}
+
+bool TranscriptStore::Kept::take(const Now& now, const Transcript& transcript) {
+  const Date time = now.campus.value_or(now.wall);
+  const bool is_campus_time = now.campus.has_value();
+  const Date origin = time - now.instant.time_since_epoch();
+  if (abs(origin - clock.first) > kDateError || is_campus_time != clock.second) {
+    clock = {origin, is_campus_time};
+    taken = 0;
+  }
+  bool has_changed = false;
+  for (taken -= std::min(taken, kMostLinesRedated); taken < transcript.size(); ++taken) {
+    const wire::CaptionLine caption = transcript.line(now.instant, taken);
+    const Line line{caption, time - caption.age, is_campus_time};
+    const auto place = places.find(caption.id);
+    if (place == places.end()) {
+      add(line);
+    } else if (Line& own = lines[place->second]; own.is_campus_time == is_campus_time
+                                                     ? abs(own.posted - line.posted) > kDateError
+                                                     : is_campus_time) {
+      own = line;
+      has_changed = true;
+    }
+  }
+  return has_changed;
+}
+
+void TranscriptStore::keep(const Now& now, LectureId lecture, Transcript& transcript, bool dates_matter) {
   if (transcript.size() == 0 && !kept_.contains(lecture)) return;
   Kept& kept = kept_[lecture];
   if (std::exchange(kept.log, transcript.summary().log) != transcript.summary().log) {
     kept.taken = 0;
-    for (std::uint32_t number = 0; number < kept.lines.size(); ++number)
-      transcript.add(now, kept.lines.line(now, number));
+    kept.has_given = false;
   }
-  const std::uint32_t stored = kept.lines.size();
-  while (kept.taken < transcript.size()) kept.lines.add(now, transcript.line(now, kept.taken++));
-  if (stored == kept.lines.size()) return;
+  if ((now.campus || !dates_matter) && !std::exchange(kept.has_given, true)) {
+    for (const Line& line : kept.lines) {
+      const Date time = line.is_campus_time ? now.campus.value_or(now.wall) : now.wall;
+      transcript.add(now.instant, {.id = line.caption.id,
+                                   .after = line.caption.after,
+                                   .age = std::max(time - line.posted, Duration{}),
+                                   .text = line.caption.text});
+    }
+  }
+  const std::size_t stored = kept.lines.size();
+  const bool is_redated = kept.take(now, transcript);
+  if (!is_redated && stored == kept.lines.size()) return;
   std::string news;
-  for (std::uint32_t number = stored; number < kept.lines.size(); ++number) {
-    const wire::CaptionLine line = kept.lines.line(now, number);
-    const json written{{"id", line.id},
-                       {"after", line.after},
-                       {"posted_us", (wall_time() - line.age).count()},
-                       {"text", line.text}};
-    news += written.dump(-1, ' ', false, json::error_handler_t::replace) + '\n';
-  }
+  for (const Line& line : std::span(kept.lines).subspan(is_redated ? 0 : stored)) news += line.as_json();
   const std::scoped_lock lock(disk_->mutex);
+  if (is_redated) disk_->texts.erase(lecture);
   disk_->texts[lecture] += news;
   disk_->changed.insert(lecture);
   writer_.ask();

@@ -2,6 +2,7 @@
 
 #include <filesystem>
 #include <map>
+#include <unordered_map>
 
 #include "core/base/ids.h"
 #include "core/captions/transcript.h"
@@ -13,21 +14,44 @@ namespace holdfast::inline service {
 // server. Only the constructor waits for the disk. It belongs to the loop's thread.
 class TranscriptStore {
  public:
-  TranscriptStore(Instant now, EventLoop& loop, const std::filesystem::path& folder);
+  using Date = std::chrono::sys_time<Duration>;
+  // One moment on each clock.
+  struct Now {
+    Instant instant;
+    Date wall;
+    std::optional<Date> campus;
+  };
 
-  // Gives `transcript` the stored lines that it lacks, and stores its new ones.
-  void keep(Instant now, LectureId lecture, Transcript& transcript);
+  TranscriptStore(EventLoop& loop, const std::filesystem::path& folder);
+
+  // Gives `transcript` the stored lines that it lacks, and stores its new ones and any better dates.
+  // Recorders judge a line by its date, so if `dates_matter` the stored ones wait for the campus's time.
+  void keep(const Now& now, LectureId lecture, Transcript& transcript, bool dates_matter);
   void forget_if(const std::function<bool(LectureId)>& has_ended);
 
  private:
+  struct Line {
+    wire::CaptionLine caption;
+    Date posted;
+    bool is_campus_time = false;  // or this host's own
+
+    [[nodiscard]] std::string as_json() const;
+  };
   struct Kept {
-    Transcript lines{0};
-    std::uint64_t log = 0;    // of the transcript that it was last given
-    std::uint32_t taken = 0;  // of that one's lines
+    void add(Line line);
+    // Whether a stored date has changed.
+    bool take(const Now& now, const Transcript& transcript);
+
+    std::vector<Line> lines;
+    std::unordered_map<std::uint64_t, std::size_t> places;  // by id
+    std::uint64_t log = 0;                                  // of the transcript that it was last given
+    std::uint32_t taken = 0;                                // of that one's lines
+    bool has_given = false;
+    std::pair<Date, bool> clock;  // that dated them: its origin, and whether it is the campus's
   };
   struct Disk;
 
-  void load(Instant now, const std::filesystem::path& file);
+  void load(const std::filesystem::path& file);
 
   std::map<LectureId, Kept> kept_;
   std::shared_ptr<Disk> disk_;
