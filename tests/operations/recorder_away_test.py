@@ -11,6 +11,12 @@ from rig import HOLDFAST, SecuredFleetTest, until
 
 
 class InAHall(WithOneRecorder, SecuredFleetTest):
+    def end_with_a_caption(self):
+        token = {"Authorization": f"Bearer {self.setting('access', 'caption_token')}"}
+        address = f"http://127.0.0.1:{self.relays[0].ports['viewer_port']}/captions"
+        until("a caption", lambda: fetch(address, token, b"The exam is on Friday.")[0] == 202)
+        self.holdfast("lecture", "end")
+
     def test_it_is_given_the_last_frames_and_captions(self):
         self.serve_recorder(1)
         lecture = self.until_recording(self.ticket())["lecture"]
@@ -21,14 +27,26 @@ class InAHall(WithOneRecorder, SecuredFleetTest):
             return max(captured for kind, captured, _ in entries(self.archive(1, lecture)) if kind == FRAME)
         before = last_capture()
         self.watch()
-        token = {"Authorization": f"Bearer {self.setting('access', 'caption_token')}"}
-        address = f"http://127.0.0.1:{self.relays[0].ports['viewer_port']}/captions"
-        until("a caption", lambda: fetch(address, token, b"The exam is on Friday.")[0] == 202)
-        self.holdfast("lecture", "end")
+        self.end_with_a_caption()
         self.serve_recorder(1)
         self.until_whole(1, lecture)
         self.assertIn("The exam is on Friday.", contents(self.archive(1, lecture)))
         self.assertGreater(last_capture(), before)
+
+    def test_it_is_given_the_end_though_it_had_heard_of_that_before_its_restart(self):
+        self.serve_recorder(1)
+        lecture = self.until_recording(self.ticket())["lecture"]
+        self.recorders[1].kill()
+        self.recorders[1].wait()
+        self.end_with_a_caption()
+        # It stores the next lecture's plan, and its own disk takes nothing.
+        unwritten = self.start_recorder(1, "--dir", self.folder / "elsewhere")
+        until("the next lecture", lambda: any('"recording opened"' in line and lecture not in line
+                                              for line in unwritten.log.read_text().splitlines()))
+        unwritten.terminate()
+        unwritten.wait()
+        self.serve_recorder(1)
+        until("the last caption", lambda: "The exam is on Friday." in contents(self.archive(1, lecture)))
 
     def test_its_export_is_no_success_if_nobody_could_give_it_the_end(self):
         self.serve_recorder(1)

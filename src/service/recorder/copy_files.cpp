@@ -14,10 +14,15 @@ namespace {
 
 constexpr const char* kPlaylist = "index.m3u8";
 constexpr const char* kChecksumFile = "checksum";
+constexpr std::string_view kHeader = "#EXT-X-MAP:URI=\"";
+constexpr std::string_view kEnd = "#EXT-X-ENDLIST";
+
+std::string header_in(const std::string& line) {
+  return line.substr(kHeader.size(), line.size() - kHeader.size() - 1);
+}
 
 // Nothing if the playlist has no end, or a file is missing.
 std::optional<std::string> checksum_of(const std::filesystem::path& folder) {
-  constexpr std::string_view kHeader = "#EXT-X-MAP:URI=\"";
   std::uint64_t checksum = 0;
   const auto add = [&](const std::string& name) {
     const std::string bytes = (std::ostringstream() << std::ifstream(folder / name).rdbuf()).str();
@@ -27,8 +32,8 @@ std::optional<std::string> checksum_of(const std::filesystem::path& folder) {
   if (!add(kPlaylist) || !add("captions.vtt") || !add("slides.vtt")) return std::nullopt;
   std::ifstream lines(folder / kPlaylist);
   for (std::string line; std::getline(lines, line);) {
-    if (line == "#EXT-X-ENDLIST") return std::to_string(checksum);
-    if (line.starts_with(kHeader)) line = line.substr(kHeader.size(), line.size() - kHeader.size() - 1);
+    if (line == kEnd) return std::to_string(checksum);
+    if (line.starts_with(kHeader)) line = header_in(line);
     if (!line.starts_with('#') && !add(line)) break;
   }
   return std::nullopt;
@@ -64,6 +69,21 @@ bool is_copy_whole(const std::filesystem::path& folder) {
   const std::optional<std::string> checksum = checksum_of(folder);
   std::string sealed;
   return checksum && (!(std::ifstream(folder / kChecksumFile) >> sealed) || sealed == checksum);
+}
+
+bool is_copy_mostly_there(const std::filesystem::path& folder) {
+  const auto has = [&](const std::string& name) {
+    std::error_code gone;
+    return std::filesystem::file_size(folder / name, gone) > 0 && !gone;
+  };
+  int surplus = 0;
+  std::ifstream lines(folder / kPlaylist);
+  for (std::string line; std::getline(lines, line);) {
+    if (line == kEnd) return surplus > 0;
+    if (line.starts_with(kHeader) && !has(header_in(line))) break;
+    if (!line.starts_with('#')) surplus += has(line) ? 1 : -1;
+  }
+  return false;
 }
 
 bool is_copy_outdated(const std::filesystem::path& folder) {

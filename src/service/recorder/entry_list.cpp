@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <fstream>
+#include <numeric>
 
 #include "control/plan/durable_file.h"
 
@@ -9,6 +10,14 @@ namespace holdfast::inline service {
 namespace {
 
 constexpr const char* kEntryListFile = "entries";
+
+std::vector<std::uint64_t> read_entry_list(const std::filesystem::path& folder) {
+  std::ifstream list(folder / kEntryListFile, std::ios::binary);
+  std::vector<std::uint64_t> identities;
+  for (std::uint64_t identity = 0; list.read(reinterpret_cast<char*>(&identity), sizeof identity);)
+    identities.push_back(identity);
+  return identities;
+}
 
 }  // namespace
 
@@ -22,18 +31,21 @@ void write_entry_list(const std::filesystem::path& folder, const Inventory& soun
   throw;
 }
 
+std::uint64_t listed_digest(const std::filesystem::path& folder) {
+  const std::vector<std::uint64_t> listed = read_entry_list(folder);
+  return std::reduce(listed.begin(), listed.end());
+}
+
 std::optional<std::set<std::uint64_t>> find_lost_entries(const std::filesystem::path& folder,
                                                          std::uint64_t sound_digest,
                                                          const Inventory& damaged) {
+  const std::vector<std::uint64_t> listed = read_entry_list(folder);
+  if (std::reduce(listed.begin(), listed.end()) != sound_digest) return std::nullopt;
   const std::vector<std::uint64_t> held = damaged.identities();
-  std::ifstream list(folder / kEntryListFile, std::ios::binary);
   std::set<std::uint64_t> lost;
-  std::uint64_t digest = 0;
-  for (std::uint64_t identity = 0; list.read(reinterpret_cast<char*>(&identity), sizeof identity);) {
-    digest += identity;
+  for (const std::uint64_t identity : listed) {
     if (!std::ranges::binary_search(held, identity)) lost.insert(identity);
   }
-  if (digest != sound_digest) return std::nullopt;
   return lost;
 }
 

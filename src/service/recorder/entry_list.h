@@ -11,6 +11,8 @@ namespace holdfast::inline service {
 
 // Throws std::runtime_error.
 void write_entry_list(const std::filesystem::path& folder, const Inventory& sound);
+// The digest of the archive that is listed there, or else zero.
+std::uint64_t listed_digest(const std::filesystem::path& folder);
 // The identities that it lacks, or nothing if the folder has no list of the archive with that digest.
 std::optional<std::set<std::uint64_t>> find_lost_entries(const std::filesystem::path& folder,
                                                          std::uint64_t sound_digest,

@@ -82,7 +82,8 @@ void Librarian::tend(const std::shared_ptr<Recording>& recording, const Recorder
   cleared_.erase(id);
   kept_.insert(id);
   if (!note.has_ended && !news.tapes(id) && news.has_ended(id)) {
-    recording->set_lacks_end(!note.is_paused() && !news.fed_to_the_end.contains(id));
+    const Timekeeper times = news.times.contains(id) ? news.times.at(id) : Timekeeper({}, {}, note);
+    recording->set_lacks_end(!news.fed_to_the_end.contains(id) && !times.has_all_that_was_public(note));
     note.has_ended = true;
     recording->learn(note);
   }

@@ -7,6 +7,8 @@
 
 #include "control/plan/durable_file.h"
 #include "core/wire/lecture_id.h"
+#include "service/recorder/copy_files.h"
+#include "service/recorder/entry_list.h"
 #include "service/server/log.h"
 
 namespace holdfast::inline service {
@@ -71,18 +73,38 @@ std::optional<RecordingNote> read_note(const fs::path& folder, LectureId lecture
   }
 }
 
+// It may be all that is left of a part, so it stays until the archive is found to have each listed entry.
+void keep_last_copy(const fs::path& folder, RecordingNote& note) {
+  constexpr std::string_view kPrefix = "copy-";
+  note.sound_digest = listed_digest(folder);
+  if (note.sound_digest == 0) return;
+  note.sound_bytes = kEntryHeadBytes;  // at least
+  for (const fs::directory_entry& each : fs::directory_iterator(folder)) {
+    const std::string name = each.path().filename();
+    if (!name.starts_with(kPrefix) || !is_copy_mostly_there(each.path())) continue;
+    note.copy =
+        std::max(note.copy, static_cast<std::uint32_t>(std::strtoul(&name[kPrefix.size()], nullptr, 10)));
+  }
+  if (note.copy == 0) return;
+  note.copy_state = RecordingNote::Copy::kWhole;
+  note.has_sound_copy = true;
+  note.seconds = seconds_of_copy(folder / (std::string(kPrefix) + std::to_string(note.copy)));
+}
+
 // The title comes back from another recorder, if there is one.
 RecordingNote rebuild_note(const fs::path& folder, LectureId lecture,
                            const std::optional<Ledger::Mark>& mark) {
   log_event(LogLevel::kWarn, "recording's note rebuilt", {{"folder", folder.string()}});
   const bool is_deleted = mark && mark->is_deleted && !has_archive(folder);
   // Whether it was deleted or had expired is not known, and only a deletion may spread.
-  return {.lecture = lecture,
-          .stream = mark ? mark->stream : "",
-          .has_ended = is_deleted || has_archive_ended(folder),
-          .is_deleted = is_deleted,
-          .has_expired = is_deleted,
-          .life = mark ? mark->life : 0};
+  RecordingNote note{.lecture = lecture,
+                     .stream = mark ? mark->stream : "",
+                     .has_ended = is_deleted || has_archive_ended(folder),
+                     .is_deleted = is_deleted,
+                     .has_expired = is_deleted,
+                     .life = mark ? mark->life : 0};
+  if (note.has_ended && !is_deleted) keep_last_copy(folder, note);
+  return note;
 }
 
 bool is_restored(const fs::path& folder, const RecordingNote& note, const std::optional<Ledger::Mark>& mark) {

@@ -196,9 +196,29 @@ RecorderServer::Tape& RecorderServer::tape_of(const RecordingNote& note) {
   return tape;
 }
 
+// Before a restart it may have heard of an end without having written all, which relays keep for a while.
+void RecorderServer::resume_ended(const std::function<bool(const RecordingNote&)>& is_wanted,
+                                  const std::vector<Address>& relays) {
+  for (const std::shared_ptr<Recording>& recording : library_->lively()) {
+    const RecordingNote note = recording->note();
+    if (note.has_ended || note.stream.empty() || tapes_.contains(note.lecture) || !is_wanted(note)) continue;
+    Tap& tap = tape_of({note.lecture, note.stream, note.title, note.recorders}).tap;
+    tap.set_relays(relays);
+    tap.call_round(monotonic_now());
+  }
+}
+
 void RecorderServer::follow_bulletin(bool is_start) {
   const Bulletin& bulletin = control_->bulletin();
   revocations_.take(bulletin);
+  if (!has_heard_control_) {
+    // Control no longer lists the pause that a lecture opened with. A note has that if it has bearings.
+    resume_ended(
+        [&](const RecordingNote& note) {
+          return bulletin.has_ended(note.lecture) && note.bearings.epoch != 0;
+        },
+        relays_beside(offer_.id, bulletin));
+  }
   for (const auto& [id, pauses] : bulletin.pauses) times_of(id);
   for (const auto& [id, lecture] : bulletin.lectures) {
     if (std::ranges::count(lecture.recorders, offer_.id.number) > 0) times_of(id);
@@ -267,8 +287,12 @@ void RecorderServer::skip_taken_ids() {
 void RecorderServer::follow_own_fleet(Instant now) {
   skip_taken_ids();
   std::erase_if(callers_, [now](const auto& each) { return now - each.second > kCallerMemory; });
-  for (auto& [id, tape] : tapes_) tape.closes_at = std::min(tape.closes_at, now + tape.linger(now));
   const LecturePlan& plan = keeper_->plan();
+  const auto is_earlier = [&](const RecordingNote& note) {
+    return are_of_one_stream(note.lecture, plan.id) && note.lecture < plan.id;
+  };
+  if (!tapes_.contains(plan.id)) resume_ended(is_earlier, {});
+  for (auto& [id, tape] : tapes_) tape.closes_at = std::min(tape.closes_at, now + tape.linger(now));
   RecordingNote note{plan.id, settings_.server.stream};
   note.began = sys_seconds(std::chrono::seconds(plan.began));
   // Before that, the count may be only this recorder's own.
@@ -385,6 +409,7 @@ void RecorderServer::keep_house(Instant now) {
     const bool has_ended =
         tape.closes_at != kNever && !(control_ && control_->bulletin().lectures.contains(id));
     if (has_ended && tape.tap.feeders() > 0) fed_to_the_end_[id] = now;
+    if (tape.tap.feeders() > 0 && tape.spool.fault().empty()) times_of(id).note_fed(now);
     if (now < tape.closes_at &&
         (tape.tap.is_catching_up(now) || (!has_ended && tape.tap.awaits_late_input())))
       tape.closes_at = std::max(tape.closes_at, now + 1s);
@@ -414,7 +439,7 @@ void RecorderServer::keep_house(Instant now) {
       }
     }
     std::string fault = tape.spool.fault();
-    tape.tap.set_unwritten(!fault.empty());
+    tape.tap.set_unwritten(tape.spool.is_held_up(now));
     tape.has_hole = tape.has_hole || tape.dropped > 0;
     dropped_ += std::exchange(tape.dropped, 0);
     if (!fault.empty()) {

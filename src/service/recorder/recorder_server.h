@@ -49,6 +49,8 @@ class RecorderServer {
   Timekeeper& times_of(LectureId lecture);
   void set_clock(Instant now, LectureId lecture, Timekeeper& times) const;
   Tape& tape_of(const RecordingNote& note);
+  void resume_ended(const std::function<bool(const RecordingNote&)>& is_wanted,
+                    const std::vector<Address>& relays);
   void follow_bulletin(bool is_start = false);
   void skip_taken_ids();
   void follow_own_fleet(Instant now);

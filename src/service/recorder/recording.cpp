@@ -153,7 +153,10 @@ Inventory& Recording::inventory() {
 
 void Recording::compare_with_note(const Inventory::Totals& totals) {
   if (!note_.has_ended || note_.is_deleted || totals.digest == note_.digest) return;
-  if (totals.bytes >= note_.bytes) return outdate_copy();
+  if (totals.bytes >= note_.bytes) {
+    if (!note_.has_sound_copy) outdate_copy();
+    return;
+  }
   // Its copy may be all that is left of that part, so that stays.
   log_event(LogLevel::kError, "archive damaged",
             {{"lecture", format_lecture_id(note_.lecture)}, {"lost_bytes", note_.bytes - totals.bytes}});
@@ -210,7 +213,7 @@ void Recording::blank_pauses() {
 }
 
 void Recording::outdate_copy() {
-  note_.has_sound_copy = false;
+  note_.has_sound_copy = note_.is_copy_marred = false;
   note_.copy_state = Copy::kUnfinished;
   ++repairs_;
 }
@@ -273,7 +276,9 @@ void Recording::review() {
       doubted != 0 && doubted == note_.copy && (doubted == last_copy_ || note_.copy_state == Copy::kWhole)) {
     log_event(LogLevel::kError, "copy unfit",
               {{"lecture", format_lecture_id(note_.lecture)}, {"copy", doubted}});
-    outdate_copy();
+    // A bad segment costs seconds, and a lost frame of the archive may cost all that follows.
+    note_.is_copy_marred = note_.has_sound_copy && is_copy_mostly_there(copy_folder(doubted));
+    if (!note_.is_copy_marred) outdate_copy();
   }
   list_entries();
   if (!note_.has_ended || is_blanking_) {
@@ -302,6 +307,7 @@ void Recording::share_damage(const RecordingNote& other) {
     note_mended();
   } else if (!note_.is_damaged() && other.is_damaged() && !note_.makes_up_for(other)) {
     std::tie(note_.sound_digest, note_.sound_bytes) = std::tie(other.sound_digest, other.sound_bytes);
+    if (note_.digest == 0) std::tie(note_.from, note_.until) = std::tie(other.from, other.until);
   } else {
     return;
   }
@@ -341,6 +347,7 @@ void Recording::take_copy(const fs::path& files, const RecordingNote& other) {
   note_.copy_state = Copy::kWhole;
   note_.seconds = seconds_of_copy(copy);
   note_.has_sound_copy = true;
+  note_.is_copy_marred = other.is_copy_marred;
   publish();
   fs::remove_all(copy_folder(former));
 }

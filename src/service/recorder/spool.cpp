@@ -19,6 +19,7 @@ constexpr std::size_t kEntriesInAWrite = 512;
 constexpr Duration kSyncPeriod = 500ms;
 constexpr Duration kRetryPeriod = 3s;
 constexpr Duration kSlowAfter = 5s;
+constexpr Duration kHeldUpAfter = 1500ms;
 
 }  // namespace
 
@@ -98,6 +99,11 @@ std::string Spool::fault() const {
   const std::scoped_lock lock(shared_->mutex);
   if (!shared_->error.empty()) return "It cannot write its recordings: " + shared_->error + '.';
   return shared_->busy_since < monotonic_now() - kSlowAfter ? "Its disk is too slow for its recordings." : "";
+}
+
+bool Spool::is_held_up(Instant now) const {
+  const std::scoped_lock lock(shared_->mutex);
+  return !shared_->error.empty() || shared_->busy_since < now - kHeldUpAfter;
 }
 
 bool Spool::is_empty() const {

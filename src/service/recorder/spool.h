@@ -21,6 +21,8 @@ class Spool {
   bool add(ArchiveEntry entry);
   // A sentence, if what it is given does not reach the disk in time.
   [[nodiscard]] std::string fault() const;
+  // The relays must keep what waits, which they otherwise do for only a few seconds.
+  [[nodiscard]] bool is_held_up(Instant now) const;
   [[nodiscard]] bool is_empty() const;
   // When a frame last reached the disk, or else when this was made.
   [[nodiscard]] Instant frame_written_at() const;

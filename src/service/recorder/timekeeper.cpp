@@ -16,6 +16,8 @@ constexpr Duration kLeadError = 100ms;
 constexpr Duration kEpochError = 500ms;
 constexpr Duration kSleep = 2s;
 constexpr Duration kSourceAwaited = 3s;
+// Of a pause's beginning, by the note, whose dates are rounded down.
+constexpr Duration kLastEntryWithin = 2s;
 constexpr Duration kLongestBacklog = 4min;
 
 }  // namespace
@@ -64,6 +66,25 @@ void Timekeeper::follow_campus(Instant now, ArchiveWallTime campus) {
   if (!bearings_.lead || abs(lead - *bearings_.lead) > kLeadError) bearings_.lead = lead;
 }
 
+void Timekeeper::note_fed(Instant now) {
+  fed_at_ = clock_.at(now);
+  keep_fed_at();
+}
+
+// Once for each pause, since the note is then written.
+void Timekeeper::keep_fed_at() {
+  if (is_off_the_record(pauses_, fed_at_) &&
+      (bearings_.fed_in_a_pause == ArchiveWallTime{} ||
+       next_on_the_record(pauses_, bearings_.fed_in_a_pause) <= fed_at_))
+    bearings_.fed_in_a_pause = fed_at_;
+}
+
+bool Timekeeper::has_all_that_was_public(const RecordingNote& stored) const {
+  const ArchiveWallTime fed =
+      std::max<ArchiveWallTime>(bearings_.fed_in_a_pause, stored.until + kLastEntryWithin);
+  return is_off_the_record(stored.pauses, fed) && next_on_the_record(stored.pauses, fed) >= ended_by_;
+}
+
 ArchiveWallTime Timekeeper::as_dated_then(ArchiveWallTime date, bool is_end) const {
   if (!bearings_.lead) return date;
   const ArchiveWallTime campus = date - *bearings_.lead;
@@ -76,6 +97,7 @@ ArchiveWallTime Timekeeper::as_dated_then(ArchiveWallTime date, bool is_end) con
 
 void Timekeeper::follow(Instant now, ArchiveWallTime wall, Instant current_at, const Bulletin& bulletin,
                         LectureId lecture) {
+  if (bulletin.has_ended(lecture)) ended_by_ = std::min(ended_by_, clock_.at(now));
   if (bearings_.lead) wall = clock_.at(now) - *bearings_.lead;
   if (leapt_at_ && now < *leapt_at_ + kSourceAwaited) return;
   if (std::exchange(leapt_at_, std::nullopt)) current_at = kLongAgo;
@@ -104,6 +126,7 @@ void Timekeeper::follow(Instant now, ArchiveWallTime wall, Instant current_at, c
     }
   }
   merge_pauses(pauses_, listed);
+  keep_fed_at();
   if (first_listed) known_from_ = pauses_.at(*first_listed).from;
   // A control service that was restored may have forgotten a pause, which would then never end.
   const auto open = bulletin.lectures.find(lecture);

@@ -24,6 +24,10 @@ class Timekeeper {
               LectureId lecture);
   // After a leap of the time it waits a moment for the source, and must then be given the bulletin again.
   [[nodiscard]] bool awaits_bulletin() const { return leapt_at_.has_value(); }
+  // Relays feed it, and its disk takes that.
+  void note_fed(Instant now);
+  // Whether recording was off from where it was last fed until the lecture's end.
+  [[nodiscard]] bool has_all_that_was_public(const RecordingNote& stored) const;
   // The note may have pauses from another recorder.
   void learn(const RecordingNote& stored) { merge_pauses(pauses_, stored.pauses); }
 
@@ -40,6 +44,7 @@ class Timekeeper {
   // For a time that is before this start, the clock may have been another. Where the dates of the two
   // overlap, a pause covers both.
   [[nodiscard]] ArchiveWallTime as_dated_then(ArchiveWallTime date, bool is_end) const;
+  void keep_fed_at();
 
   Instant started_at_;
   RecordingClock clock_;
@@ -49,6 +54,8 @@ class Timekeeper {
   std::optional<Instant>
       leapt_at_;                // the campus's time or the source's, if no bulletin has been followed since
   ArchiveWallTime known_from_;  // before then, control did not list the pauses
+  ArchiveWallTime fed_at_;
+  ArchiveWallTime ended_by_ = Pause::kOpen;  // when it heard of the lecture's end
   ArchiveWallTime first_entry_ = ArchiveWallTime::max();
 };
 

@@ -189,7 +189,7 @@ void Twins::compare(Twin& twin, RecordingNote theirs, bool is_taped) {
   if (is_final && !is_taped && own.lacks_end && !theirs.lacks_end) recording->set_lacks_end(false);
   theirs.has_ended = is_final && !is_taped;
   if (theirs.has_ended && !own.has_ended) recording->learn(theirs);
-  if (theirs.has_ended && theirs.has_sound_copy && !own.has_sound_copy && digests().first == digests().second)
+  if (theirs.has_ended && theirs.has_better_copy_than(own) && digests().first == digests().second)
     fetch_copy(twin, theirs, *recording);
 }
 
@@ -204,7 +204,8 @@ void Twins::fetch_copy(const Twin& twin, const RecordingNote& theirs, Recording&
       const std::string bytes = call(twin, path + name);
       replace_file(draft / std::filesystem::path(name).filename(), Bytes(bytes.begin(), bytes.end()));
     }
-    if (!is_copy_whole(draft)) throw std::runtime_error("its copy is damaged too");
+    if (!(theirs.is_copy_marred ? is_copy_mostly_there(draft) : is_copy_whole(draft)))
+      throw std::runtime_error("its copy is damaged too");
     recording.take_copy(draft, theirs);
   } catch (const std::runtime_error&) {
     std::filesystem::remove_all(draft);

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <chrono>
 #include <map>
+#include <utility>
 
 #include "core/base/time.h"
 
@@ -38,6 +39,16 @@ inline bool is_off_the_record(const Pauses& pauses, Pause::Time from, Pause::Tim
 
 inline bool is_off_the_record(const Pauses& pauses, Pause::Time at) {
   return is_off_the_record(pauses, at, at);
+}
+
+// The first time from `at` on that is on the record, or else kOpen.
+inline Pause::Time next_on_the_record(const Pauses& pauses, Pause::Time at) {
+  for (Pause::Time last = Pause::Time::min(); std::exchange(last, at) != at;) {
+    for (const auto& [revision, pause] : pauses) {
+      if (pause.from <= at) at = std::max(at, pause.until);
+    }
+  }
+  return at;
 }
 
 // Of one recorder's clock over another's. Either may change when an epoch begins.

@@ -22,6 +22,7 @@ ClockBearings read_bearings(const json& note) {
     bearings.epoch = static_cast<std::uint32_t>(note.at("epoch").get_ref<const std::uint64_t&>());
     if (bearings.epoch != 0) bearings.epoch_began = Pause::Time(span(note["epoch_began"]));
   }
+  if (note.contains("fed_in_a_pause")) bearings.fed_in_a_pause = Pause::Time(span(note["fed_in_a_pause"]));
   for (const json& each : note.value("former_leads", json::array()))
     bearings.former_leads[Pause::Time(span(each.at("until")))] = span(each.at("lead"));
   return bearings;
@@ -68,6 +69,8 @@ std::string write_notes(const std::vector<RecordingNote>& notes) {
       list.back()["last_picture"] = note.last_picture.time_since_epoch().count();
     if (note.lacks_end) list.back()["lacks_end"] = true;
     if (note.bearings.lead) list.back()["clock_lead"] = note.bearings.lead->count();
+    if (note.bearings.fed_in_a_pause != Pause::Time{})
+      list.back()["fed_in_a_pause"] = note.bearings.fed_in_a_pause.time_since_epoch().count();
     if (note.bearings.epoch != 0) {
       list.back()["epoch"] = note.bearings.epoch;
       list.back()["epoch_began"] = note.bearings.epoch_began.time_since_epoch().count();
@@ -78,6 +81,7 @@ std::string write_notes(const std::vector<RecordingNote>& notes) {
     }
     if (note.sound_digest != 0) list.back()["sound_digest"] = note.sound_digest;
     if (note.has_sound_copy) list.back()["sound_copy"] = true;
+    if (note.is_copy_marred) list.back()["copy_marred"] = true;
     if (note.sound_bytes != 0) list.back()["sound_bytes"] = note.sound_bytes;
     if (note.mended_digest != 0) list.back()["mended_digest"] = note.mended_digest;
     if (note.upgraded_at != std::chrono::sys_seconds{})
@@ -127,6 +131,7 @@ std::vector<RecordingNote> read_notes(std::string_view text) try {
                        .sound_bytes = number("sound_bytes"),
                        .mended_digest = number("mended_digest"),
                        .has_sound_copy = each.value("sound_copy", false),
+                       .is_copy_marred = each.value("copy_marred", false),
                        .upgraded_at = time("upgraded_at"),
                        .format = number("format")};
     for (const json& recorder : each.value("recorders", json::array()))

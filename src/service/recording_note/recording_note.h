@@ -21,6 +21,7 @@ struct ClockBearings {
   std::uint32_t epoch = 0;
   Pause::Time epoch_began;
   std::map<Pause::Time, Duration> former_leads;  // up to each date at which it did not find its clock again
+  Pause::Time fed_in_a_pause;                    // a date in the last pause until which relays fed it
 
   friend bool operator==(const ClockBearings&, const ClockBearings&) = default;
 };
@@ -66,6 +67,7 @@ struct RecordingNote {
   std::uint64_t sound_bytes = 0;
   std::uint64_t mended_digest = 0;       // the last sound_digest of which it has got every entry back
   bool has_sound_copy = false;           // it was made before that damage, and so cannot be made again
+  bool is_copy_marred = false;           // that copy has since been damaged too
   std::chrono::sys_seconds upgraded_at;  // entries from before then are dated by their arrival, as 0.6.0 did
   std::uint64_t format = kFormat;
 
@@ -74,6 +76,9 @@ struct RecordingNote {
   [[nodiscard]] bool is_damaged() const { return sound_bytes > 0; }
   [[nodiscard]] bool makes_up_for(const RecordingNote& damaged) const {
     return digest == damaged.sound_digest || (mended_digest != 0 && mended_digest == damaged.sound_digest);
+  }
+  [[nodiscard]] bool has_better_copy_than(const RecordingNote& other) const {
+    return has_sound_copy && (!other.has_sound_copy || (other.is_copy_marred && !is_copy_marred));
   }
   [[nodiscard]] bool is_paused() const { return !has_ended && is_off_the_record(pauses, Pause::kOpen - 1us); }
   // All that it had has been blanked.

@@ -160,6 +160,46 @@ constexpr LectureId kLecture{5};
 constexpr Instant kStart{100h};
 constexpr sys_seconds kNoon{1'800'000'000s};
 
+// Its archive ends at 3 s. Recording is turned off at 20 s, and it hears of the lecture's end at 40 s.
+class EndAfterAPause : public OneLibrary {
+ protected:
+  bool lacks_end(Duration fed_until, sys_seconds on_again = {}, bool restarts = false) {
+    ArchiveWriter(folder, id).write(std::vector{frame_at(3)});
+    library->adopt({.lecture = id, .stream = "law"});
+    Timekeeper times(kStart, date(0s), {});
+    times.note_fed(kStart + fed_until);
+    Bulletin bulletin{.pauses = {{id, {{7, sys_seconds(1000h + 20s), on_again}}}}};
+    bulletin.end({}, id);
+    times.follow(kStart + 40s, date(40s), kStart, bulletin, id);
+    RecorderNews news{.times = {{id, times}}};
+    if (restarts) {
+      Librarian(library, "/bin/false", 0).tidy(news);
+      restart();
+      news = {};
+    }
+    news.has_ended = [](LectureId /*lecture*/) { return true; };
+    Librarian(library, "/bin/false", 0).tidy(news);
+    EXPECT_TRUE(note().has_ended);
+    return note().lacks_end;
+  }
+};
+
+TEST_F(EndAfterAPause, IsWholeIfItWasFedUntilThatPauseAlsoAcrossARestart) {
+  EXPECT_FALSE(lacks_end(21s, {}, /*restarts=*/true));
+}
+
+TEST_F(EndAfterAPause, IsLackingIfItWasAwayBeforeThatPause) {
+  EXPECT_TRUE(lacks_end(4s));
+}
+
+TEST_F(EndAfterAPause, IsWholeIfRecordingWasTurnedOnOnlyAtTheEnd) {
+  EXPECT_FALSE(lacks_end(21s, sys_seconds(1000h + 40s)));
+}
+
+TEST_F(EndAfterAPause, IsLackingIfItMissedAPartAfterThatPause) {
+  EXPECT_TRUE(lacks_end(21s, sys_seconds(1000h + 30s)));
+}
+
 TEST(Timekeeper, PlacesAPauseThatItHearsOfAtOnceThoughItsClockIsWrong) {
   for (const Duration error : {-2min, 0min, 2min}) {
     Timekeeper times(kStart, kNoon + error, {});

@@ -6,6 +6,7 @@
 #include <atomic>
 #include <thread>
 
+#include "core/fleet/frame_cache.h"
 #include "media/archive/archive_files.h"
 #include "transport/net/clock.h"
 
@@ -16,11 +17,22 @@ std::atomic<off_t>& synced_bytes() {
   return bytes;
 }
 
+// Once it is asked to, the next sync hangs until the disk is well again.
+enum class Disk : std::uint8_t { kWell, kAskedToHang, kHanging };
+std::atomic<Disk>& disk() {
+  static std::atomic<Disk> state;
+  return state;
+}
+
 }  // namespace
 
 // This program's disk: a power cut leaves of a file only what was synced.
 // NOLINTBEGIN(readability-inconsistent-declaration-parameter-name)
 extern "C" int fdatasync(int file) {
+  if (Disk asked = Disk::kAskedToHang; disk().compare_exchange_strong(asked, Disk::kHanging)) {
+    disk().notify_all();
+    disk().wait(Disk::kHanging);
+  }
   struct stat status{};
   const int result = fstat(file, &status);
   synced_bytes() = status.st_size;
@@ -34,6 +46,22 @@ extern "C" int fsync(int /*folder*/) {
 
 namespace holdfast {
 namespace {
+
+TEST(Spool, IsHeldUpByAHungDiskWhileRelaysStillHaveEveryFrame) {
+  const auto folder = std::filesystem::temp_directory_path() / ("spool-test-" + std::to_string(getpid()));
+  const Instant began = monotonic_now();
+  Spool spool(folder, LectureId{1});
+  disk() = Disk::kAskedToHang;
+  spool.add({.kind = EntryKind::kSound, .body = {1}});
+  disk().wait(Disk::kAskedToHang);
+  EXPECT_FALSE(spool.is_held_up(began));
+  EXPECT_TRUE(spool.is_held_up(monotonic_now() + FrameCache::kInnerKept / 2));
+  disk() = Disk::kWell;
+  disk().notify_all();
+  spool.close(monotonic_now() + 1min);
+  EXPECT_FALSE(spool.is_held_up(monotonic_now() + 1min));
+  std::filesystem::remove_all(folder);
+}
 
 TEST(Spool, APowerCutAtAnyMomentLosesAtMostTwoSeconds) {
   const auto folder = std::filesystem::temp_directory_path() / ("spool-test-" + std::to_string(getpid()));

@@ -1,5 +1,6 @@
 #include "service/recorder/twins.h"
 
+#include "kits/known_kit/known_issue.h"
 #include "library_rig.h"
 #include "service/access/secrets.h"
 #include "service/recorder/archive_routes.h"
@@ -195,6 +196,72 @@ TEST_F(SoundCopy, IsNotTakenIfItIsDamagedToo) {
   visit();
   EXPECT_EQ(seconds_of_copy(library->find(id)->copy_folder(note().copy)), 3);
   EXPECT_FALSE(std::filesystem::exists(folder / "copy-0"));
+}
+
+TEST_F(SoundCopy, OutlastsItsNote) {
+  std::optional<Library> own(root / "own");
+  record_and_damage(*own);
+  std::filesystem::remove(own->folder_of(id) / kNoteFile);
+  own.emplace(root / "own");
+  own->find(id)->read_again();
+  EXPECT_TRUE(own->note_of(id).is_damaged() && own->note_of(id).has_sound_copy);
+  EXPECT_EQ(own->note_of(id).seconds, 9);
+  fetch(*own->find(id), *record(twin, {frame_at(2), frame_at(3)}));
+  EXPECT_FALSE(own->note_of(id).is_damaged() || own->note_of(id).has_sound_copy);
+}
+
+TEST_F(SoundCopy, OutlastsItsNoteAndItsList) {
+  std::optional<Library> own(root / "own");
+  record_and_damage(*own);
+  for (const char* name : {kNoteFile, "entries"}) std::filesystem::remove(own->folder_of(id) / name);
+  own.emplace(root / "own");
+  own->find(id)->read_again();
+  ASSERT_EQ(own->note_of(id).digest, frame_at(1).identity());
+  const KnownIssue issue("copy-lost-with-its-note", "is made again");
+  EXPECT_TRUE(own->note_of(id).has_sound_copy) << "it is made again from the remains";
+}
+
+TEST_F(SoundCopy, StaysWithABadSegmentUntilATwinHasABetterOne) {
+  record_and_damage(*library);
+  std::ofstream(folder / "copy-1/0.m4s") << "noise";
+  library->find(id)->doubt_copy(1);
+  library->find(id)->review();
+  EXPECT_TRUE(note().has_sound_copy);
+  EXPECT_EQ(note().copy_state, RecordingNote::Copy::kWhole);
+  EXPECT_TRUE(read_notes(write_notes({note()})).at(0).is_copy_marred);
+  record_and_damage(twin);
+  visit();
+  EXPECT_TRUE(is_copy_whole(library->find(id)->copy_folder(note().copy)));
+  EXPECT_FALSE(note().is_copy_marred);
+}
+
+TEST_F(SoundCopy, WithABadSegmentIsFetchedByOneThatHasNone) {
+  record(*library, {frame_at(1)});
+  record_and_damage(twin);
+  std::ofstream(twin.find(id)->copy_folder(1) / "0.m4s") << "noise";
+  twin.find(id)->doubt_copy(1);
+  twin.find(id)->review();
+  visit();
+  EXPECT_EQ(note().seconds, 9);
+  EXPECT_TRUE(note().is_copy_marred);
+}
+
+TEST_F(SoundCopy, GivesWayToTheRemainsIfItsSegmentsAreGone) {
+  record_and_damage(*library);
+  std::filesystem::remove(folder / "copy-1/0.m4s");
+  library->find(id)->doubt_copy(1);
+  library->find(id)->review();
+  EXPECT_EQ(note().copy_state, RecordingNote::Copy::kUnfinished);
+}
+
+TEST_F(SoundCopy, BringsItsDatesIfNoEntryIsLeft) {
+  record_and_damage(twin);
+  std::filesystem::remove(twin.folder_of(id) / "1.hfa");
+  twin.find(id)->read_again();
+  library->adopt({.lecture = id, .stream = "law"});
+  visit();
+  ASSERT_TRUE(note().has_sound_copy);
+  EXPECT_EQ(note().from, date(1s));
 }
 
 TEST_F(SoundCopy, KeepsItsRetiredRecorderUntilTheOtherHasIt) {
