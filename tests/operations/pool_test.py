@@ -42,7 +42,8 @@ class PoolTest(PoolRig):
         self.kill_encoder(physics, standby)
         self.until_pair(physics, leader=replacement)
         for lecture in (physics, algebra):
-            self.assert_unnoticed(lecture, fault_at)
+            with self.subTest(lecture):  # a gap in both points to the machine
+                self.assert_unnoticed(lecture, fault_at)
 
         self.holdfast("lecture", "end", physics)
         self.assertNotEqual(presenter.wait(), 0)
