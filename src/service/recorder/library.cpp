@@ -161,9 +161,17 @@ void Library::read_folder(const fs::path& folder, const std::optional<Ledger::Ma
   // Release 0.6.0 kept no ledger. But it kept ages, so on a disk with neither, a whole recording is a backup.
   if (note.format == 0 && !ledger && (!note.has_ended || fs::exists(folder_ / kAgesFile)))
     mark = Ledger::Mark{};
+  // If it has run here since the ledger was written, its ages list its own recordings, which have lost their
+  // lives.
+  const auto age = ages.find(format_lecture_id(id));
+  if (note.format == 0 && ledger && (note.is_deleted || (age != ages.end() && !(mark && mark->is_deleted)))) {
+    if (age != ages.end()) note.age = std::max<Duration>(note.age, age->second * 1s);
+    mark = mark.value_or(Ledger::Mark{});
+    note.life = mark->life;
+  }
   // It called a lecture unplayable for one frame of the test picture.
   if (note.format == 0 && note.copy_state == RecordingNote::Copy::kImpossible) note.copy_state = {};
-  if (note.format == 0 && ages[name_in_ages(note)] * 1s < kPausesHeardWithin && has_archive(folder))
+  if (note.format == 0 && ages[format_lecture_id(id)] * 1s < kPausesHeardWithin && has_archive(folder))
     note.upgraded_at = std::chrono::ceil<std::chrono::seconds>(archive_wall_now());
   // With neither a note nor an end, it is one that a full disk or a crash kept out of the ledger.
   if ((stored || mark || note.has_ended) && is_restored(folder, note, mark)) {

@@ -99,6 +99,30 @@ TEST_F(Restore, IsNotWhatAWriterAddsAfterADeletion) {
   EXPECT_EQ(bytes_on_disk(), "");
 }
 
+TEST_F(Restore, IsNotWhatRelease060LeftBetweenTwoUpgrades) {
+  RecordingNote old = note();
+  old.format = 0;
+  const auto go_back_and_return = [&] {
+    std::ofstream(folder / kNoteFile) << write_notes({old});
+    std::ofstream(library->folder() / "ages") << format_lecture_id(id) << " 600\n";
+    restart();
+  };
+  std::ofstream(library->folder() / "ledger").close();
+  go_back_and_return();
+  EXPECT_EQ(note().life, 0U) << "it was recorded meanwhile";
+  library->find(id)->revive({.life = 7});
+  go_back_and_return();
+  EXPECT_EQ(note().life, 7U) << "it had been restored before";
+  EXPECT_EQ(note().age, 600s);
+  old.is_deleted = true;
+  fs::remove(folder / "1.hfa");
+  go_back_and_return();
+  EXPECT_EQ(note().life, 7U) << "its deletion must hold at a twin that has that life";
+  old.is_deleted = false;
+  go_back_and_return();
+  EXPECT_GT(note().life, 7U) << "a backup is put back";
+}
+
 TEST_F(Restore, OfAFolderOfRelease060IsToldFromAnUpgradeByThatReleasesAges) {
   RecordingNote old = record()->note();
   old.format = 0;
