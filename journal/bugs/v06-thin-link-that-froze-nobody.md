@@ -8,6 +8,6 @@
 
 **What failed.** A thinner link is no surer: at 0.3 Mbit/s nobody froze for 10 s in one run. An outage in every run would hide a page that overlooks the freezes of one relay.
 
-**Less strict than before.** In a run with the outage, a thin link's later freeze that the page missed would go unseen. No real link freezes one relay's viewers for sure, so `relay.FreezeCount.*` and `DiagnosisTest.OneFreezeAtOneRelayIsNotGood` follow a lone freeze with no clock. The first [found one that is missed](v06-uncounted-freeze.md). The 45 s count from the thinning, as before.
+**Less strict than before.** In a run with the outage, a thin link's later freeze that the page missed would go unseen. No real link freezes one relay's viewers for sure, so `relay.FreezeCount.*` and `DiagnosisTest.OneFreezeAtOneRelayIsNotGood` follow a lone freeze with no clock. The first [found one that was missed](v06-uncounted-freeze.md). The 45 s count from the thinning, as before.
 
 **Not explained.** The card's number of freezes is not always that of the records: 2 for 4 in one run, and 27 for 23 in another. On a starved machine, most gaps among a viewer's first five frames were not counted.

@@ -4,6 +4,8 @@
 
 **How it showed.** A viewer that could reach only one relay heard nothing for 0.6 or 1.5 s, and froze once. No relay counted it, so the students' card would say "No freeze in the last minute".
 
-**Cause,** by reading and from a trace of the viewer's packets. A viewer that hears nothing says hello again, and each hello carries its report. `Seat::on_feedback` notes a freeze only if a feedback's count is above that of the last report, which a hello may have raised already.
+**Cause,** by reading and from a trace of the viewer's packets. A viewer that hears nothing says hello again, and each hello carries its report. `Seat::on_feedback` noted a freeze only if a feedback's count is above that of the last report, which a hello may have raised already.
 
-**Test.** `relay.FreezeCount.HasALoneFreezeOfAStudentWhoHasOneRelay`, as the known issue `uncounted-freeze`.
+**Fix.** `Seat::relink` notes a freeze that such a hello is the first to tell.
+
+**Test.** `relay.FreezeCount.HasALoneFreezeOfAStudentWhoHasOneRelay`.

@@ -99,6 +99,7 @@ void Seat::relink(Instant now, ConnectionId connection, Carrier carrier, const w
       viewer_link(carrier, hello, context_.stream.clock.at(now), context_.admission->stream_cap_mbps()),
       sender_);
   freezes_before_ = std::min(freezes_before_, hello.report.freezes);
+  if (hello.report.freezes > gate().report().freezes) froze_at_ = now;
   hear(now, hello.report);
   welcome(now);
 }

@@ -2,7 +2,6 @@
 #include <gtest/gtest.h>
 
 #include "kits/core_kit/mini_fleet.h"
-#include "kits/known_kit/known_issue.h"
 
 namespace holdfast {
 namespace {
@@ -32,10 +31,8 @@ TEST(FreezeCount, HasALoneFreezeOfAStudentWhoHasASpare) {
 }
 
 TEST(FreezeCount, HasALoneFreezeOfAStudentWhoHasOneRelay) {
-  const KnownIssue issue("uncounted-freeze", "is: 0.*after a short outage");
-  for (const Duration outage : {600ms, 1500ms})
-    EXPECT_EQ(counted_after(outage, false), 1U) << "after a short outage";
-  EXPECT_EQ(counted_after(4s, false), 1U);
+  for (const Duration outage : {600ms, 1500ms, 4000ms})
+    EXPECT_EQ(counted_after(outage, false), 1U) << to_seconds(outage);
 }
 
 }  // namespace
