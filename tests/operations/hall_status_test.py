@@ -68,10 +68,13 @@ class HallStatusTest(ProcessTest):
     def test_a_recorder_that_fails_is_named(self):
         self.add(f'[recorders.1]\naddress = "127.0.0.1:{free_port()}"\nlisten = "127.0.0.1:{free_port()}"\n')
         self.serve("encoder")
-        disk = self.folder / "disk"
+        disk, mounted, file = (self.folder / name for name in ("disk", "mounted", "file"))
+        mounted.mkdir()
+        disk.symlink_to(mounted)
+        file.touch()
         recorder = self.serve("recorder", "--id", 1, "--dir", disk)
-        disk.rename(self.folder / "aside")
-        disk.touch()
+        # In one step, or it could make the folder again.
+        file.replace(disk)
         self.serve("relay", "--id", 1)
         until("its fault", lambda: "recorder failing" in recorder.log.read_text())
         until("that in the status", lambda: "Recorder 1 is failing" in self.holdfast("status", code=1))
