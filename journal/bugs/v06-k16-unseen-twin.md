@@ -11,3 +11,7 @@
 **Test.** `test_a_second_host_learns_of_the_first_from_a_relay_with_no_fixed_fleet_port` in `operations.names`.
 
 **Open: `unseen-twin`.** A host that reaches no relay of the old fleet [cannot tell that from a power cut](../generations.md#two-hosts-of-one-generation). Two cases could be cured and are not: only relays beyond those that it asks are running, or their certificate is of an authority that its host does not trust.
+
+## Relays that restart
+
+An independent test (herald/08) found that a twin stopped standing aside once the relays had restarted, since it asked each for its port only once. It now asks every 2 s, which costs a few relays one request as often. The test is `server.WitnessBook.FollowsARelayThatRestartsWithAnotherPort`.

@@ -47,3 +47,23 @@ Both calls come from one address, with a new port, a new socket id and new stamp
 | Withhold for only 5 minutes from the cut. | The same, 5 minutes later. |
 
 The first costs a command or a second call, and the second cannot be taken back. So it stays as it is.
+
+## A standby that was down at the end
+
+**Found by** an independent test of halls (herald/07). The presenter had called again since the end, and the leader withheld that call. The standby came back, took it for a new presenter's, and began the lecture.
+
+**Fix.** A heartbeat says whether its encoder knows of a stayer. One that missed the end, and has known of none itself, then withholds any call. The other begins the lecture if the call is from elsewhere. It waits up to 3 s from its start to hear that.
+
+To revise the plan at each withheld call would also outlast the leader's loss. It was not built, since such a revision could outrank a `lecture start`.
+
+**Test.** `plan.AStayer.IsWithheldByAnEncoderThatWasDownAtTheEndOnTheOthersWord`.
+
+**Cost.** One tagged field, which 0.6.0 skips. If it cannot hear the other encoder, it still shows the stayer.
+
+## A crash behind a relay
+
+**Found by** the same test (herald/06), and open. The sender's host refuses a probe at once, while the relay still copies what its latency held. Bytes after a refusal mean a firewall, so the crash is missed, and the next presenter at that desk needs `lecture start` or a second call.
+
+Two cures were reasoned through, and not built. With a second probe, a firewall that refuses them all would make any outage a crash. To allow bytes for the latency after a refusal does the same for an outage just after a call begins. Both would show a stayer to the next class.
+
+**Test.** `server.SenderWatch.SeesACrashBehindARelaysLatency` is expected to fail.

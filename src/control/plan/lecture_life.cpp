@@ -13,6 +13,7 @@ constexpr Duration kConfirmationLasts = 1500ms;
 // For the plan of the other side of a split to come. Those of this side confirm nothing about that.
 constexpr Duration kHealing = 3s;
 constexpr Duration kLongestRedial = 5min;
+constexpr Duration kPeerIsHeardWithin = 3s;
 
 }  // namespace
 
@@ -71,6 +72,15 @@ bool LectureLife::is_left_over(const PlanExchange& plans, SourceState source, In
   return presented_since < plans.revised_at() || presented_since == withheld_call_;
 }
 
+bool LectureLife::consult_peer(Instant now, const PlanExchange& plans, std::optional<bool> knows_of_stayer) {
+  const LecturePlan& plan = plans.plan();
+  has_had_stayer_ = has_had_stayer_ || (stayer_ && stayer_->awaited == plan.id);
+  const bool has_missed_end = plan.phase == LecturePhase::kAwaited && plan.needs_new_source &&
+                              plans.revised_at() < started_at_ && !has_had_stayer_;
+  takes_any_caller_for_stayer_ = has_missed_end && knows_of_stayer.value_or(false);
+  return has_missed_end && !knows_of_stayer && now < started_at_ + kPeerIsHeardWithin;
+}
+
 void LectureLife::watch_caller(Instant now, const PlanExchange& plans, SourceState source,
                                Instant presented_since, const SourceCaller& caller) {
   const LecturePlan& plan = plans.plan();
@@ -79,7 +89,8 @@ void LectureLife::watch_caller(Instant now, const PlanExchange& plans, SourceSta
                   now - stayer_->seen_at > kLongestRedial))
     stayer_.reset();
   if (source != SourceState::kLive || !is_awaited || caller.has_hung_up) return;
-  if (stayer_ && stayer_->host == caller.host()) withheld_call_ = presented_since;
+  if (takes_any_caller_for_stayer_ || (stayer_ && stayer_->host == caller.host()))
+    withheld_call_ = presented_since;
   if (is_left_over(plans, source, presented_since, caller)) stayer_ = {plan.id, caller.host(), now, wall()};
 }
 

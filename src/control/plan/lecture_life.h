@@ -34,7 +34,10 @@ class LectureLife {
   // ends with a goodbye or none has come for some minutes.
   void watch_caller(Instant now, const PlanExchange& plans, SourceState source, Instant presented_since,
                     const SourceCaller& caller);
-  // What that has found, for the next process to restore.
+  // Before that, for one of a pair. An encoder that was down at the end cannot tell a stayer's new call from
+  // the next presenter's, so it goes by whether the other knows of one. True while it waits to hear that.
+  bool consult_peer(Instant now, const PlanExchange& plans, std::optional<bool> knows_of_stayer);
+  // What watch_caller() has found, for the next process to restore.
   [[nodiscard]] std::string stayer() const;
   void restore_stayer(Instant now, const std::string& text);
   // When the lecture last had a live source. It errs on the late side, unless this encoder saw that.
@@ -57,6 +60,8 @@ class LectureLife {
   };
 
   std::optional<Stayer> stayer_;
+  bool has_had_stayer_ = false;
+  bool takes_any_caller_for_stayer_ = false;
   Instant withheld_call_ = kNever;  // when the stayer's latest began. Its last pictures follow its goodbye.
   Instant started_at_;
   Duration ends_after_;

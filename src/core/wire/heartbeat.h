@@ -171,6 +171,7 @@ struct EncoderHeartbeat {
   RecordingMark recording;
   bool has_other_recording = false;  // than the leader
   std::uint32_t generation = 0;
+  bool knows_of_stayer = false;  // a presenter who has stayed on after the last lecture's end
 
   static void fields(auto& io, auto& self) {
     HeartbeatStamp::fields(io, self.stamp);
@@ -188,6 +189,7 @@ struct EncoderHeartbeat {
     io.tagged(50, self.recording);
     io.tagged(51, self.has_other_recording);
     io.tagged(52, self.generation);
+    io.tagged(53, self.knows_of_stayer);
   }
 };
 

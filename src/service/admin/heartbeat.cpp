@@ -254,6 +254,7 @@ bool HeartbeatCollector::on_datagram(Instant now, const Address& from, ByteView 
     }
     if (!answer(now, from, peer_, heartbeat, {})) return;
     prover_.note_peers_peak(heartbeat.peak_kbps);
+    peer_knows_of_stayer_ = heartbeat.knows_of_stayer;
     leaders_recording_ = heartbeat.leads ? heartbeat.recording : RecordingMark{};
     const std::scoped_lock lock(mutex_);
     const wire::HeartbeatStamp& echoed = heartbeat.echo.encoder;
@@ -344,7 +345,8 @@ void HeartbeatCollector::on_turn(Instant now, const EncoderStatus& status, const
                                            .admin = admin_address_,
                                            .recording = status.recording,
                                            .has_other_recording = status.has_other_recording,
-                                           .generation = generation_};
+                                           .generation = generation_,
+                                           .knows_of_stayer = knows_of_stayer_};
     send_message(port_, *peer, SessionId{}, heartbeat);
   }
   if (peer) prepare_trial(now, status);
@@ -355,6 +357,10 @@ void HeartbeatCollector::on_turn(Instant now, const EncoderStatus& status, const
   news_.lacks_link = lacks_link;
   news_.link_queue = queue;
   news_.sound = sound;
+}
+
+std::optional<bool> HeartbeatCollector::peer_knows_of_stayer(Instant now) const {
+  return peer_.heard_at > now - kLongestInterval ? std::optional(peer_knows_of_stayer_) : std::nullopt;
 }
 
 void HeartbeatCollector::set_admin_address(const std::string& address) {

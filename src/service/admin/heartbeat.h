@@ -151,10 +151,13 @@ class HeartbeatCollector {
   Instant try_link(Instant now);
   void set_admin_address(const std::string& address);
   void set_generation(std::uint32_t generation) { generation_ = generation; }
+  void set_knows_of_stayer(bool does) { knows_of_stayer_ = does; }
   void set_planned(const std::vector<PlannedRelay>& relays);
   HeartbeatNews take_news();
   // For the loop: what the other encoder last said that it plays, if it led then.
   [[nodiscard]] const RecordingMark& leaders_recording() const { return leaders_recording_; }
+  // The same: nothing unless it has been heard lately.
+  [[nodiscard]] std::optional<bool> peer_knows_of_stayer(Instant now) const;
 
  private:
   struct Sender {
@@ -191,6 +194,8 @@ class HeartbeatCollector {
   LinkProver prover_;
   ReplyMemory peers_reply_;
   RecordingMark leaders_recording_;
+  bool knows_of_stayer_ = false;
+  bool peer_knows_of_stayer_ = false;
   Sender peer_;
   std::map<RelayId, Sender> relays_;
   std::mutex mutex_;

@@ -154,8 +154,11 @@ bool EncoderServer::follow_plan(Instant now) {
   const Instant since = source_->presented_since();
   std::optional<SourceCaller> caller = source_->caller();
   if (caller && sender_watch_.has_died(caller->place, source_->heard_until())) caller->has_hung_up = true;
+  const bool awaits_peer = caller && encoder_.peer() &&
+                           life_.consult_peer(monotonic_now(), lecture_.plans(),
+                                              heartbeats_.peer_knows_of_stayer(monotonic_now()));
   if (caller) life_.watch_caller(monotonic_now(), lecture_.plans(), source, since, *caller);
-  if (life_.is_left_over(lecture_.plans(), source, since, caller)) {
+  if (awaits_peer || life_.is_left_over(lecture_.plans(), source, since, caller)) {
     encoder_.withhold(Withholding::kSource);
   } else {
     // Not one frame of a new source may go out as part of the old lecture.
@@ -168,6 +171,7 @@ bool EncoderServer::follow_plan(Instant now) {
 
 bool EncoderServer::watch_stayer() {
   if (stayer_) stayer_->keep(life_.stayer());
+  heartbeats_.set_knows_of_stayer(!life_.stayer().empty());
   const std::optional<SourceCaller> caller = source_->caller();
   const Instant since = source_->presented_since();
   if (!caller || !life_.is_left_over(lecture_.plans(), SourceState::kLive, since, caller)) return false;

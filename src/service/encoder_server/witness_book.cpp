@@ -35,10 +35,11 @@ void WitnessBook::follow(const Address& local) {
 SideThread::Job WitnessBook::ask_for_port(std::size_t position) {
   return [this, position, url = urls_[position] + "/fleet-port",
           port = std::uint16_t{}](bool /*is_asked*/) mutable -> SideThread::Sequel {
-    if (port != 0) return {};
     const auto reply = fetch({.url = url});
     if (!reply || reply->status != 200) return {};
+    const std::uint16_t former = port;  // a restart changes it
     std::from_chars(reply->body.data(), reply->body.data() + reply->body.size(), port);
+    if (port == former) return {};
     return [this, position, port] {
       ports_[position] = port;
       on_change_();

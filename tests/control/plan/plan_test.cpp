@@ -223,6 +223,21 @@ TEST_F(AStayer, IsWithheldThroughNewCallsAndRestartsUntilItsGoodbye) {
   EXPECT_FALSE(withholds_new_call("desk"));
 }
 
+TEST_F(AStayer, IsWithheldByAnEncoderThatWasDownAtTheEndOnTheOthersWord) {
+  for (const bool other_knows : {false, true}) {
+    now += 10s;
+    life = LectureLife(now, kEndsAfter, wall);
+    EXPECT_TRUE(life.consult_peer(now, encoder, std::nullopt));
+    EXPECT_FALSE(life.consult_peer(now + 3s, encoder, std::nullopt)) << "the other may be down";
+    EXPECT_FALSE(life.consult_peer(now, encoder, other_knows));
+    EXPECT_EQ(withholds_new_call("desk"), other_knows);
+  }
+  life.consult_peer(now, encoder, true);
+  life.watch_caller(now, encoder, SourceState::kLive, now, {.has_hung_up = true});
+  life.consult_peer(now, encoder, true);
+  EXPECT_FALSE(withholds_new_call("desk")) << "it has seen the goodbye itself";
+}
+
 TEST_F(AStayer, KeepsNobodyOffAfterALongSilence) {
   restart_after(7min);
   EXPECT_FALSE(withholds_new_call("desk"));

@@ -1,0 +1,56 @@
+#include <gmock/gmock.h>
+
+#include <atomic>
+
+#include "kits/known_kit/known_issue.h"
+#include "service/encoder_server/sender_watch.h"
+#include "service/encoder_server/witness_book.h"
+#include "transport/http/server.h"
+#include "transport/net/addresses.h"
+#include "transport/net/clock.h"
+#include "transport/net/udp_socket.h"
+
+namespace holdfast {
+namespace {
+
+TEST(WitnessBook, FollowsARelayThatRestartsWithAnotherPort) {
+  std::atomic<int> port = 100;
+  const HttpServer relay({.listen = loopback_address(0), .handler = [&](const HttpRequest& /*request*/) {
+                            return HttpResponse{.status = 200, .body = std::to_string(port)};
+                          }});
+  EventLoop loop;
+  std::optional<WitnessBook> book;
+  book.emplace(loop, EncoderSettings{.witness_urls = {"http://127.0.0.1:" + std::to_string(relay.port())}},
+               [&] {
+                 if (book->addresses() == std::vector{loopback_address(100)}) port = 200;
+                 if (book->addresses() == std::vector{loopback_address(200)}) loop.stop();
+               });
+  book->follow(loopback_address(0));
+  loop.run([&, end = monotonic_now() + 1min](Instant now) {
+    if (now >= end) loop.stop();
+    return end;
+  });
+  EXPECT_THAT(book->addresses(), testing::ElementsAre(loopback_address(200)));
+}
+
+// Its port is closed, and its relay goes on copying for `latency`.
+bool is_seen_to_die(Duration latency) {
+  const std::string place = format_address(UdpSocket(loopback_address(0)).local_address());
+  constexpr Instant kKilled{1h};
+  SenderWatch watch;
+  for (Instant now = kKilled; now < kKilled + 3s; now += 250ms) {
+    watch.probe(now, place, std::min(now, kKilled + latency));
+    std::this_thread::sleep_for(1ms);
+  }
+  return watch.has_died(place, kKilled + latency);
+}
+
+TEST(SenderWatch, SeesACrashBehindARelaysLatency) {
+  // The kernel may be slow to refuse.
+  for (int tries = 0; !is_seen_to_die(120ms); ++tries) ASSERT_LT(tries, 1000);
+  const KnownIssue issue("crash-behind-a-relay", "is_seen_to_die");
+  EXPECT_TRUE(is_seen_to_die(2s));
+}
+
+}  // namespace
+}  // namespace holdfast
