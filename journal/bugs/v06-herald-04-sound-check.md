@@ -10,4 +10,6 @@
 
 **Test.** `SenderClock.TakesNoLectureForTheQueueOfASoundCheck`.
 
-**What remains.** Two senders whose stamps follow on by chance still look like [one that froze](v06-curtain-freeze-or-queue.md).
+**A sender whose first calls fail** (warden/03) begins at a later stamp, and a second test lost a whole recording so. The last sender is now forgotten after an SRT goodbye (`SenderClock.ExpectsTheQueueOfABrokenCall…`). A program that hangs up, and then calls again with a queue, now counts as late from its first packet, which no encoder can see.
+
+**What remains.** With no such goodbye, two senders whose stamps follow on by chance still look like [one that froze](v06-curtain-freeze-or-queue.md).

@@ -24,7 +24,7 @@ At first any step up to that time would do, from any address, and an independent
 
 **Tests.** `plan.AStayer.*`, `plan.Plans.ASourceThatOutlastsAnEndIsLeftOverAfterARestartToo` and `operations.redial`.
 
-**Two outputs at two addresses** (herald/05). The encoder noted the backup's address, so the first output's next call began the lecture. A direct backup now counts as from its first output's address, as a copied one did (`ingest.AnSrtCall.OfABackupIsFromItsHallsFirstAddress`). Its own port is then not probed.
+**Two outputs at two addresses** (herald/05). The encoder noted the backup's address, so the first output's next call began the lecture. A direct backup now counts as from its first output's address, as a copied one did (`ingest.AnSrtCall.OfABackupIsFromItsHallsFirstAddress`). Its own port is then not probed, so its crash is now missed (beadle/01, a part of `crash-behind-a-relay`). To probe it would take the crash of one output for the goodbye of both.
 
 **Still open.** A sender that is killed and started anew looks just like the next presenter at that desk, and goes on the air. The first test of a new call killed its sender, and is back in `operations.redial` as the known issue `restarted-after-the-end`.
 

@@ -122,6 +122,7 @@ tl::expected<void, std::string> Playback::run(const std::stop_token& stop) {
   if (const Instant lately = monotonic_now() - kSilenceOfABreak;
       woken_at_ > lately || !demuxer_->has_had_goodbye().value_or(read_at_ >= lately))
     output_.note_break(pictures_.track ? read_at_ : kLongAgo, demuxer_->presenter());
+  if (demuxer_->has_had_goodbye().value_or(false)) output_.sender_clock().note_goodbye();
   tell_of_lost_part();
   play_out(stop);
   if (!ended) return ended;

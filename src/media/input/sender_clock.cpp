@@ -24,9 +24,14 @@ void trim(std::map<Duration, Instant>& origins) {
 void SenderClock::open(const Opening& opening) {
   const std::scoped_lock lock(mutex_);
   opening_ = opening;
-  if (opening.begins_live) sender_.reset();
+  if (std::exchange(has_had_goodbye_, false) || opening.begins_live) sender_.reset();
   earliest_origins_.clear();
   latest_origins_.clear();
+}
+
+void SenderClock::note_goodbye() {
+  const std::scoped_lock lock(mutex_);
+  has_had_goodbye_ = true;
 }
 
 void SenderClock::on_read(Instant now, Duration stamp, Duration offset, bool is_joint) {

@@ -24,6 +24,8 @@ class SenderClock {
 
   // What it knows of the sender stays, if the stamps go on from those of the last opening.
   void open(const Opening& opening);
+  // Its sender has hung up, so no later opening brings that one's queue.
+  void note_goodbye();
   // `stamp` is the sender's own plus `offset`, which changes at a joint.
   void on_read(Instant now, Duration stamp, Duration offset = {}, bool is_joint = false);
   // Of what was `read` at that time. Nothing, if no packet of this opening has been told.
@@ -40,6 +42,7 @@ class SenderClock {
   std::mutex mutex_;
   Opening opening_;
   std::optional<Sender> sender_;
+  bool has_had_goodbye_ = false;
   Instant read_at_;
   Duration offset_{};
   std::map<Duration, Instant> earliest_origins_;  // from each joint on

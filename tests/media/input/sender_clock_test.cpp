@@ -154,6 +154,19 @@ TEST(SenderClock, TakesNoLectureForTheQueueOfASoundCheck) {
   }
 }
 
+TEST(SenderClock, ExpectsTheQueueOfABrokenCallButNoneAfterAGoodbye) {
+  for (const bool says_goodbye : {false, true}) {
+    SenderClock clock;
+    for (const Duration stamp : {0s, 6s}) clock.on_read(kStart + stamp, stamp);
+    if (says_goodbye) clock.note_goodbye();
+    clock.open({});
+    const Instant now = kStart + 47s;
+    clock.on_read(now, 7s);
+    EXPECT_EQ(std::chrono::round<std::chrono::seconds>(now - clock.made(now, 7s, now).value().earliest),
+              says_goodbye ? 0s : 40s);
+  }
+}
+
 TEST(SenderClock, TakesAPageThatHasSleptToBeLiveAgain) {
   SenderClock clock;
   for (const Duration stamp : {0s, 10s}) clock.on_read(kStart + stamp, stamp);
