@@ -6,7 +6,9 @@
 
 **Cause.** A stored line was dated by the relay's own clock, and only once. So the [correction of a line that had waited](v06-doors-05-caption-that-waited.md) never reached the disk.
 
-**Fix.** Lines are stored by the campus's time, which also dates pauses, and again when a date has moved by 0.1 s. If a lecture's recording has been turned on or off, a restarted relay gives its stored lines out only once control has told it the time.
+**Fix.** Lines are stored by the campus's time, which also dates pauses, and again when a date has moved by 0.1 s. Unless a lecture has been recorded throughout, a restarted relay gives its stored lines out only once control has told it the time.
+
+**What failed.** At first only a lecture whose recording had been switched waited. A second independent test (warden/02) had the relay miss that switch, and return with a slow clock: both recorders served a private line.
 
 **Not chosen.** The source's clock does not outlast a power cut, which is what the file is for.
 
@@ -14,4 +16,4 @@
 
 **Limits.** A relay that has never been told the time stores by its own clock. One that crashes within a second of a stall's end has the late date.
 
-**Tests.** `StoredTranscript.*`.
+**Tests.** `StoredTranscript.*`, and `OnACampus` in `operations.transcript`.

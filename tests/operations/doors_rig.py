@@ -16,6 +16,7 @@ from refusals_test import UPGRADE
 from rig import PATIENCE_S, get, until
 
 CAPTIONS, SUMMARY, ASK_FOR_TRANSCRIPT, TRANSCRIPT = 9, 70, 71, 72
+NOT_YET = b"\x02\x05"  # a refusal by a relay that has just started
 PICTURE = "testsrc=size=320x180:rate=10"
 
 
@@ -72,6 +73,9 @@ class Doors:
                         client.send(HELLO, "Hello", hello)
                     size = client.incoming.read(2)[1]
                     message = client.incoming.read(int.from_bytes(client.incoming.read(2)) if size == 126 else size)
+                    if message.startswith(NOT_YET):
+                        time.sleep(0.3)
+                        greet_at = 0
                     if message[0] == SUMMARY:
                         request = bytes([ASK_FOR_TRANSCRIPT]) + message[1:9] + bytes(9)
                         link.sendall(b"\x82" + bytes([128 | len(request)]) + bytes(4) + request)

@@ -3,6 +3,7 @@
 #define XXH_INLINE_ALL
 #include <xxhash.h>
 
+#include <array>
 #include <fstream>
 #include <optional>
 #include <sstream>
@@ -72,9 +73,12 @@ bool is_copy_whole(const std::filesystem::path& folder) {
 }
 
 bool is_copy_mostly_there(const std::filesystem::path& folder) {
+  // An MP4 file begins with a box's size and its type.
   const auto has = [&](const std::string& name) {
-    std::error_code gone;
-    return std::filesystem::file_size(folder / name, gone) > 0 && !gone;
+    std::array<char, 8> start{};
+    std::ifstream(folder / name).read(start.data(), start.size());
+    const std::string_view type(&start[4], 4);
+    return type == "ftyp" || type == "styp" || type == "sidx" || type == "moof";
   };
   int surplus = 0;
   std::ifstream lines(folder / kPlaylist);

@@ -11,7 +11,7 @@ std::uint64_t bytes_of_copy(const std::filesystem::path& folder);
 void seal_copy(const std::filesystem::path& folder);
 // Its playlist has an end, and every file that a player needs is there, and as it was sealed, if it was.
 bool is_copy_whole(const std::filesystem::path& folder);
-// Its playlist has an end, and the headers and most segments are there, whatever is in them.
+// Its playlist has an end, and the headers and most segments begin as they should.
 bool is_copy_mostly_there(const std::filesystem::path& folder);
 // Release 0.6.0 sealed none. Where the picture changes its size in its copies, Firefox may show grey.
 bool is_copy_outdated(const std::filesystem::path& folder);

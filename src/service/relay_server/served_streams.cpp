@@ -10,19 +10,6 @@
 #include "transport/net/places.h"
 
 namespace holdfast::inline service {
-namespace {
-
-// Whether its recording has been turned on or off since it opened.
-bool was_switched(const Bulletin& bulletin, LectureId lecture) {
-  const auto pauses = bulletin.pauses.find(lecture);
-  return pauses != bulletin.pauses.end() &&
-         std::ranges::any_of(pauses->second, [](const RecordingPause& pause) {
-           return pause.from != sys_seconds{} || pause.until != sys_seconds{};
-         });
-}
-
-}  // namespace
-
 ServedStreams::ServedStreams(const RelaySettings& settings, const ServedStream::Server& server)
     : settings_(settings), server_(server) {
   revocations_.take(settings.access);
@@ -205,8 +192,9 @@ void ServedStreams::keep_transcripts() {
     const TranscriptStore::Now now{server_.basics.clock().now(),
                                    std::chrono::floor<Duration>(std::chrono::system_clock::now()),
                                    control_ ? control_->campus_time(monotonic_now()) : std::nullopt};
+    // A pause that is open in a stored bulletin may have ended since.
     transcripts_->keep(now, stream.lecture(), *transcript,
-                       control_ && was_switched(control_->bulletin(), stream.lecture()));
+                       control_ && control_->bulletin().pauses.contains(stream.lecture()));
   }
   transcripts_->forget_if([this](LectureId lecture) {
     if (control_) return control_->bulletin().has_ended(lecture) && !streams_.contains(lecture);

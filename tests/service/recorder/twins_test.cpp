@@ -165,7 +165,8 @@ class SoundCopy : public TwoRecorders {
     const auto recording = record(into, {frame_at(1), frame_at(2), frame_at(3)});
     const std::filesystem::path copy = recording->copy_folder(recording->number_next_copy());
     std::filesystem::create_directory(copy);
-    for (const char* name : {"0.m4s", "captions.vtt", "slides.vtt"}) std::ofstream(copy / name) << "sound";
+    for (const char* name : {"0.m4s", "captions.vtt", "slides.vtt"})
+      std::ofstream(copy / name) << "sizemoof sound";
     std::ofstream(copy / "index.m3u8") << "#EXTINF:9.000,\n0.m4s\n#EXT-X-ENDLIST\n";
     seal_copy(copy);
     recording->serve_copy(1, RecordingNote::Copy::kWhole, recording->repairs());
@@ -192,7 +193,7 @@ TEST_F(SoundCopy, IsNotTakenIfItIsDamagedToo) {
   record(*library, {frame_at(1)});
   serve_whole_copy();
   record_and_damage(twin);
-  std::ofstream(twin.find(id)->copy_folder(1) / "0.m4s") << "noise";
+  std::ofstream(twin.find(id)->copy_folder(1) / "0.m4s") << "sizemoof noise";
   visit();
   EXPECT_EQ(seconds_of_copy(library->find(id)->copy_folder(note().copy)), 3);
   EXPECT_FALSE(std::filesystem::exists(folder / "copy-0"));
@@ -223,7 +224,7 @@ TEST_F(SoundCopy, OutlastsItsNoteAndItsList) {
 
 TEST_F(SoundCopy, StaysWithABadSegmentUntilATwinHasABetterOne) {
   record_and_damage(*library);
-  std::ofstream(folder / "copy-1/0.m4s") << "noise";
+  std::ofstream(folder / "copy-1/0.m4s") << "sizemoof noise";
   library->find(id)->doubt_copy(1);
   library->find(id)->review();
   EXPECT_TRUE(note().has_sound_copy);
@@ -238,7 +239,7 @@ TEST_F(SoundCopy, StaysWithABadSegmentUntilATwinHasABetterOne) {
 TEST_F(SoundCopy, WithABadSegmentIsFetchedByOneThatHasNone) {
   record(*library, {frame_at(1)});
   record_and_damage(twin);
-  std::ofstream(twin.find(id)->copy_folder(1) / "0.m4s") << "noise";
+  std::ofstream(twin.find(id)->copy_folder(1) / "0.m4s") << "sizemoof noise";
   twin.find(id)->doubt_copy(1);
   twin.find(id)->review();
   visit();
@@ -252,6 +253,25 @@ TEST_F(SoundCopy, GivesWayToTheRemainsIfItsSegmentsAreGone) {
   library->find(id)->doubt_copy(1);
   library->find(id)->review();
   EXPECT_EQ(note().copy_state, RecordingNote::Copy::kUnfinished);
+}
+
+TEST_F(SoundCopy, GivesWayToTheRemainsIfItsHeaderIsZeros) {
+  record_and_damage(*library);
+  std::ofstream(folder / "copy-1/index.m3u8") << "#EXT-X-MAP:URI=\"0.mp4\"\n0.m4s\n#EXT-X-ENDLIST\n";
+  std::ofstream(folder / "copy-1/0.mp4") << std::string(800, '\0');
+  library->find(id)->doubt_copy(1);
+  library->find(id)->review();
+  EXPECT_EQ(note().copy_state, RecordingNote::Copy::kUnfinished);
+}
+
+TEST_F(SoundCopy, GetsItsCaptionsBackFromTheRemains) {
+  record_and_damage(*library);
+  std::filesystem::remove(folder / "copy-1/captions.vtt");
+  library->find(id)->doubt_copy(1);
+  library->find(id)->review();
+  ASSERT_TRUE(note().has_sound_copy);
+  const KnownIssue issue("kept-copy-without-captions", "has no captions");
+  EXPECT_TRUE(std::filesystem::exists(folder / "copy-1/captions.vtt")) << "it has no captions";
 }
 
 TEST_F(SoundCopy, BringsItsDatesIfNoEntryIsLeft) {
