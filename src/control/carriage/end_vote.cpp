@@ -50,15 +50,22 @@ void EndVote::follow(const OpenLecture& lecture, const Bulletin& bulletin) {
   is_overdue_ = is_time_vouched_for_ = false;
   is_recalled_ = lecture.plan.is_recalled;
   others_ = relays_beside(host_of(self_), bulletin);
-  awaited_.clear();
+  voters_.clear();
   for (const auto& [id, host] : bulletin.hosts) {
     if (id.kind == HostKind::kRelay && id != host_of(self_) && !host.is_retired)
-      awaited_[RelayId{id.number}] = host.offer.address;
+      voters_[RelayId{id.number}] = host.offer.address;
   }
+  awaited_ = voters_;
 }
 
 void EndVote::keep_house(Instant now, const Time& time, bool is_deserted, ServerPort& port) {
   deserted_since_ = is_deserted ? std::min(deserted_since_, now) : kNever;
+  // An earlier consent says nothing of this absence, which may be only a split.
+  const bool may_ask = deserted_since_ <= now - (kGoneAfter - 2 * kAskingPeriod);
+  if (!may_ask) {
+    awaited_ = voters_;
+    is_time_vouched_for_ = false;
+  }
   const bool hears_control = time.control_silence < 2 * kHostReportPeriod;
   is_overdue_ = is_sound_ && time.wall >= until_ + (hears_control ? kLongestWaitForControl : 0s);
   has_controls_time_ = time.is_controls;
@@ -72,7 +79,7 @@ void EndVote::keep_house(Instant now, const Time& time, bool is_deserted, Server
   if (end_ && !others_.empty()) {
     ask_at_ = now + kAskingPeriod;
     tell(others_[(raw(self_) + told_++) % others_.size()], port);
-  } else if (is_overdue_ && is_deserted) {
+  } else if (is_overdue_ && may_ask) {
     ask_at_ = now + kAskingPeriod;
     for (const auto& [relay, address] : awaited_) send_message(port, address, {}, EndQuestion{});
   }
@@ -88,7 +95,7 @@ void EndVote::tell(const Address& relay, ServerPort& port) const {
 
 bool EndVote::on_message(const Address& from, ByteView datagram, ServerPort& port) {
   const auto answer = [&](const EndQuestion& /*question*/) {
-    if (!is_overdue_) return;
+    if (!is_overdue_ || is_live_) return;
     has_voted_ = true;
     send_message(port, from, {}, EndConsent{self_, seconds_of(until_), has_controls_time_});
   };

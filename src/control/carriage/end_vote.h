@@ -21,6 +21,8 @@ class EndVote {
   void follow(const OpenLecture& lecture, const Bulletin& bulletin);
   // Call it often. `is_deserted` says that this relay has the stream, and that has no source.
   void keep_house(Instant now, const Time& time, bool is_deserted, ServerPort& port);
+  // While this relay is fed a live source, it consents to no end.
+  void set_live(bool is_live) { is_live_ = is_live; }
   // False if the datagram is something else.
   bool on_message(const Address& from, ByteView datagram, ServerPort& port);
 
@@ -42,7 +44,9 @@ class EndVote {
   std::optional<sys_seconds> end_;
   std::vector<Address> others_;
   std::size_t told_ = 0;
+  std::map<RelayId, Address> voters_;
   std::map<RelayId, Address> awaited_;
+  bool is_live_ = false;
   bool is_recalled_ = false;
   bool is_sound_ = false;
   bool is_overdue_ = false;

@@ -238,6 +238,7 @@ void ServedStream::keep_house(Instant now, const std::string& contact, bool has_
 }
 
 void ServedStream::end_if_run_out(Instant now, const RelayStatus& status, const EndVote::Time& time) {
+  end_vote_.set_live(status.attached && !status.starved && status.source == SourceState::kLive);
   end_vote_.keep_house(now, time, status.attached && status.source != SourceState::kLive, keeper_);
   if (end() || carriage_->has_run_out(time.wall, status.source, time.control_silence))
     server_.host->end(now, lecture());

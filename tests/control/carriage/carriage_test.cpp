@@ -111,6 +111,22 @@ TEST_F(EndVoteTest, LetsOneOverrunThroughADropout) {
   EXPECT_TRUE(ends_within(2s));
 }
 
+TEST_F(EndVoteTest, IsNotWonInASplitByTheConsentsOfADropout) {
+  is_deserted = false;
+  ASSERT_FALSE(ends_within(2min));
+  is_deserted = true;
+  ASSERT_FALSE(ends_within(4s));
+  voters[1].is_cut_off = voters[2].is_cut_off = true;
+  EXPECT_FALSE(ends_within(1min));
+}
+
+TEST_F(EndVoteTest, IsNotWonWhileAnotherRelayHasThePresenter) {
+  voters[1].vote.set_live(true);
+  EXPECT_FALSE(ends_within(1h));
+  voters[1].vote.set_live(false);
+  EXPECT_TRUE(ends_within(2s));
+}
+
 TEST_F(EndVoteTest, WaitsForARelayThatMayKnowOfALaterEnd) {
   voters[2].is_cut_off = true;
   EXPECT_FALSE(ends_within(1h));
