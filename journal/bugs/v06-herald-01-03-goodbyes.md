@@ -1,6 +1,6 @@
 # A one-way outage or a reset passed for a goodbye, and a quiet goodbye for a break
 
-**Found by** two independent tests of presenters (porter/08, and herald/01 to 03).
+**Found by** two independent tests of presenters (porter/08, herald/01, herald/02 and herald/03).
 
 | fault | how it showed |
 |---|---|

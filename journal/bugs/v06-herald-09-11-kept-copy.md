@@ -1,6 +1,6 @@
 # The copy that outlived its archive was thrown away
 
-**Found by** an independent test of [the fix that keeps such a copy](v06-steward-13-only-sound-copy.md).
+**Found by** an independent test of [the fix that keeps such a copy](v06-steward-13-only-sound-copy.md) (herald/09, herald/10 and herald/11).
 
 | how it showed | cause | fix |
 |---|---|---|
@@ -14,6 +14,6 @@
 
 **Cost.** A field in the note. A recording whose note was lost is listed as `damaged` until it has been read. A copy has one checksum, so one whose headers are damaged past their first bytes is kept too. Removing its folder has it made from the remains.
 
-**What is open.** With no list of entries, as from release 0.6.0, only the note shows the damage. If that is lost, the copy is still made again from the remains (`SoundCopy.OutlastsItsNoteAndItsList`, which is expected to fail). To keep every such copy would call sound recordings damaged for good. A kept copy that loses `captions.vtt` stays without it, where it used to be made again with fewer pictures (`SoundCopy.GetsItsCaptionsBackFromTheRemains`, which is expected to fail). A whole archive that loses both its note and a sector of its list is called `damaged` for good.
+**What is open.** With no list of entries, as from release 0.6.0, only the note shows the damage. If that is lost, the copy is still made again from the remains (`SoundCopy.OutlastsItsNoteAndItsList`, which is expected to fail). To keep every such copy would call sound recordings damaged for good. A kept copy that loses `captions.vtt` stays without it, where it used to be made again with fewer pictures (`SoundCopy.GetsItsCaptionsBackFromTheRemains`, which is expected to fail). A whole archive that loses both its note and a sector of its list [is called `damaged`](v06-warden-whole-archive-called-damaged.md) for good.
 
 **Tests.** `SoundCopy.OutlastsItsNote`, and the others of that suite.

@@ -24,7 +24,7 @@ At first any step up to that time would do, from any address, and an independent
 
 **Tests.** `plan.AStayer.*`, `plan.Plans.ASourceThatOutlastsAnEndIsLeftOverAfterARestartToo` and `operations.redial`.
 
-**Two outputs at two addresses** (herald/05). The encoder noted the backup's address, so the first output's next call began the lecture. A direct backup now counts as from its first output's address, as a copied one did (`ingest.AnSrtCall.OfABackupIsFromItsHallsFirstAddress`). Its own port is then not probed, so its crash is now missed (beadle/01, a part of `crash-behind-a-relay`). To probe it would take the crash of one output for the goodbye of both.
+**Two outputs at two addresses** (herald/05). The encoder noted the backup's address, so the first output's next call began the lecture. A direct backup now counts as from its first output's address, as a copied one did (`ingest.AnSrtCall.OfABackupIsFromItsHallsFirstAddress`). Its own port is then not probed, so its crash is now missed ([beadle/01](v06-beadle-01-03-04-next-presenter-withheld.md)). To probe it would take the crash of one output for the goodbye of both.
 
 **Still open.** A sender that is killed and started anew looks just like the next presenter at that desk, and goes on the air. The first test of a new call killed its sender, and is back in `operations.redial` as the known issue `restarted-after-the-end`.
 
@@ -58,7 +58,7 @@ To revise the plan at each withheld call would also outlast the leader's loss. I
 
 **Test.** `plan.AStayer.IsWithheldByAnEncoderThatWasDownAtTheEndOnTheOthersWord`.
 
-**Cost.** One tagged field, which 0.6.0 skips. If it cannot hear the other encoder, it still shows the stayer.
+**Cost.** One tagged field, which 0.6.0 skips. If it cannot hear the other encoder, it still shows the stayer. It can also [withhold the next presenter](v06-beadle-01-03-04-next-presenter-withheld.md).
 
 ## A crash behind a relay
 

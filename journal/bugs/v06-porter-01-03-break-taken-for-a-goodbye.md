@@ -15,4 +15,4 @@ A sender also closes its port when its call breaks. So a refusal there counts as
 
 That rule was wrong both ways for a direct call, and [was replaced](v06-herald-01-03-goodbyes.md).
 
-**Still open.** By reading, a refusal still counts if the copy outlasts the presenter's call: when a killed relay is back within 3 s, or when a latency of 2 s or more delays the copy's end.
+**Still open.** By reading, a refusal still counts if the copy outlasts the presenter's call: when a killed relay is back within 3 s, or when a latency of 2 s or more delays the copy's end. `server.SenderWatch.TakesNoOutageForACrashBehindARelaysLatency` shows the second in made-up time, and is expected to fail. No fix was tried.

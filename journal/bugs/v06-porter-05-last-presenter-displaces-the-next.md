@@ -10,4 +10,6 @@
 
 **Cost.** In a hall, a second presenter who is calling gets the class when the first one's call breaks. To have both, a lecture's end must void the places.
 
-**Test.** `ingest.APresentersPlace.OutlastsNoBreakInAHall`.
+**Test.** `ingest.APresentersPlace.OutlastsNoBreakInAHall`. `IsKeptFromARivalThroughABreakInAHall` shows the cost, and is expected to fail.
+
+**What remains.** A place that is kept over the relay's restart still knows of no lectures, so it can displace the next one's presenter. That has no test.

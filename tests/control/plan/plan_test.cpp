@@ -5,6 +5,7 @@
 #include "control/plan/lecture_life.h"
 #include "control/plan/plan_file.h"
 #include "core/wire/lecture_id.h"
+#include "kits/known_kit/known_issue.h"
 
 namespace holdfast {
 namespace {
@@ -203,6 +204,14 @@ class AStayer : public Plans {
     return life.is_left_over(encoder, SourceState::kLive, now, SourceCaller{host});
   }
 
+  // The other encoder says all along that it knows of a stayer.
+  bool withholds_second_call(const std::string& host) {
+    life.consult_peer(now, encoder, true);
+    life.watch_caller(now, encoder, SourceState::kLive, now, {.has_hung_up = true});
+    life.consult_peer(now, encoder, true);
+    return withholds_new_call(host);
+  }
+
   void restart_after(Duration pause) {
     const std::string kept = life.stayer();
     now += pause;
@@ -236,6 +245,27 @@ TEST_F(AStayer, IsWithheldByAnEncoderThatWasDownAtTheEndOnTheOthersWord) {
   life.watch_caller(now, encoder, SourceState::kLive, now, {.has_hung_up = true});
   life.consult_peer(now, encoder, true);
   EXPECT_FALSE(withholds_new_call("desk")) << "it has seen the goodbye itself";
+}
+
+TEST_F(AStayer, StaysGoneThoughAnEncoderThatMissedTheGoodbyeComesBack) {
+  LectureLife other(now, kEndsAfter, wall);
+  other.restore_stayer(now, life.stayer());
+  ASSERT_FALSE(withholds_second_call("desk"));
+  restart_after(10s);
+  life.consult_peer(now, encoder, !other.stayer().empty());
+  const KnownIssue issue("stale-last-presenter", "the next presenter is withheld");
+  EXPECT_FALSE(withholds_new_call("desk")) << "the next presenter is withheld";
+  EXPECT_FALSE(withholds_second_call("desk"));
+}
+
+TEST_F(AStayer, KeepsNobodyElseOffAtAnEncoderThatWasDownAtTheEnd) {
+  const bool leader_knows = !life.stayer().empty();
+  now += 10s;
+  life = LectureLife(now, kEndsAfter, wall);
+  life.consult_peer(now, encoder, leader_knows);
+  const KnownIssue issue("anyone-for-the-last-presenter", "the next presenter is withheld");
+  EXPECT_FALSE(withholds_new_call("laptop")) << "the next presenter is withheld";
+  EXPECT_FALSE(withholds_second_call("laptop"));
 }
 
 TEST_F(AStayer, KeepsNobodyOffAfterALongSilence) {

@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "kits/known_kit/known_issue.h"
 #include "media/input/outlet.h"
 #include "media/input/page_joiner.h"
 #include "media/input/playback.h"
@@ -140,6 +141,20 @@ TEST(APausedEncoder, KeepsTheDelayThatTheOtherHas) {
   }
   EXPECT_EQ(timeline.picture_due(1s, awake, awake), awake);
   EXPECT_EQ(timeline.sound_due(1020ms, 20ms, awake, awake), awake + 20ms);
+}
+
+TEST(AStandby, KeepsTheLeadersDelayThoughOnePacketWasLate) {
+  Timeline leader(InputKind::kNetwork);
+  Timeline standby(InputKind::kNetwork);
+  for (Duration stamp{}; stamp <= 10s; stamp += 200ms) {
+    leader.on_read(stamp, stamp, kStart + stamp, /*was_held=*/false);
+    standby.on_read(stamp, stamp, kStart + stamp + (stamp == 1s ? 180ms : 0ms), /*was_held=*/false);
+  }
+  const Instant now = kStart + 10s;
+  const Duration behind = standby.picture_due(10s, now, now) - leader.picture_due(10s, now, now);
+  ASSERT_LT(behind, 180ms);
+  const KnownIssue issue("takeover-repeats-pictures", "plays them again");
+  EXPECT_LE(behind, 40ms) << "a takeover plays them again";
 }
 
 TEST(ACopysOpening, IsPlayedWholeOnlyIfItHasNotWaitedLong) {

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "core/wire/lecture_id.h"
+#include "kits/known_kit/known_issue.h"
 #include "service/ingest/rtmp_entrance.h"
 #include "service/server/snapshot.h"
 #include "transport/net/clock.h"
@@ -60,7 +61,7 @@ class Presenter {
 // Carries one presenter's packets to a port, and back.
 class Link {
  public:
-  explicit Link(const Address& port) : port_(port) {}
+  explicit Link(const Address& port, const Address& own = loopback_address(0)) : port_(port), socket_(own) {}
   [[nodiscard]] Address address() const { return socket_.local_address(); }
 
   std::atomic<bool> is_cut_toward_presenter = false;
@@ -78,7 +79,7 @@ class Link {
   }
 
   const Address port_;
-  UdpSocket socket_{loopback_address(0)};
+  UdpSocket socket_;
   std::jthread thread_{[this](const std::stop_token& stop) { carry(stop); }};
 };
 
@@ -410,6 +411,17 @@ TEST(AnSrtCall, OfABackupIsFromItsHallsFirstAddress) {
   EXPECT_EQ(listener->answer({})->presenter(), "192.0.2.7:0");
 }
 
+TEST(AnSrtCall, OfABackupNamesAPortAtWhichItsCrashShows) {
+  const Address port = free_address();
+  const auto listener =
+      SrtListener::open({.place = {"127.0.0.1", port.port}}, [](const std::string& /*line*/) {}).value();
+  const Presenter backup(port, "backup-of-192.0.2.7", "");
+  const std::unique_ptr<SrtCall> call = listener->answer({});
+  ASSERT_NE(call->peer().port, 0);
+  const KnownIssue issue("dead-backup", "no port to probe");
+  EXPECT_FALSE(call->presenter().ends_with(":0")) << "the encoder has no port to probe";
+}
+
 TEST(APresentersPlace, OutlastsARestartOfAHallsRelayAndOfItsEncoder) {
   std::string kept;
   for (const bool has_restarted : {false, true}) {
@@ -441,6 +453,28 @@ TEST(APresentersPlace, OutlastsNoBreakInAHall) {
   const Instant broke_at = monotonic_now();
   ASSERT_TRUE(eventually([&] { return relay->places().empty(); }));
   EXPECT_LT(monotonic_now() - broke_at, kPlaceIsKept / 2);
+}
+
+TEST(APresentersPlace, IsKeptFromARivalThroughABreakInAHall) {
+  const Inlet inlet("");
+  const Address port = free_address();
+  const auto relay = start_relay(port, inlet, "");
+  const Address desk = parse_address("127.0.0.2:0").value();
+  std::optional<Link> link(std::in_place, port, desk);
+  std::optional<Presenter> first(std::in_place, link->address(), "", "", 1);
+  ASSERT_TRUE(inlet.comes_to_hear(1));
+  link.reset();
+  first.reset();
+  std::optional<Presenter> rival;
+  ASSERT_TRUE(eventually([&] {
+    if (!rival || !rival->socket.is_connected()) rival.emplace(port, "", "", 2);
+    return inlet.heard().last_mark == 2;
+  }));
+  first.emplace(link.emplace(port, desk).address(), "", "", 1);
+  ASSERT_TRUE(eventually([&] { return !first->socket.is_connected() || inlet.heard().last_mark == 1; }));
+  // Only a stall of the test's own, in which the rival lapses, hides it.
+  const KnownIssue issue("place-lost-in-a-hall", "the rival keeps the class", KnownIssue::kSometimes);
+  EXPECT_EQ(inlet.heard().last_mark, 1U) << "the rival keeps the class";
 }
 
 TEST(APresentersPlace, CountsAtAHallsRelayToo) {

@@ -200,6 +200,18 @@ TEST_F(EndAfterAPause, IsLackingIfItMissedAPartAfterThatPause) {
   EXPECT_TRUE(lacks_end(21s, sys_seconds(1000h + 30s)));
 }
 
+TEST_F(EndAfterAPause, IsLackingIfItCameBackOnlyInThatPauseAndGotNoBacklog) {
+  record(*library, {frame_at(3)})->learn_pauses({{7, {date(20s)}}}, RecordingClock());
+  Timekeeper times(kStart + 30s, date(30s), note());
+  Bulletin bulletin;
+  bulletin.end({}, id);
+  times.follow(kStart + 40s, date(40s), kStart, bulletin, id);
+  ASSERT_FALSE(times.has_all_that_was_public(note()));
+  times.note_fed(kStart + 40s);
+  const KnownIssue issue("ready-without-its-tail", "is called ready");
+  EXPECT_FALSE(times.has_all_that_was_public(note())) << "it is called ready";
+}
+
 TEST(Timekeeper, PlacesAPauseThatItHearsOfAtOnceThoughItsClockIsWrong) {
   for (const Duration error : {-2min, 0min, 2min}) {
     Timekeeper times(kStart, kNoon + error, {});

@@ -222,6 +222,34 @@ TEST_F(SoundCopy, OutlastsItsNoteAndItsList) {
   EXPECT_TRUE(own->note_of(id).has_sound_copy) << "it is made again from the remains";
 }
 
+TEST_F(SoundCopy, KeepsItsDatesWithNeitherNoteNorArchive) {
+  std::optional<Library> own(root / "own");
+  record_and_damage(*own);
+  ASSERT_EQ(own->note_of(id).from, date(1s));
+  for (const char* name : {kNoteFile, "1.hfa"}) std::filesystem::remove(own->folder_of(id) / name);
+  own.emplace(root / "own");
+  own->find(id)->read_again();
+  const RecordingNote rebuilt = own->note_of(id);
+  ASSERT_TRUE(rebuilt.has_sound_copy);
+  ASSERT_THAT(rebuilt.from, testing::AnyOf(sys_seconds{}, date(1s)));
+  const KnownIssue issue("undated-copy", "is of 1970");
+  EXPECT_EQ(rebuilt.from, date(1s)) << "it is of 1970";
+}
+
+using AWholeArchive = OneLibrary;
+
+TEST_F(AWholeArchive, IsNotDamagedByTheLossOfItsNoteAndABadList) {
+  record()->read_again();
+  const std::uint64_t whole = note().digest;
+  std::filesystem::remove(folder / kNoteFile);
+  std::fstream(folder / "entries") << "bad data";
+  restart();
+  library->find(id)->read_again();
+  ASSERT_EQ(note().digest, whole);
+  const KnownIssue issue("whole-but-called-damaged", "is called damaged");
+  EXPECT_FALSE(note().is_damaged()) << "it is called damaged";
+}
+
 TEST_F(SoundCopy, StaysWithABadSegmentUntilATwinHasABetterOne) {
   record_and_damage(*library);
   std::ofstream(folder / "copy-1/0.m4s") << "sizemoof noise";

@@ -52,5 +52,28 @@ TEST(SenderWatch, SeesACrashBehindARelaysLatency) {
   EXPECT_TRUE(is_seen_to_die(2s));
 }
 
+// It is cut off, and closes its port after SRT's 5 s. Its copy's bytes and end come `latency` late.
+bool is_taken_for_dead(Duration latency) {
+  std::optional<UdpSocket> port(std::in_place, loopback_address(0));
+  const std::string place = format_address(port->local_address());
+  constexpr Instant kCut{1h};
+  SenderWatch watch;
+  for (Instant now = kCut; now < kCut + 5s + latency; now += 250ms) {
+    if (now >= kCut + 5s) port.reset();
+    watch.probe(now, place, std::min(now, kCut + latency));
+    std::this_thread::sleep_for(1ms);
+  }
+  return watch.has_died(place, kCut + latency);
+}
+
+TEST(SenderWatch, TakesNoOutageForACrashBehindARelaysLatency) {
+  ASSERT_FALSE(is_taken_for_dead(1500ms));
+  bool is_mistaken = false;
+  // The kernel may be slow to refuse.
+  for (int tries = 0; tries < 1000 && !is_mistaken; ++tries) is_mistaken = is_taken_for_dead(3s);
+  const KnownIssue issue("outage-taken-for-a-crash", "is_mistaken");
+  EXPECT_FALSE(is_mistaken);
+}
+
 }  // namespace
 }  // namespace holdfast
