@@ -5,7 +5,7 @@ One file for each bug: who found it, how it showed, what caused it, how it was f
 
 ## Ids that share a file
 
-Often several tests met one bug, or a test broke a fix. These ids of version 0.6.0 and later stand in the file of another. The design's flaws, R1 to R11, have [their triggers](../../tests/finds/review/README.md).
+Often several tests met one bug, or a test broke a fix. These ids of version 0.6.0 and later stand in the file of another. The design's flaws, R1 to R11, have their triggers in `tests/finds/review`.
 
 | ids | file |
 |---|---|

@@ -10,6 +10,6 @@
 
 **Test.** `SenderClock.TakesNoLectureForTheQueueOfASoundCheck`.
 
-**A sender whose first calls fail** (warden/03) begins at a later stamp, and a second test lost a whole recording so. The last sender is now forgotten after an SRT goodbye (`SenderClock.ExpectsTheQueueOfABrokenCall…`). A program that hangs up, and then calls again with a queue, now counts as late from its first packet, which no encoder can see.
+**A sender whose first calls fail** (warden/03) begins at a later stamp, and a second test lost a whole recording so. The last sender is now forgotten after an SRT goodbye (`SenderClock.ExpectsTheQueueOfABrokenCall…`). A program that hangs up, and then calls again with a queue, now counts as live from its first packet, so a recording can keep private seconds (`queue-after-a-goodbye`; `SenderClock.KeepsTheQueueOfAProgramThatHungUp` is expected to fail). A second reader saw that, and it was not shown on real processes. The two senders look alike. The fix stays, since a sound check is plain use and cost a whole lecture.
 
 **What remains.** With no such goodbye, two senders whose stamps follow on by chance still look like [one that froze](v06-curtain-freeze-or-queue.md).

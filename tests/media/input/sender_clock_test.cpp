@@ -154,6 +154,19 @@ TEST(SenderClock, TakesNoLectureForTheQueueOfASoundCheck) {
   }
 }
 
+TEST(SenderClock, KeepsTheQueueOfAProgramThatHungUp) {
+  SenderClock clock;
+  for (const Duration stamp : {0s, 6s}) clock.on_read(kStart + stamp, stamp);
+  clock.note_goodbye();
+  clock.open({});
+  const Instant now = kStart + 47s;
+  clock.on_read(now, 7s);
+  const Duration too_late = clock.made(now, 7s, now).value().earliest - (kStart + 7s);
+  ASSERT_LE(too_late, 40s);
+  const KnownIssue issue("queue-after-a-goodbye", "too_late");
+  EXPECT_LE(too_late, 1s);
+}
+
 TEST(SenderClock, ExpectsTheQueueOfABrokenCallButNoneAfterAGoodbye) {
   for (const bool says_goodbye : {false, true}) {
     SenderClock clock;

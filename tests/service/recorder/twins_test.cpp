@@ -283,6 +283,17 @@ TEST_F(SoundCopy, GivesWayToTheRemainsIfItsSegmentsAreGone) {
   EXPECT_EQ(note().copy_state, RecordingNote::Copy::kUnfinished);
 }
 
+TEST_F(SoundCopy, StaysWhileMostOfItsSegmentsAreSound) {
+  record_and_damage(*library);
+  std::ofstream(folder / "copy-1/index.m3u8") << "0.m4s\n1.m4s\n2.m4s\n#EXT-X-ENDLIST\n";
+  std::filesystem::copy_file(folder / "copy-1/0.m4s", folder / "copy-1/2.m4s");
+  std::ofstream(folder / "copy-1/1.m4s") << "noise";
+  library->find(id)->doubt_copy(1);
+  library->find(id)->review();
+  EXPECT_TRUE(note().is_copy_marred);
+  EXPECT_EQ(note().copy_state, RecordingNote::Copy::kWhole);
+}
+
 TEST_F(SoundCopy, GivesWayToTheRemainsIfItsHeaderIsZeros) {
   record_and_damage(*library);
   std::ofstream(folder / "copy-1/index.m3u8") << "#EXT-X-MAP:URI=\"0.mp4\"\n0.m4s\n#EXT-X-ENDLIST\n";

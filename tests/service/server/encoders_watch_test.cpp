@@ -3,6 +3,7 @@
 #include <atomic>
 
 #include "kits/known_kit/known_issue.h"
+#include "service/encoder_server/agent_line.h"
 #include "service/encoder_server/sender_watch.h"
 #include "service/encoder_server/witness_book.h"
 #include "transport/http/server.h"
@@ -12,6 +13,15 @@
 
 namespace holdfast {
 namespace {
+
+TEST(APoolsEncoder, ExpectsRecordingToBeTurnedOff) {
+  Duty duty;
+  OpenLecture& lecture = duty.bulletin.lectures[LectureId{1}];
+  lecture.booking.input = kTestInput;
+  lecture.plan.encoders.resize(2);
+  lecture.replaced.resize(2);
+  EXPECT_TRUE(settings_for(duty).may_go_off_the_record);
+}
 
 TEST(WitnessBook, FollowsARelayThatRestartsWithAnotherPort) {
   std::atomic<int> port = 100;
