@@ -34,7 +34,8 @@ Librarian::Report Librarian::tidy(const RecorderNews& news) {
   for (const auto& times : news.times) {
     if (const std::shared_ptr<Recording> recording = library_->find(times.first)) {
       attempt([&] {
-        recording->learn_pauses(times.second.pauses(), times.second.clock(), times.second.bearings());
+        recording->learn_pauses(times.second.pauses(), times.second.clock(), times.second.bearings(),
+                                news.at);
       });
     }
   }

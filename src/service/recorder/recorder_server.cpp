@@ -325,7 +325,7 @@ void RecorderServer::on_datagram(const Address& from, ByteView datagram) {
 }
 
 void RecorderServer::publish_news() {
-  RecorderNews news;
+  RecorderNews news{.at = monotonic_now()};
   for (const auto& [id, tape] : tapes_) {
     news.taped.push_back(tape.note);
     news.taped.back().live_until = std::chrono::floor<std::chrono::seconds>(tape.tap.live_until());

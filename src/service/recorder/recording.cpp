@@ -147,7 +147,7 @@ Inventory& Recording::inventory() {
   }
   if (std::exchange(was_live_, false)) note_.live_until = std::max(note_.live_until, note_.until);
   show();
-  inventory_->blank_scraps(note_.pauses);
+  inventory_->blank_scraps(pauses_so_far());
   return *inventory_;
 }
 
@@ -187,8 +187,19 @@ void Recording::list_entries() {
   }
 }
 
+// A pause may have ended while this thread waited for the disk. The tape has judged what came since.
+Pauses Recording::pauses_so_far() const {
+  Pauses pauses = note_.pauses;
+  for (auto& [revision, pause] : pauses) {
+    if (!note_.has_ended && pause.until == Pause::kOpen && seen_open_at_.contains(revision))
+      pause.until = seen_open_at_.at(revision);
+  }
+  return pauses;
+}
+
 void Recording::blank_pauses() {
-  const std::optional<ArchiveWallTime> earliest = inventory_->earliest_in(note_.pauses);
+  const Pauses pauses = pauses_so_far();
+  const std::optional<ArchiveWallTime> earliest = inventory_->earliest_in(pauses);
   is_blanking_ = earliest.has_value();
   if (!earliest) return;
   // A copy that follows the archive has yet to reach its last seconds.
@@ -205,10 +216,10 @@ void Recording::blank_pauses() {
   try {
     withdraw_if_copied();  // before a crash can make it forget why
   } catch (const std::runtime_error&) {
-    inventory_->blank(note_.pauses);  // which needs no free space
+    inventory_->blank(pauses);  // which needs no free space
     throw;
   }
-  inventory_->blank(note_.pauses);
+  inventory_->blank(pauses);
   withdraw_if_copied();  // the disk may have been slow, or a copy begun meanwhile
 }
 
@@ -242,10 +253,14 @@ void Recording::learn(const RecordingNote& other) {
   if (!had_ended) list_entries();
 }
 
-void Recording::learn_pauses(const Pauses& pauses, const RecordingClock& clock,
-                             const ClockBearings& bearings) {
+void Recording::learn_pauses(const Pauses& pauses, const RecordingClock& clock, const ClockBearings& bearings,
+                             Instant known_at) {
   const std::scoped_lock lock(mutex_);
   clock_ = clock;
+  seen_open_at_.clear();
+  for (const auto& [revision, pause] : pauses) {
+    if (pause.until == Pause::kOpen && known_at != kNever) seen_open_at_[revision] = clock.at(known_at);
+  }
   if (!note_.has_ended) note_.bearings = bearings;
   if (note_.is_deleted || knows_all_of(note_.pauses, without_deletions(pauses))) return;
   merge_pauses(note_.pauses, without_deletions(pauses));

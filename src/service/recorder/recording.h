@@ -34,7 +34,8 @@ class Recording {
   // Takes over who records it, its names, its end and its age.
   void learn(const RecordingNote& other);
   // Both blank what it has from those times. The second takes another recorder's, with that one's summary.
-  void learn_pauses(const Pauses& pauses, const RecordingClock& clock, const ClockBearings& bearings = {});
+  void learn_pauses(const Pauses& pauses, const RecordingClock& clock, const ClockBearings& bearings = {},
+                    Instant known_at = kNever);
   void learn_pauses(const Pauses& pauses, std::string_view summary);
   // Brings the note up to date with the archive.
   void review();
@@ -75,6 +76,7 @@ class Recording {
   void compare_with_note(const Inventory::Totals& totals);
   void note_mended();
   void list_entries();
+  [[nodiscard]] Pauses pauses_so_far() const;
   void blank_pauses();
   void outdate_copy();
   void bury(std::uint64_t life, bool has_expired);
@@ -101,6 +103,7 @@ class Recording {
   std::optional<std::set<std::uint64_t>> lost_;  // what a damaged archive still lacks, if that is known
   std::uint64_t listed_digest_ = 0;
   std::optional<RecordingClock> clock_;
+  std::map<std::uint64_t, Pause::Time> seen_open_at_;  // by the tape, for each pause that it has open
   Instant used_at_;
   std::size_t filled_in_ = 0;  // since the last repair
   std::uint32_t last_copy_;

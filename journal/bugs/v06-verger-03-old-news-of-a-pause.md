@@ -1,0 +1,15 @@
+# A slow disk erased what followed a pause
+
+**Found by** the [last check of clients' records](../last-check-of-0.7.0.md). It came with the blanking of pauses, so 0.6.0 does not have it.
+
+**How it showed.** A lone recorder's syncs took 3 s, and recording was turned off for 4 s. None of the 900 later pictures played, and the recording was called `ready`.
+
+**Cause.** The librarian learned of the open pause, and waited for the disk. It then read newer entries, and blanked them by that pause, which had ended meanwhile. A checkpoint went with them.
+
+**Fix.** A pause that the tape has open blanks only up to the moment at which the tape last said so. The tape itself has judged all that came later. The bound moves on with each turn, and goes at the lecture's end.
+
+**Not changed.** An open pause that only a twin has told of has no such bound, since the tape does not know of it.
+
+**Cost.** None that we know of.
+
+**Test.** `OffTheRecord.OldNewsOfAnOpenPauseBlanksNothingLater`.

@@ -1,0 +1,34 @@
+# The last check of clients' records
+
+An independent test ran commit 96905a2b, the servers of release 0.7.0, as separate processes.
+
+**Method.** `tests/finds/almanac/run_set.py` records what students, captioners, presenters and operators send and get while hosts fail. It judges that by both lists of promises. Its ten runs were made once, and three of them again with `SEED=100`. On average at least 2.7 of 8 cores were idle in each, though other scripts ran beside them.
+
+| run | faults | broken promises |
+|---|---|---|
+| `sync` | 26 of the database and hosts | L12: a takeover went back 8 pictures (almanac/09). C144: verger/04. |
+| `async` | 27 of the database and disks | none |
+| `restores` | 41 lost, restored and full disks, and kills | C149: verger/02 |
+| `clocks` | 41 wrong clocks, kills and cuts | L12, C144: a takeover went back 4 pictures (almanac/09) |
+| `disks` | 43 slow, hung and full disks | C126, C145: verger/03 |
+| `lone` | 28, with a lone recorder | none |
+| `power` | 24, with all hosts killed | none |
+| `hall` | 13, mixed | none |
+| `hall-lone` | 28, with a lone recorder | none |
+| `twelve` | 15, by all twelve checks | none |
+| `sync`, again | 28 | C121, C123: verger/05 |
+| `disks`, again | 46 | C145: 22 s of pictures, probably verger/03 |
+| `power`, again | 26 | L12: a picture of 2 s before was shown for 0.17 s; cause unknown |
+
+**New bugs.** Each has a script that repeats it, and that passes without its trigger.
+
+- verger/03: a pause while a lone recorder's disk is slow erases the pictures after it, and the recording is called `ready`. Release 0.6.0 does not.
+- verger/05: retiring the leader's host soon after a pause loses a second at every recorder. Release 0.6.0 does not.
+- verger/01, from reading: with control down, a dropout of 4 s as a split heals ends a lecture that runs over.
+- verger/02 and 04 are minor: a good caption token gets 401, and a recording's last pictures repeat.
+
+No confirmed booking, revocation, sign-in or attendance was lost beyond what the manual allows a restore. Nothing private was found in a recording, and no server crashed.
+
+**The checker can fail.** Each record was spoilt in three ways, and each rule that had judged a case then failed: 69 to 73 on a campus, and 31 in a hall. The twelve checks failed once the notes of the faults were removed. Eight stricter rules were added and spoilt likewise, and found no further bug. A ninth, for the order of captions, was wrong.
+
+**Not judged.** The runs judge parts of 103 of the 325 promises. They leave out browsers, WHIP, RTMPS, full fleets, scale, upgrades and real power cuts. Short gaps near a fault of the student's relay, or near two faults, are excused.
