@@ -127,6 +127,20 @@ TEST_F(EndVoteTest, IsNotWonWhileAnotherRelayHasThePresenter) {
   EXPECT_TRUE(ends_within(2s));
 }
 
+TEST_F(EndVoteTest, IsNotWonInADropoutAsASplitHeals) {
+  const auto set_live = [&](bool is_live) {
+    for (const int number : {1, 2}) voters[number].vote.set_live(is_live);
+  };
+  set_live(true);
+  voters[1].is_cut_off = voters[2].is_cut_off = true;
+  ASSERT_FALSE(ends_within(2min));
+  set_live(false);
+  ASSERT_FALSE(ends_within(2s));
+  voters[1].is_cut_off = voters[2].is_cut_off = false;
+  const KnownIssue issue("dropout-as-a-split-heals", "a dropout of 4 s");
+  EXPECT_FALSE(ends_within(2s)) << "a dropout of 4 s has ended it";
+}
+
 TEST_F(EndVoteTest, WaitsForARelayThatMayKnowOfALaterEnd) {
   voters[2].is_cut_off = true;
   EXPECT_FALSE(ends_within(1h));

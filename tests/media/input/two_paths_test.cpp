@@ -7,6 +7,7 @@
 #include "media/input/page_joiner.h"
 #include "media/input/playback.h"
 #include "media/input/timeline.h"
+#include "transport/net/clock.h"
 
 namespace holdfast {
 namespace {
@@ -120,6 +121,32 @@ TEST(APage, IsAskedForAKeyWhenItsPictureCannotBeDecoded) {
   EXPECT_TRUE(is_asked);
 }
 
+class CopyOfAnOldCall final : public ByteFeed {
+ public:
+  int read(std::span<std::uint8_t> /*into*/) override { return AVERROR_EOF; }
+  [[nodiscard]] bool is_from_page() const override { return true; }
+  [[nodiscard]] bool is_copy() const override { return true; }
+  [[nodiscard]] std::optional<Instant> called_at() const override { return called_at_; }
+
+ private:
+  Instant called_at_ = monotonic_now() - 1min;
+};
+
+// Recorders drop what may have been made in a pause.
+TEST(ASuccessorsFirstPicture, IsNotDatedBackIntoAPause) {
+  const InputPlace place = parse_input("srt://127.0.0.1:9000?mode=listener", "").value();
+  Av1Source source(8, [] {}, 240ms);
+  Outlet outlet(source);
+  const Instant now = monotonic_now();
+  const Playback playback(Demuxer::open(place, {}, {}, std::make_unique<CopyOfAnOldCall>()).value(), nullptr,
+                          place, {}, outlet, [](const std::string& /*line*/) {});
+  outlet.sender_clock().on_read(now, 0s);
+  const Duration dated_back = now - outlet.sender_clock().made(now, 0s, now).value().earliest;
+  ASSERT_LE(dated_back, 30s);
+  const KnownIssue issue("handover-after-a-pause", "dated_back");
+  EXPECT_LT(dated_back, 8s) << "recording was turned on 8 s ago";
+}
+
 TEST(APagesLatePicture, AddsNothingToTheDelayOfItsSound) {
   Timeline timeline(InputKind::kNetwork, {}, /*puts_sound_first=*/true);
   timeline.on_sound_read(0s, kStart, /*was_held=*/false);
@@ -209,6 +236,29 @@ TEST(TwoOutputs, ChangePlacesOnlyWhenTheOneOnTheAirFallsSilent) {
   EXPECT_FALSE(outputs.lose(1));
   EXPECT_TRUE(outputs.offer(kStart + 1102ms, 0, nullptr).is_on_air);
   EXPECT_TRUE(outputs.lose(0));
+}
+
+TEST(TwoOutputs, ShowNoPictureAgainWhenTheQuickerRunsOut) {
+  constexpr Duration kPeriod = 40ms;
+  constexpr int kPictures = 25;
+  constexpr int kLag = 6;
+  const auto picture = std::make_shared<Picture>(PictureSize{16, 16});
+  OutputSwitch outputs;
+  std::multiset<int> shown;
+  for (int tick = 0; tick < kPictures + kLag; ++tick) {
+    for (const int output : {0, 1}) {
+      const int number = tick - output * kLag;
+      if (number < 0 || number >= kPictures) continue;
+      const Instant made = kStart + number * kPeriod;
+      if (outputs.offer(kStart + tick * kPeriod, output, picture, Made{made, made}).picture)
+        shown.insert(number);
+    }
+  }
+  ASSERT_EQ(std::set(shown.begin(), shown.end()).size(), kPictures);
+  const auto repeated = std::ssize(shown) - kPictures;
+  ASSERT_LE(repeated, 4);
+  const KnownIssue issue("last-pictures-twice", "repeated");
+  EXPECT_EQ(repeated, 0);
 }
 
 TEST(TwoOutputs, ChangePlacesWhenOnlyTheOneOnTheAirIsDamaged) {

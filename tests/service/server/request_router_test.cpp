@@ -6,6 +6,8 @@
 #include <nlohmann/json.hpp>
 
 #include "core/wire/lecture_id.h"
+#include "kits/known_kit/known_issue.h"
+#include "service/relay_server/switchboard.h"
 
 namespace holdfast {
 namespace {
@@ -67,6 +69,19 @@ TEST(RequestRouter, LetsAPageIntoNoOtherLectureThanItsOwn) {
   EXPECT_EQ(router.answer(get("/join" + query + "&since=1000")).status, 410);
   EXPECT_EQ(router.answer(get("/join" + query + "&since=1001")).status, 200) << "it came after that lecture";
   EXPECT_EQ(router.watch(get("/watch" + query + "&since=1001")).response.status, 410);
+}
+
+TEST(Switchboard, CallsNoCaptionTokenWrongBeforeItHasABulletin) {
+  RelaySettings settings;
+  settings.access.caption_token = "the front desk's, which no captioner has";
+  Switchboard switchboard;
+  switchboard.connect({std::make_shared<RequestRouter>(settings, kClock), std::make_shared<Bulletin>()});
+  const HttpRequest line{
+      .method = "POST", .target = "/captions", .headers = {{"authorization", "Bearer good"}}};
+  const int status = switchboard.answer(line).status;
+  ASSERT_TRUE(status == 401 || status == 503) << status;
+  const KnownIssue issue("good-token-called-wrong", "status");
+  EXPECT_EQ(status, 503);
 }
 
 TEST(RequestRouter, ServesThePageOnceAndThenSaysThatItIsUnchanged) {
