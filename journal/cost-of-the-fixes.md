@@ -38,3 +38,17 @@ The same method and seeds, after the changes to drains.
 | relay CPU, µs for a viewer's second | 1,079, 1,043, 1,049 | 1,072, 1,096, 1,048 |
 | worst gap, ms | 107, 176, 110 | 126, 118, 113 |
 | delay p99, ms | 418, 434, 423 | 418, 434, 423 |
+## At ad45a375, for the release
+
+The same method and seeds. Later commits change only the recorder and the presenter's page. The VM's host was short of cores this time, so the table gives how long the vCPUs waited for one.
+
+| figure | 0.6.0 | with the fixes |
+|---|---|---|
+| vCPUs' wait, s | 223, 605, 513 | 56, 753, 51 |
+| every check holds | yes, no, yes | yes, no, yes |
+| freezes | 0, 12,250, 0 | 0, 4,507, 0 |
+| relay CPU, µs for a viewer's second | 1,209, 1,459, 1,361 | 1,175, 1,506, 1,071 |
+| worst gap, ms | 171, 3,861, 178 | 120, 1,233, 121 |
+| delay p99, ms | 421, 926, 429 | 419, 534, 423 |
+
+Both failed in the second pair, when the swarm itself ran up to 650 and 322 ms late. The CPU follows the wait, so these runs show neither a cost nor a gain.

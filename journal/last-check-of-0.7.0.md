@@ -1,6 +1,6 @@
 # The last check of clients' records
 
-An independent test ran commit 96905a2b, the servers of release 0.7.0, as separate processes.
+An independent test ran commit 96905a2b as separate processes. Release 0.7.0 differs from that in the recorder and the presenter's page: see [what came after](#what-came-after).
 
 **Method.** `tests/finds/almanac/run_set.py` records what students, captioners, presenters and operators send and get while hosts fail. It judges that by both lists of promises. Its ten runs were made once, and three of them again with `SEED=100`. On average at least 2.7 of 8 cores were idle in each, though other scripts ran beside them.
 
@@ -32,3 +32,11 @@ No confirmed booking, revocation, sign-in or attendance was lost beyond what the
 **The checker can fail.** Each record was spoilt in three ways, and each rule that had judged a case then failed: 69 to 73 on a campus, and 31 in a hall. The twelve checks failed once the notes of the faults were removed. Eight stricter rules were added and spoilt likewise, and found no further bug. A ninth, for the order of captions, was wrong.
 
 **Not judged.** The runs judge parts of 103 of the 325 promises. They leave out browsers, WHIP, RTMPS, full fleets, scale, upgrades and real power cuts. Short gaps near a fault of the student's relay, or near two faults, are excused.
+
+## What came after
+
+verger/03 [was fixed](bugs/v06-verger-03-old-news-of-a-pause.md). A second tester then ran `disks`, `restores` and `lone` on that fix, with 138 faults. They broke promises by verger/02 and almanac/09, and by one gap of 0.59 s on busy cores. That tester also found a hole in the fix.
+
+No independent test has seen the cure of that hole, the rule for [copies of unequal length](bugs/v06-copies-of-unequal-length.md), or [the page's shorter sleep](bugs/v06-connectors-11-page-that-wakes.md).
+
+At 96905a2b, a running campus and a hall were upgraded from 0.6.0's packages by `tests/finds/mason/upgrade.py`, and all 137 of its checks held.

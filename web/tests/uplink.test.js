@@ -102,7 +102,7 @@ test("a key is made only once a picture that the hosts had has not reached an en
 
 test("a computer that has slept sends nothing more", () => {
   const { uplink, clock, paths } = connect();
-  clock.ms += 31_000;
+  clock.ms += 13_000;
   for (const { sound } of paths) sound.tell("E", 7, 0);
   uplink.tend();
   uplink.sendSound({ ...chunk("key", 1), timestamp: 0 });

@@ -192,7 +192,7 @@ Pauses Recording::pauses_so_far() const {
   Pauses pauses = note_.pauses;
   for (auto& [revision, pause] : pauses) {
     if (!note_.has_ended && pause.until == Pause::kOpen && seen_open_at_.contains(revision))
-      pause.until = seen_open_at_.at(revision);
+      pause.until = std::max(seen_open_at_.at(revision), recorded_before_);
   }
   return pauses;
 }
@@ -256,6 +256,10 @@ void Recording::learn(const RecordingNote& other) {
 void Recording::learn_pauses(const Pauses& pauses, const RecordingClock& clock, const ClockBearings& bearings,
                              Instant known_at) {
   const std::scoped_lock lock(mutex_);
+  if (!clock_ && !note_.has_ended && !note_.is_deleted) {
+    inventory();
+    recorded_before_ = note_.until + 1s;
+  }
   clock_ = clock;
   seen_open_at_.clear();
   for (const auto& [revision, pause] : pauses) {
@@ -499,6 +503,8 @@ std::size_t Recording::fill(ByteView answer, std::string_view summary, bool know
   for (const ArchiveEntry& entry : entries) {
     // A copy that follows the archive has yet to reach its last seconds.
     if (note_.has_ended || entry.received < note_.until) filled_in_ += weight_of(entry);
+    // At the very end even a trifle changes a copy's length.
+    if (note_.has_ended && entry.received + 1s >= note_.until) filled_in_ += kTrifle * weight_of(entry);
   }
   const bool is_repair = !note_.has_sound_copy && (filled_in_ >= kTrifle || note_.is_damaged() ||
                                                    note_.copy_state == Copy::kImpossible);

@@ -103,6 +103,7 @@ class Recording {
   std::optional<std::set<std::uint64_t>> lost_;  // what a damaged archive still lacks, if that is known
   std::uint64_t listed_digest_ = 0;
   std::optional<RecordingClock> clock_;
+  Pause::Time recorded_before_;  // by an earlier process, whose clock may have been ahead
   std::map<std::uint64_t, Pause::Time> seen_open_at_;  // by the tape, for each pause that it has open
   Instant used_at_;
   std::size_t filled_in_ = 0;  // since the last repair

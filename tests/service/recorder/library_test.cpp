@@ -54,6 +54,13 @@ TEST_F(TwoLibraries, OnlyWhatIsLackingIsFetchedAndOnlyAHoleHasTheCopyMadeAgain) 
   EXPECT_EQ(second.find(note.lecture)->repairs(), 1U);
 }
 
+TEST_F(TwoLibraries, EvenOneSoundAtTheEndHasTheCopyMadeAgain) {
+  ArchiveWriter(first.folder_of(note.lecture), note.lecture)
+      .write(std::vector{ArchiveEntry{EntryKind::kSound, 1, 1s, {}, {'o', 'p', 'u', 's'}}});
+  EXPECT_EQ(record(FrameKind::kCheckpoint, 1), 2U);
+  EXPECT_EQ(second.find(note.lecture)->repairs(), 1U);
+}
+
 TEST_F(TwoLibraries, WhatWasRecordedByAClockIn1970IsKeptForItsWholeTime) {
   record(FrameKind::kSharedKey, 1);
   for (Library* library : {&first, &second}) {

@@ -33,14 +33,25 @@ TEST_F(OffTheRecord, WhatWasTakenBeforeAPauseWasKnownLeavesTheDiskAndTheCopy) {
 }
 
 TEST_F(OffTheRecord, OldNewsOfAnOpenPauseBlanksNothingLater) {
-  ArchiveWriter(library->folder_of(id), id).write(std::vector{frame_at(1), frame_at(6), frame_at(20)});
+  ArchiveWriter tape(library->folder_of(id), id);
+  tape.write(std::vector{frame_at(1)});
   const auto recording = library->adopt({.lecture = id, .stream = "law", .recorders = {1}});
   const Instant known_at = monotonic_now();
   const RecordingClock clock(known_at, date(8s));
+  recording->learn_pauses({}, clock, {}, known_at);
+  tape.write(std::vector{frame_at(6), frame_at(20)});
   recording->learn_pauses({{7, {date(5s)}}}, clock, {}, known_at);
   EXPECT_THAT(bytes_on_disk(), AllOf(Not(HasSubstr("<picture 6>")), HasSubstr("<picture 20>")));
   recording->learn_pauses({{7, {date(5s)}}}, clock, {}, known_at + 15s);
   recording->review();
+  EXPECT_THAT(bytes_on_disk(), AllOf(HasSubstr("<picture 1>"), Not(HasSubstr("<picture 20>"))));
+}
+
+TEST_F(OffTheRecord, AnOpenPauseBlanksWhatAClockThatWasAheadRecorded) {
+  ArchiveWriter(library->folder_of(id), id).write(std::vector{frame_at(1), frame_at(20)});
+  const Instant known_at = monotonic_now();
+  library->adopt({.lecture = id, .stream = "law", .recorders = {1}})
+      ->learn_pauses({{7, {date(5s)}}}, RecordingClock(known_at, date(8s)), {}, known_at);
   EXPECT_THAT(bytes_on_disk(), AllOf(HasSubstr("<picture 1>"), Not(HasSubstr("<picture 20>"))));
 }
 

@@ -10,7 +10,8 @@ const redialMs = 500;
 const lostAfterMs = 1000;
 const mostKept = 90;
 // After so long a stop the computer may be in another room, with other work on its screen.
-const shortestSleepMs = 30_000;
+// It is under the 15 s for which hosts keep the place of a page that has fallen silent.
+const shortestSleepMs = 12_000;
 
 interface PicturePiece extends Piece {
   sentBy: Path[];
