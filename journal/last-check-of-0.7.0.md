@@ -40,3 +40,14 @@ verger/03 [was fixed](bugs/v06-verger-03-old-news-of-a-pause.md). A second teste
 No independent test has seen the cure of that hole, the rule for [copies of unequal length](bugs/v06-copies-of-unequal-length.md), or [the page's shorter sleep](bugs/v06-connectors-11-page-that-wakes.md).
 
 At 96905a2b, a running campus and a hall were upgraded from 0.6.0's packages by `tests/finds/mason/upgrade.py`, and all 137 of its checks held.
+
+Of the 106 scripts that showed the bugs of 0.6.0, 102 were right at 96905a2b, on shared cores.
+
+| script | result |
+|---|---|
+| connectors/11 | Wrong, and [right since](bugs/v06-connectors-11-page-that-wakes.md). |
+| core/03 | No verdict. On the last code it was wrong once beside other scripts, and right once. |
+| core/02 | No verdict in four runs. Its rig refuses a trial that ran late. In the one whose report we read, all twelve checks held. |
+| recording/06 | It cannot run, since the caption that it waits for is now refused. |
+
+`tools/campus_check` ran once, on saturated cores. Its swarm stalled for seconds, so its failures say nothing.
