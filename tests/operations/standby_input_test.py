@@ -334,6 +334,31 @@ class StandbyInputTest(ProcessTest):
         time.sleep(3)  # longer than the recording
         self.assertEqual(self.frames(), 0)
 
+    def test_nor_does_one_that_restarts_while_no_relay_can_tell_it_of_the_end(self):
+        talk = self.record("talk.mp4", 2)
+        encoders = {number: self.serve("encoder", number, "--input", talk) for number in (1, 2)}
+        until("the end", lambda: all(self.status(number)["source"] == "ended" for number in (1, 2)))
+        for server in (*self.relays.values(), encoders[1]):
+            server.kill()
+            server.wait()
+        restarted = self.serve("encoder", 1, "--input", talk)
+        until("its end", lambda: self.status(1)["source"] == "ended")
+        self.assertIn("is not played", restarted.log.read_text())
+
+    def test_a_restart_in_mid_lecture_with_no_relay_goes_on_from_the_others_place(self):
+        talk = self.record("talk.mp4", RECORDING_S)
+        encoders = {number: self.serve("encoder", number, "--input", talk) for number in (1, 2)}
+        until("half of it", lambda: self.frames() > RECORDING_S * FPS / 2 or self.status(1)["source"] == "ended")
+        for server in (*self.relays.values(), encoders[1]):
+            server.kill()
+            server.wait()
+        self.serve("encoder", 1, "--input", talk)
+        until("the other's end", lambda: self.status(2)["source"] == "ended")
+        for number in self.relays:
+            self.serve("relay", number)
+        until("its own end", lambda: self.status(1)["source"] == "ended")
+        self.assertLess(self.frames_of(1), FPS, "it played the lecture again")
+
     def list_segments(self, numbers, ending=""):
         text = f"#EXTM3U\n#EXT-X-TARGETDURATION:1\n#EXT-X-MEDIA-SEQUENCE:{numbers[0]}\n"
         (self.folder / "next").write_text(text + "".join(f"#EXTINF:2,\nall{each}.ts\n" for each in numbers) + ending)

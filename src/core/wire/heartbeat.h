@@ -172,6 +172,7 @@ struct EncoderHeartbeat {
   bool has_other_recording = false;  // than the leader
   std::uint32_t generation = 0;
   bool knows_of_stayer = false;  // a presenter who has stayed on after the last lecture's end
+  Duration place{};              // in its recording
 
   static void fields(auto& io, auto& self) {
     HeartbeatStamp::fields(io, self.stamp);
@@ -190,6 +191,7 @@ struct EncoderHeartbeat {
     io.tagged(51, self.has_other_recording);
     io.tagged(52, self.generation);
     io.tagged(53, self.knows_of_stayer);
+    io.tagged(54, self.place);
   }
 };
 

@@ -99,6 +99,15 @@ void Av1Source::keep_step(Instant said_at, Duration played) {
   if (step_.leaders_start(monotonic_now())) note_streaming();
 }
 
+Duration Av1Source::place(Instant now) const {
+  return step_.played(now) == Duration{} ? Duration{} : played(now);
+}
+
+void Av1Source::catch_up(Instant said_at, Duration place) {
+  if (place > std::max(step_.played(said_at), Duration{}) + RecordingStep::kFarthestApart)
+    keep_step(said_at, place);
+}
+
 RecordingMark Av1Source::recording() const {
   if (state_ == SourceState::kEnded || prints_.is_other()) return {};
   return prints_.mark(step_.played(monotonic_now()));

@@ -69,6 +69,8 @@ class Av1Source : public Source {
   void keep_step(Instant said_at, Duration played) override;
   [[nodiscard]] RecordingMark recording() const override;
   bool refuse_if_other_than(const RecordingMark& leaders) override;
+  [[nodiscard]] Duration place(Instant now) const override;
+  void catch_up(Instant said_at, Duration place) override;
 
   std::optional<Capture> take_capture(Instant until) override;
   void encode(Instant now, const EncodeRequest& request) override;

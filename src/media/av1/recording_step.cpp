@@ -5,7 +5,6 @@
 namespace holdfast::inline media {
 namespace {
 
-constexpr Duration kFarthestApart = 500ms;
 // Several of a relay's beacons to a standby.
 constexpr Duration kLeaderSilence = 1s;
 

@@ -13,6 +13,7 @@ class RecordingStep {
  public:
   // A place beyond any recording, which a leader tells once its lecture has ended.
   static constexpr Duration kOver = 1000h;
+  static constexpr Duration kFarthestApart = 500ms;
 
   explicit RecordingStep(Instant now) : made_at_(now) {}
 

@@ -255,6 +255,7 @@ bool HeartbeatCollector::on_datagram(Instant now, const Address& from, ByteView 
     if (!answer(now, from, peer_, heartbeat, {})) return;
     prover_.note_peers_peak(heartbeat.peak_kbps);
     peer_knows_of_stayer_ = heartbeat.knows_of_stayer;
+    peers_place_ = heartbeat.place;
     leaders_recording_ = heartbeat.leads ? heartbeat.recording : RecordingMark{};
     const std::scoped_lock lock(mutex_);
     const wire::HeartbeatStamp& echoed = heartbeat.echo.encoder;
@@ -346,7 +347,8 @@ void HeartbeatCollector::on_turn(Instant now, const EncoderStatus& status, const
                                            .recording = status.recording,
                                            .has_other_recording = status.has_other_recording,
                                            .generation = generation_,
-                                           .knows_of_stayer = knows_of_stayer_};
+                                           .knows_of_stayer = knows_of_stayer_,
+                                           .place = place_};
     send_message(port_, *peer, SessionId{}, heartbeat);
   }
   if (peer) prepare_trial(now, status);

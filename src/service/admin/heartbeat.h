@@ -6,6 +6,7 @@
 #include <mutex>
 #include <optional>
 #include <span>
+#include <utility>
 
 #include "core/encoder/encoder.h"
 #include "core/relay/relay.h"
@@ -152,10 +153,14 @@ class HeartbeatCollector {
   void set_admin_address(const std::string& address);
   void set_generation(std::uint32_t generation) { generation_ = generation; }
   void set_knows_of_stayer(bool does) { knows_of_stayer_ = does; }
+  void set_place(Duration place) { place_ = place; }
   void set_planned(const std::vector<PlannedRelay>& relays);
   HeartbeatNews take_news();
   // For the loop: what the other encoder last said that it plays, if it led then.
   [[nodiscard]] const RecordingMark& leaders_recording() const { return leaders_recording_; }
+  // The same, whether it led or not, and only once.
+  Duration take_peers_place() { return std::exchange(peers_place_, {}); }
+  [[nodiscard]] Instant peer_heard_at() const { return peer_.heard_at.value_or(kLongAgo); }
   // The same: nothing unless it has been heard lately.
   [[nodiscard]] std::optional<bool> peer_knows_of_stayer(Instant now) const;
 
@@ -194,6 +199,8 @@ class HeartbeatCollector {
   LinkProver prover_;
   ReplyMemory peers_reply_;
   RecordingMark leaders_recording_;
+  Duration place_{};
+  Duration peers_place_{};
   bool knows_of_stayer_ = false;
   bool peer_knows_of_stayer_ = false;
   Sender peer_;

@@ -267,6 +267,9 @@ void EncoderServer::keep_house(Instant now) {
   status.has_other_recording =
       source_->refuse_if_other_than(status.leads ? RecordingMark{} : heartbeats_.leaders_recording());
   status.recording = source_->recording();
+  const Duration peers_place = heartbeats_.take_peers_place();
+  if (status.frames == 0) source_->catch_up(heartbeats_.peer_heard_at(), peers_place);
+  heartbeats_.set_place(source_->place(monotonic_now()));
   if (status.has_other_recording && !before.has_other_recording)
     log_event(LogLevel::kError, "input is another recording than the leader's");
   log_difference("relay joined", status, before);
