@@ -20,6 +20,18 @@ class ControlHostsTest(WithPostgresql, ControlTest):
         self.serve_relay(1)
         until("the relay to join", lambda: "relay-1" in self.call("/hosts")[1])
 
+    def test_revoke_takes_the_word_of_the_host_that_hears_the_relays(self):
+        self.hosts_config.write_text(self.hosts_config.read_text().replace(f":{self.apis[0]}", f":{free_port()}"))
+        self.serve_control(1)
+        relays = [self.serve_relay(number) for number in (1, 2)]
+        self.until_hosts(2, index=1)
+        self.serve_control(0)
+        until("the first to miss both", lambda: [host["state"] for host in self.api("/hosts")["hosts"]] == ["lost"] * 2)
+        self.holdfast("revoke", "--student", "ada")
+        self.kill(relays[1])
+        output = self.holdfast("revoke", "--student", "grace", code=1)
+        self.assertEqual(re.findall(r"relay-\d", output), ["relay-2"])
+
 
 class MoveTest(WithPostgresql, ControlTest):
     def test_the_manuals_move_from_sqlite_keeps_everything(self):

@@ -31,6 +31,12 @@ json ControlClient::post(const std::string& path, const std::string& body) {
   return json::parse(call(path, body, kJson, true));
 }
 
+bool ControlClient::leave_host() {
+  if (hosts_.size() == 1) return false;
+  hosts_.erase(hosts_.begin());
+  return true;
+}
+
 std::string ControlClient::call(const std::string& path, const std::string& body, std::string_view type,
                                 bool is_post) {
   constexpr std::size_t kLongBody = 64 << 10;

@@ -18,6 +18,8 @@ class ControlClient {
   std::string get_csv(const std::string& path) { return call(path, "", "text/csv", false); }
   // False if the last answer was of an end that no host has heard of yet.
   [[nodiscard]] bool is_confirmed() const { return is_confirmed_; }
+  // Later calls go only to the other hosts than the last that answered. False if there are none.
+  bool leave_host();
 
  private:
   std::string call(const std::string& path, const std::string& body, std::string_view type, bool is_post);

@@ -8,6 +8,7 @@
 #include "control/timetable/booking.h"
 #include "control/timetable/times.h"
 #include "service/console/control_client.h"
+#include "transport/net/server_error.h"
 
 namespace holdfast::inline service {
 namespace {
@@ -63,6 +64,42 @@ void print_line_for_file(const AccessSettings& access, const std::vector<NamedRe
       << "revoked = " << json(ids).dump() << '\n';
 }
 
+json await_hosts(ControlClient& control) {
+  json pending;
+  comes_true(10s, [&] {
+    pending = control.get("/revocations/pending");
+    return pending.at("hosts").empty();
+  });
+  return pending;
+}
+
+struct Unconfirmed {
+  std::vector<std::string> heard;
+  std::vector<std::string> lost;
+};
+
+// A control host that does not hear a host may be the one that is cut off, so the others are asked too.
+Unconfirmed await_confirmations(ControlClient& control) {
+  const json first = await_hosts(control);
+  Unconfirmed left{first.at("hosts"), first.at("lost")};
+  while (!left.lost.empty() && control.leave_host()) {
+    try {
+      const json other = await_hosts(control);
+      for (const std::string host : other.at("hosts")) {
+        if (std::erase(left.lost, host) > 0) left.heard.push_back(host);
+      }
+      // A control host of release 0.6.0 has no such list.
+      for (const std::string host : other.value("confirmed", json::array())) {
+        std::erase(left.heard, host);
+        std::erase(left.lost, host);
+      }
+    } catch (const ServerError&) {
+      break;
+    }
+  }
+  return left;
+}
+
 }  // namespace
 
 bool revoke(const Sources& sources, const RevocationOrder& order, std::ostream& out) {
@@ -84,15 +121,10 @@ bool revoke(const Sources& sources, const RevocationOrder& order, std::ostream& 
     out << "The student who signs in with that name or address has the id " << id.get<std::string>()
         << ". Give that too.\n";
   }
-  json pending;
-  const bool is_in_force = comes_true(10s, [&] {
-    pending = control.get("/revocations/pending");
-    return pending.at("hosts").empty();
-  });
-  for (const json& host : pending.at("hosts"))
-    out << "That is stored, but has not reached " << host.get<std::string>() << " yet.\n";
-  for (const json& host : pending.at("lost"))
-    out << "Control does not hear " << host.get<std::string>() << ", so cannot tell whether it knows.\n";
+  const auto [heard, lost] = await_confirmations(control);
+  for (const std::string& host : heard) out << "That is stored, but has not reached " << host << " yet.\n";
+  for (const std::string& host : lost)
+    out << "Control does not hear " << host << ", so cannot tell whether it knows.\n";
   const auto is_in_file = [&](const NamedRevocation& each) {
     return std::ranges::count(settings.relay.access.revoked, format_revocation_id(each.word.id)) > 0;
   };
@@ -101,7 +133,7 @@ bool revoke(const Sources& sources, const RevocationOrder& order, std::ostream& 
     print_line_for_file(settings.relay.access, wanted, out);
     return false;
   }
-  return is_in_force && pending.at("lost").empty();
+  return heard.empty() && lost.empty();
 }
 
 void list_revocations(const Sources& sources, std::ostream& out) {

@@ -158,11 +158,13 @@ class StudentExchange {
   ordered_json pending() {
     const std::uint64_t newest = view_.bulletin->revocations.newest_stamp();
     const bool is_posted = newest >= catalogue_.revocations().newest_stamp(now_);
-    ordered_json body{{"hosts", ordered_json::array()}, {"lost", ordered_json::array()}};
+    ordered_json body{{"hosts", ordered_json::array()},
+                      {"lost", ordered_json::array()},
+                      {"confirmed", ordered_json::array()}};
     for (const auto& [id, host] : view_.hosts) {
       if (id.kind == HostKind::kAgent) continue;
-      if (!is_posted || host.report.revoked != newest || host.report.has_yet_to_revoke)
-        body[host.is_lost() ? "lost" : "hosts"].push_back(format_host_id(id));
+      const bool has_all = is_posted && host.report.revoked == newest && !host.report.has_yet_to_revoke;
+      body[has_all ? "confirmed" : host.is_lost() ? "lost" : "hosts"].push_back(format_host_id(id));
     }
     return body;
   }
