@@ -6,6 +6,6 @@
 
 **Cause.** A relay asked at the first moment with no source, and kept the consents for good. Spreading the end took that mistake from one relay to all.
 
-**Fix.** It asks only from 9 s into an absence, and drops the consents when that is over. A relay that is fed a live source gives none, so the vote is not won as a split heals either, [unless that is in a dropout](v06-verger-01-dropout-as-a-split-heals.md).
+**Fix.** It asks only from 9 s into an absence, and drops the consents when that is over. A relay that is fed a live source gives none, so the vote is not won as a split heals either. [A dropout just then](v06-verger-01-dropout-as-a-split-heals.md) took one more fix.
 
 **Tests.** `EndVoteTest.IsNotWonInASplitByTheConsentsOfADropout` and `IsNotWonWhileAnotherRelayHasThePresenter`.

@@ -60,6 +60,9 @@ void EndVote::follow(const OpenLecture& lecture, const Bulletin& bulletin) {
 
 void EndVote::keep_house(Instant now, const Time& time, bool is_deserted, ServerPort& port) {
   deserted_since_ = is_deserted ? std::min(deserted_since_, now) : kNever;
+  unfed_since_ = is_live_ ? kNever : std::min(unfed_since_, now);
+  // The one who asks may have been split off, so its own wait shows nothing.
+  may_consent_ = unfed_since_ <= now - kGoneAfter;
   // An earlier consent says nothing of this absence, which may be only a split.
   const bool may_ask = deserted_since_ <= now - (kGoneAfter - 2 * kAskingPeriod);
   if (!may_ask) {
@@ -95,7 +98,7 @@ void EndVote::tell(const Address& relay, ServerPort& port) const {
 
 bool EndVote::on_message(const Address& from, ByteView datagram, ServerPort& port) {
   const auto answer = [&](const EndQuestion& /*question*/) {
-    if (!is_overdue_ || is_live_) return;
+    if (!is_overdue_ || !may_consent_) return;
     has_voted_ = true;
     send_message(port, from, {}, EndConsent{self_, seconds_of(until_), has_controls_time_});
   };

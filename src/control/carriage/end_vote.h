@@ -21,7 +21,7 @@ class EndVote {
   void follow(const OpenLecture& lecture, const Bulletin& bulletin);
   // Call it often. `is_deserted` says that this relay has the stream, and that has no source.
   void keep_house(Instant now, const Time& time, bool is_deserted, ServerPort& port);
-  // While this relay is fed a live source, it consents to no end.
+  // This relay consents to an end only once it has been fed no live source for 10 s.
   void set_live(bool is_live) { is_live_ = is_live; }
   // False if the datagram is something else.
   bool on_message(const Address& from, ByteView datagram, ServerPort& port);
@@ -47,6 +47,7 @@ class EndVote {
   std::map<RelayId, Address> voters_;
   std::map<RelayId, Address> awaited_;
   bool is_live_ = false;
+  bool may_consent_ = false;
   bool is_recalled_ = false;
   bool is_sound_ = false;
   bool is_overdue_ = false;
@@ -54,6 +55,7 @@ class EndVote {
   bool is_time_vouched_for_ = false;
   bool has_voted_ = false;
   Instant deserted_since_ = kNever;
+  Instant unfed_since_ = kNever;
   Instant ask_at_ = kLongAgo;
 };
 

@@ -124,6 +124,7 @@ TEST_F(EndVoteTest, IsNotWonWhileAnotherRelayHasThePresenter) {
   voters[1].vote.set_live(true);
   EXPECT_FALSE(ends_within(1h));
   voters[1].vote.set_live(false);
+  EXPECT_FALSE(ends_within(11s));
   EXPECT_TRUE(ends_within(2s));
 }
 
@@ -137,8 +138,15 @@ TEST_F(EndVoteTest, IsNotWonInADropoutAsASplitHeals) {
   set_live(false);
   ASSERT_FALSE(ends_within(2s));
   voters[1].is_cut_off = voters[2].is_cut_off = false;
-  const KnownIssue issue("dropout-as-a-split-heals", "a dropout of 4 s");
   EXPECT_FALSE(ends_within(2s)) << "a dropout of 4 s has ended it";
+}
+
+TEST_F(EndVoteTest, IsNotWonAtOnceByTheRestartOfTheRelayThatHadThePresenter) {
+  voters[1].vote.set_live(true);
+  ASSERT_FALSE(ends_within(2min));
+  restart(1);
+  EXPECT_FALSE(ends_within(11s));
+  EXPECT_TRUE(ends_within(2s));
 }
 
 TEST_F(EndVoteTest, WaitsForARelayThatMayKnowOfALaterEnd) {
