@@ -28,11 +28,13 @@ Router viewers_router(const Switchboard::Lines& lines, const HttpRequest& reques
   return lines.bulletin->was_cancelled(own) ? nullptr : found->second;
 }
 
-Router captioners_router(const Switchboard::Lines& lines, const HttpRequest& request) {
+// Null if its token may be of a lecture that this relay has not heard of yet.
+Router captioners_router(const Switchboard::Lines& lines, const HttpRequest& request, bool is_behind) {
   for (const auto& [stream, router] : lines.by_stream) {
     if (router->desk().is_opened_by(request)) return router;
   }
-  return lines.front;
+  const bool may_lack_it = lines.bulletin && (is_behind || lines.bulletin->revision == 0);
+  return may_lack_it && request.method == "POST" ? nullptr : lines.front;
 }
 
 // The lecture may end while its answer waits.
@@ -64,9 +66,11 @@ HttpResponse Switchboard::answer(const HttpRequest& request) const {
   const std::shared_ptr<const Lines> lines = lines_.get();
   if (lines->bulletin && request.path() == "/present/hosts") return list_page_entrances(*lines->bulletin);
   if (request.path() == "/recorders") return name_recorders(request, lines->bulletin.get(), lines->recorders);
-  const Router router = request.path() == "/join"       ? viewers_router(*lines, request)
-                        : request.path() == "/captions" ? captioners_router(*lines, request)
-                                                        : lines->front;
+  if (request.path() == "/captions") {
+    const Router router = captioners_router(*lines, request, holds_viewers_);
+    return router ? holding(router, router->answer(request)) : behind_response();
+  }
+  const Router router = request.path() == "/join" ? viewers_router(*lines, request) : lines->front;
   return router ? holding(router, router->answer(request))
                 : lines->front->turn_away(request, *lines->bulletin);
 }

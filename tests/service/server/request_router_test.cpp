@@ -6,7 +6,6 @@
 #include <nlohmann/json.hpp>
 
 #include "core/wire/lecture_id.h"
-#include "kits/known_kit/known_issue.h"
 #include "service/relay_server/switchboard.h"
 
 namespace holdfast {
@@ -75,13 +74,16 @@ TEST(Switchboard, CallsNoCaptionTokenWrongBeforeItHasABulletin) {
   RelaySettings settings;
   settings.access.caption_token = "the front desk's, which no captioner has";
   Switchboard switchboard;
-  switchboard.connect({std::make_shared<RequestRouter>(settings, kClock), std::make_shared<Bulletin>()});
+  const auto front = std::make_shared<RequestRouter>(settings, kClock);
+  switchboard.connect({front, std::make_shared<Bulletin>()});
   const HttpRequest line{
       .method = "POST", .target = "/captions", .headers = {{"authorization", "Bearer good"}}};
-  const int status = switchboard.answer(line).status;
-  ASSERT_TRUE(status == 401 || status == 503) << status;
-  const KnownIssue issue("good-token-called-wrong", "status");
-  EXPECT_EQ(status, 503);
+  EXPECT_EQ(switchboard.answer(line).status, 503);
+  switchboard.connect({front, std::make_shared<Bulletin>(Bulletin{.revision = 1})});
+  switchboard.hold_viewers(true);
+  EXPECT_EQ(switchboard.answer(line).status, 503) << "its disk may be old";
+  switchboard.hold_viewers(false);
+  EXPECT_EQ(switchboard.answer(line).status, 401);
 }
 
 TEST(RequestRouter, ServesThePageOnceAndThenSaysThatItIsUnchanged) {
