@@ -9,9 +9,11 @@ import subprocess
 import time
 import unittest
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 from control_rig import PLATFORM_SECRET, in_seconds
 from doors_rig import PICTURE, AtTheDoors, Doors, let_seconds_pass, platform_token, signed
+from known_issue import known_issue
 from protocol_test import HELLO, VERSION, Client
 from recording_test import fetch
 from rig import HOLDFAST, SecuredFleetTest, free_port, until
@@ -41,7 +43,7 @@ class InAHall(AtTheDoors, SecuredFleetTest):
                           f"{self.call}?connect_timeout=60000")
 
     def open_doors(self):
-        self.start(HOLDFAST, "recorder", "--id", 1, env=self.environment())
+        self.recorder = self.start(HOLDFAST, "recorder", "--id", 1, env=self.environment())
         self.doors = Doors("lecture", self.relays[0].ports["viewer_port"], self.recorder_port)
 
     def link(self, **claims):
@@ -109,6 +111,35 @@ class InAHall(AtTheDoors, SecuredFleetTest):
         self.present()
         self.until_recorded(one)
         self.check("after the loss", {"course": (one, [one]), "old": ("ended", []), "new": (one, [one])})
+
+    @known_issue("undated-restore", "after an undated recording")
+    def test_a_link_for_one_lecture_opens_none_of_a_count_that_goes_on_from_restored_recordings(self):
+        self.open_doors()
+        course, claims, now = self.ticket(), claims_of(self.ticket("--lecture", "next")), int(time.time())
+        one, two = claims["lecture"], f"{int(claims['lecture'], 16) + 1:016x}"
+        old = self.link(**claims | {"lecture": two, "made": now - 60})
+
+        def door_after_a_loss(counted_since):
+            for server in (self.recorder, self.encoder, *self.relays):
+                server.kill()
+                server.wait()
+            state = Path(f"{self.config}.state")
+            shutil.rmtree(state)
+            (state / "recorder-1" / one).mkdir(parents=True)
+            (state / "recorder-1" / one / "recording.json").write_text(json.dumps([{
+                "lecture": one, "stream": "lecture", "from": now - 600, "until": now - 300, "ended": True, "format": 1,
+                "counted_since": counted_since}]))
+            self.open_doors()
+            until("the recorder to skip its id", lambda: two in self.recorder.log.read_text())
+            self.encoder = self.serve("encoder")
+            self.variables["HOLDFAST_FLEET_ENCODER"] = f"127.0.0.1:{self.encoder.ports['fleet_port']}"
+            self.relays = [self.serve("relay", "--id", 11)]
+            doors = Doors("lecture", self.relays[0].ports["viewer_port"], 0)
+            until("the relay to skip it", lambda: doors.join(course).get("lecture") == two)
+            self.assertEqual(doors.live(self.ticket("--lecture", two)), two)
+            return doors.live(old)
+        self.assertEqual(door_after_a_loss(counted_since=now - 900), "ended")
+        self.assertEqual(door_after_a_loss(counted_since=0), "ended", "after an undated recording")
 
     def test_each_class_gets_its_own_lecture_alone(self):
         self.open_doors()

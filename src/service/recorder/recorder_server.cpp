@@ -280,7 +280,12 @@ void RecorderServer::skip_taken_ids() {
     }
   }
   while (is_new && library_->note_of(next.id).has_ended) next.id = next_lecture(next.id);
-  if (next.id != current) keeper_->adopt(next);
+  if (next.id == current) return;
+  // A count of its own must lose against that of a fleet which has kept its state, so it needs an older one.
+  const std::uint64_t count = keeper_->plan().counted_since;
+  const auto former = library_->note_of(LectureId{raw(next.id) - 1}).counted_since.time_since_epoch().count();
+  if (!callers_.empty() || (former != 0 && std::cmp_less_equal(former, count))) next.counted_since = count;
+  keeper_->adopt(next);
 }
 
 // The relays keep telling it of their lecture, and so of where they are.
