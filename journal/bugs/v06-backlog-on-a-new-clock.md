@@ -14,5 +14,5 @@
 
 ## What is open
 
-A clock that was set back repeats dates, so a pause on it also blanks older, public entries (`Timekeeper.KeepsWhatItTookBefore…`, which is expected to fail).
-We weighed starting the new clock after the last old date, and did not build it. The note has that date only to the minute. And where a split's epochs overlap, it would move a right clock, and so misplace pauses with no wrong clock at all. A cure needs pauses for each epoch, which changes the note and what twins exchange.
+A clock that was set back repeats dates, so a pause on it also blanks older, public entries (`Timekeeper.KeepsWhatItTookBefore…ALittle`, which is expected to fail).
+One that is behind the note's date now [starts after the old dates](v06-sexton-01-pause-ends-on-a-slow-clock.md). To do so always would move a right clock where a split's epochs overlap, and so misplace pauses with no wrong clock at all. A cure needs pauses for each epoch, which changes the note and what twins exchange.

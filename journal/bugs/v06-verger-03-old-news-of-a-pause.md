@@ -10,7 +10,7 @@
 
 **What failed.** A further independent test (sexton/01) restarted a cut-off recorder with its clock set back. Its earlier private entries then had dates beyond the bound, and 120 private pictures played. The bound now never lies before the last date that the archive had at the recorder's start.
 
-**What is open.** That test also found an older half, which the bound does not touch. If recording is turned on before such a recorder hears control, the pause's end is put on the new clock, before those entries, and they stay. No fix was tried. It is listed under `recorders-clock-set-back`, whose test shows only the lost seconds.
+That test also found [an older half](v06-sexton-01-pause-ends-on-a-slow-clock.md), which the bound does not touch.
 
 **Not changed.** An open pause that only a twin has told of has no such bound, since the tape does not know of it.
 

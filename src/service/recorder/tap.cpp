@@ -204,17 +204,22 @@ void Tap::on_captions(Instant now, const Address& from, ByteView message) {
 
 void Tap::give_captions(Instant now) {
   const std::uint32_t epoch = wire::epoch_tag(epoch_);
-  while (clocks_.contains(epoch) && captions_given_ < captions_.transcript().size()) {
-    const wire::CaptionLine line = captions_.transcript().line(now, captions_given_++);
+  if (!clocks_.contains(epoch)) return;
+  std::vector<std::uint32_t> numbers;
+  if (times_.bearings().lead) numbers.swap(undated_captions_);
+  while (captions_given_ < captions_.transcript().size()) numbers.push_back(captions_given_++);
+  for (const std::uint32_t number : numbers) {
+    const wire::CaptionLine line = captions_.transcript().line(now, number);
     const SourceTime source_now = clocks_.at(epoch).at(now);
     // A line that has waited in a socket is older than it says.
     const Duration age = std::max(line.age, line.epoch == epoch ? source_now - line.posted : 0us);
-    const ArchiveWallTime date = times_.clock().at(now - age);
-    if (!times_.is_on_the_record(date)) continue;
+    const std::optional<ArchiveWallTime> date = times_.date_of_caption(now - age);
+    if (!date) undated_captions_.push_back(number);
+    if (!date || !times_.is_on_the_record(*date)) continue;
     sink_({.kind = EntryKind::kCaption,
            .epoch = epoch,
            .captured = line.epoch == epoch ? line.posted : std::max(source_now - age, 0us),
-           .received = date,
+           .received = *date,
            .body = caption_body(line.id, line.text)});
   }
 }

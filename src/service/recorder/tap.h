@@ -146,6 +146,7 @@ class Tap {
   std::map<std::pair<Epoch, ArchiveWallTime>, std::uint32_t> resumed_at_;
   CaptionExchange captions_;
   std::uint32_t captions_given_ = 0;
+  std::vector<std::uint32_t> undated_captions_;  // by their numbers in the transcript
 };
 
 }  // namespace holdfast::inline service

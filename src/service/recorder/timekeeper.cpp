@@ -19,6 +19,8 @@ constexpr Duration kSourceAwaited = 3s;
 // Of a pause's beginning, by the note, whose dates are rounded down.
 constexpr Duration kLastEntryWithin = 2s;
 constexpr Duration kLongestBacklog = 4min;
+// A live note is stored in each minute, and its disk may be slow.
+constexpr Duration kNoteBehind = 90s;
 
 }  // namespace
 
@@ -27,6 +29,8 @@ Timekeeper::Timekeeper(Instant now, ArchiveWallTime wall, const RecordingNote& s
       clock_(now, std::max<ArchiveWallTime>(wall, stored.until)),
       pauses_(stored.pauses),
       bearings_(stored.bearings),
+      recorded_before_(std::chrono::floor<std::chrono::minutes>(stored.until) + kNoteBehind),
+      was_set_back_(wall < stored.until),
       first_entry_(stored.bytes > 0 ? ArchiveWallTime(stored.from) : ArchiveWallTime::max()) {}
 
 void Timekeeper::follow_wall(Instant now, ArchiveWallTime wall, bool has_entries) {
@@ -43,8 +47,10 @@ void Timekeeper::follow_source(Instant now, std::uint32_t epoch, SourceTime sour
     } else if (const auto lead = std::exchange(bearings_.lead, std::nullopt)) {
       // The new clock also dates what the relays have kept of this epoch.
       auto& former = bearings_.former_leads;
-      const ArchiveWallTime since =
-          clock_.at(std::min(started_at_, now - std::min(source_now, kLongestBacklog)));
+      const Instant first = std::min(started_at_, now - std::min(source_now, kLongestBacklog));
+      // No pause could tell apart two entries that have one date.
+      if (was_set_back_) clock_ = {first, recorded_before_};
+      const ArchiveWallTime since = clock_.at(first);
       former[former.empty() ? since : std::max(since, former.rbegin()->first + 1us)] = *lead;
     }
   }
@@ -95,6 +101,22 @@ ArchiveWallTime Timekeeper::as_dated_then(ArchiveWallTime date, bool is_end) con
   return date;
 }
 
+ArchiveWallTime Timekeeper::as_end_of_pause(ArchiveWallTime from, ArchiveWallTime date) const {
+  ArchiveWallTime end = as_dated_then(date, /*is_end=*/true);
+  if (!bearings_.lead) return end;
+  for (const auto& [until, lead] : bearings_.former_leads) {
+    if (from <= until) end = std::max(end, std::min(date - *bearings_.lead + lead, recorded_before_));
+  }
+  return end;
+}
+
+std::optional<ArchiveWallTime> Timekeeper::date_of_caption(Instant posted_at) const {
+  const ArchiveWallTime date = clock_.at(posted_at);
+  if (!bearings_.lead && bearings_.former_leads.upper_bound(date) != bearings_.former_leads.end())
+    return std::nullopt;
+  return as_dated_then(date, /*is_end=*/false);
+}
+
 void Timekeeper::follow(Instant now, ArchiveWallTime wall, Instant current_at, const Bulletin& bulletin,
                         LectureId lecture) {
   if (bulletin.has_ended(lecture)) ended_by_ = std::min(ended_by_, clock_.at(now));
@@ -112,14 +134,20 @@ void Timekeeper::follow(Instant now, ArchiveWallTime wall, Instant current_at, c
           !pauses_.contains(pause.revision) &&
           (pause.was_lost || (now < started_at_ + kHandedBackWithin && pause.revision < bulletin.revision));
       const Instant earliest = may_be_old ? kLongAgo : std::min(current_at, now);
-      const auto date = [&](sys_seconds stamp, bool is_end = false) {
+      const auto date = [&](sys_seconds stamp) {
         // A date to come shows that it has missed a step of the campus's time.
         const ArchiveWallTime campus = stamp > wall + kSleep ? ArchiveWallTime(bulletin.made_at) : wall;
-        return as_dated_then(clock_.at(std::clamp<Instant>(now - (campus - stamp), earliest, now)), is_end);
+        return clock_.at(std::clamp<Instant>(now - (campus - stamp), earliest, now));
       };
-      if (pause.until != sys_seconds{}) own.until = date(pause.until, /*is_end=*/true) + kUnseenDelay;
+      if (pause.until != sys_seconds{}) {
+        // By now `earliest` may be later than the beginning that it knows.
+        const ArchiveWallTime from =
+            std::min(date(pause.from),
+                     pauses_.contains(pause.revision) ? pauses_.at(pause.revision).from : Pause::kOpen);
+        own.until = as_end_of_pause(from, date(pause.until)) + kUnseenDelay;
+      }
       if (pause.from != sys_seconds{}) {
-        own.from = date(pause.from);
+        own.from = as_dated_then(date(pause.from), /*is_end=*/false);
       } else if (first_entry_ < own.until - 2 * kUnseenDelay) {
         own.from = clock_.at(now);  // a control service that was restored has opened it a second time
       }
@@ -133,7 +161,7 @@ void Timekeeper::follow(Instant now, ArchiveWallTime wall, Instant current_at, c
   if (open == bulletin.lectures.end() || !open->second.booking.record) return;
   for (auto& [revision, pause] : pauses_) {
     if (pause.until == Pause::kOpen && revision < bulletin.revision)
-      pause.until = clock_.at(now) + kUnseenDelay;
+      pause.until = as_end_of_pause(pause.from, clock_.at(now)) + kUnseenDelay;
   }
 }
 

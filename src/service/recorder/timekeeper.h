@@ -38,18 +38,25 @@ class Timekeeper {
     return made.from >= known_from_ && !is_off_the_record(pauses_, made.from, made.until);
   }
   [[nodiscard]] bool is_on_the_record(ArchiveWallTime date) const { return is_on_the_record({date, date}); }
+  // Relays keep captions from the time of a former clock, on which the pauses of then lie. Nothing, until
+  // control's time has shown how the two clocks differ.
+  [[nodiscard]] std::optional<ArchiveWallTime> date_of_caption(Instant posted_at) const;
   [[nodiscard]] const ClockBearings& bearings() const { return bearings_; }
 
  private:
   // For a time that is before this start, the clock may have been another. Where the dates of the two
   // overlap, a pause covers both.
   [[nodiscard]] ArchiveWallTime as_dated_then(ArchiveWallTime date, bool is_end) const;
+  // One that began on a former clock covers all that this dated in it, though it may have been ahead.
+  [[nodiscard]] ArchiveWallTime as_end_of_pause(ArchiveWallTime from, ArchiveWallTime date) const;
   void keep_fed_at();
 
   Instant started_at_;
   RecordingClock clock_;
   Pauses pauses_;
   ClockBearings bearings_;
+  ArchiveWallTime recorded_before_;  // all that the archive had at this start
+  bool was_set_back_ = false;        // the machine's clock, to before some of that
   bool is_set_ = false;
   std::optional<Instant>
       leapt_at_;                // the campus's time or the source's, if no bulletin has been followed since

@@ -440,13 +440,59 @@ TEST(Timekeeper, PlacesAPauseInItsAbsenceOnTheClockThatDatesTheRelaysBacklog) {
   }
 }
 
-TEST(Timekeeper, KeepsWhatItTookBeforeItsClockWasSetBack) {
-  const Timekeeper times = back_in_a_new_epoch(-2min);
+int seconds_lost_before_the_restart(Duration error) {
+  const Timekeeper times = back_in_a_new_epoch(error);
   int lost_s = 0;
   for (Duration at = -1h; at <= 16s; at += 1s) lost_s += times.is_on_the_record(kNoon + at) ? 0 : 1;
+  return lost_s;
+}
+
+TEST(Timekeeper, KeepsWhatItTookBeforeItsClockWasSetBack) {
+  EXPECT_EQ(seconds_lost_before_the_restart(-2min), 0);
+}
+
+TEST(Timekeeper, KeepsWhatItTookBeforeItsClockWasSetBackALittle) {
+  const int lost_s = seconds_lost_before_the_restart(-40s);
   ASSERT_LE(lost_s, 12);
   const KnownIssue issue("recorders-clock-set-back", "lost_s");
   EXPECT_EQ(lost_s, 0);
+}
+
+// Its note is of noon, and it took all until 50 s. A new epoch began at 55 s, and it is back at 60 s.
+Timekeeper back_with_an_old_note(Duration error, const Pauses& known = {}) {
+  Timekeeper times(
+      kStart + 60s, kNoon + 60s + error,
+      {.until = kNoon, .pauses = known, .bearings = {.lead = 0s, .epoch = 1, .epoch_began = kNoon - 1h}});
+  times.follow_source(kStart + 60s, 2, 5s);
+  return times;
+}
+
+TEST(Timekeeper, CoversAllThatItTookInAPauseThatEndsAfterItsClockWasSetBack) {
+  for (const Duration error : {-3600s, -61s, -59s, -30s, 0s, 30s}) {
+    Timekeeper times = back_with_an_old_note(error);
+    times.follow_campus(kStart + 70s, kNoon + 70s);
+    times.follow(kStart + 70s, kNoon, kLongAgo, {.pauses = {{kLecture, {{7, kNoon + 25s, kNoon + 65s}}}}},
+                 kLecture);
+    for (Duration at = 25s; at <= 50s; at += 1s)
+      EXPECT_FALSE(times.is_on_the_record(kNoon + at)) << error.count() << ' ' << at.count();
+    for (Duration at = 55s; at <= 65s; at += 1s) {
+      EXPECT_FALSE(times.is_on_the_record(times.clock().at(kStart + at)))
+          << error.count() << ' ' << at.count();
+    }
+    if (error >= -1min && error < 0s) continue;
+    EXPECT_TRUE(times.is_on_the_record(kNoon + 24s)) << error.count();
+    EXPECT_TRUE(times.is_on_the_record(times.clock().at(kStart + 68s))) << error.count();
+  }
+}
+
+TEST(Timekeeper, DatesACaptionOfAFormerClockByThatClock) {
+  for (const Duration error : {-3600s, 0s, 3600s}) {
+    Timekeeper times = back_with_an_old_note(error, {{7, {kNoon + 10s, kNoon + 20s}}});
+    EXPECT_EQ(times.date_of_caption(kStart + 15s), std::nullopt);
+    EXPECT_EQ(times.date_of_caption(kStart + 58s), times.clock().at(kStart + 58s));
+    times.follow_campus(kStart + 70s, kNoon + 70s);
+    EXPECT_EQ(times.date_of_caption(kStart + 15s), kNoon + 15s);
+  }
 }
 
 }  // namespace
