@@ -178,7 +178,7 @@ class Encoder::Core {
     const bool is_contested =
         tenure_.poll(now, {.input = inputs_.own(),
                            .hears_most_relays = standby_ && standby_->has_enough_witnesses(),
-                           .has_picture = standby_ && standby_->has_picture()});
+                           .has_picture = standby_ && standby_->has_picture() && !inputs_.is_settling(now)});
     // The other host may make a key until it has heard of this one. Voters, where they are needed, see to
     // that.
     if (is_contested && !config_.is_replaceable)

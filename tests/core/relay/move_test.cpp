@@ -65,6 +65,21 @@ TEST_F(MovedEncoder, TakesTheWholeFleetFromTheOldOneThatStillRuns) {
   EXPECT_FALSE(status(0).leads);
 }
 
+// In its first second it dates all back by up to 30 s, and recorders drop what may be from a pause.
+TEST_F(MovedEncoder, LeadsOnlyOnceItCanDateTheCallThatItHasJoined) {
+  start_new_host();
+  fleet.end_source(1);
+  fleet.run(3s);
+  fleet.end_source(1, false);
+  fleet.join_call(1);
+  fleet.run(1s);
+  EXPECT_TRUE(status(0).leads);
+  EXPECT_EQ(status(1).frames, 0U);
+  fleet.run(2s);
+  expect_all_at(1);
+  expect_nobody_noticed();
+}
+
 TEST_F(MovedEncoder, NeedsNoKeyThoughTheLastIsOld) {
   fleet.run(90s);
   start_new_host();

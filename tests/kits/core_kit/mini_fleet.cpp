@@ -38,6 +38,7 @@ class AdjustableSource final : public Source {
   void slow_down_join_keys(Duration each) { extra_key_time_ = each; }
   void hold_still(bool is_still) { is_still_ = is_still; }
   void end(bool has_ended) { has_ended_ = has_ended; }
+  void join_call(Instant now) { live_since_ = now; }
   void date(std::function<Made(Instant)> made) { made_ = std::move(made); }
 
   [[nodiscard]] SourceFormat format() const override { return inner_.format(); }
@@ -45,6 +46,10 @@ class AdjustableSource final : public Source {
     return has_ended_ ? SourceState::kEnded : inner_.state();
   }
   [[nodiscard]] bool is_still_image() const override { return is_still_; }
+  [[nodiscard]] Instant live_since() const override { return live_since_; }
+  [[nodiscard]] Instant presented_since() const override {
+    return live_since_ == kLongAgo ? kLongAgo : live_since_ - 1min;
+  }
   std::optional<Capture> take_capture(Instant now) override {
     while (has_ended_ && inner_.take_capture(now)) continue;
     std::optional<Capture> capture = inner_.take_capture(now);
@@ -95,6 +100,7 @@ class AdjustableSource final : public Source {
 
  private:
   SyntheticSource inner_;
+  Instant live_since_ = kLongAgo;
   std::function<Made(Instant)> made_;
   // The times of captures.
   Instant taken_at_;
@@ -373,6 +379,10 @@ void MiniFleet::show_still_image(std::size_t index, bool is_still) {
 
 void MiniFleet::end_source(std::size_t index, bool has_ended) {
   encoders_.at(index)->source.end(has_ended);
+}
+
+void MiniFleet::join_call(std::size_t index) {
+  encoders_.at(index)->source.join_call(now_);
 }
 
 void MiniFleet::date_sources(const std::function<Made(Instant)>& made) {

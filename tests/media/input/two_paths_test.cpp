@@ -133,7 +133,7 @@ class CopyOfAnOldCall final : public ByteFeed {
 };
 
 // Recorders drop what may have been made in a pause.
-TEST(ASuccessorsFirstPicture, IsNotDatedBackIntoAPause) {
+TEST(ARestartedEncodersFirstPicture, IsNotDatedBackIntoAPause) {
   const InputPlace place = parse_input("srt://127.0.0.1:9000?mode=listener", "").value();
   Av1Source source(8, [] {}, 240ms);
   Outlet outlet(source);
@@ -143,7 +143,7 @@ TEST(ASuccessorsFirstPicture, IsNotDatedBackIntoAPause) {
   outlet.sender_clock().on_read(now, 0s);
   const Duration dated_back = now - outlet.sender_clock().made(now, 0s, now).value().earliest;
   ASSERT_LE(dated_back, 30s);
-  const KnownIssue issue("handover-after-a-pause", "dated_back");
+  const KnownIssue issue("restart-after-a-pause", "dated_back");
   EXPECT_LT(dated_back, 8s) << "recording was turned on 8 s ago";
 }
 

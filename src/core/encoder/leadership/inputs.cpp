@@ -14,6 +14,8 @@ constexpr Duration kLongestAbsence = 3s;
 constexpr Duration kEndIsKnown = 1s;
 // A sender with no sound is the slowest to be missed.
 constexpr Duration kSourceIsMissed = 10s;
+// A second for a copy's backlog, and time for the next picture.
+constexpr Duration kSettling = 1300ms;
 
 }  // namespace
 
@@ -77,6 +79,13 @@ wire::Input Inputs::judge_rival(Instant now) {
 wire::Input Inputs::own() const {
   if (state() != SourceState::kLive) return wire::Input::kNone;
   return source_.is_still_image() ? wire::Input::kStillImage : wire::Input::kMoving;
+}
+
+bool Inputs::is_settling(Instant now) const {
+  const Instant live_since = source_.live_since();
+  const Instant called_at = source_.presented_since();
+  return live_since != kNever && called_at != kLongAgo && called_at < live_since &&
+         live_since > now - kSettling;
 }
 
 wire::Merit Inputs::merit(Instant now) const {

@@ -25,6 +25,9 @@ class Inputs {
     return is_withheld_ || withholding_ == Withholding::kSource ? SourceState::kNotStarted : source_.state();
   }
   [[nodiscard]] wire::Input own() const;
+  // It has only just joined a call, and cannot yet tell how old its pictures are. Recorders drop those if
+  // they may be from a pause.
+  [[nodiscard]] bool is_settling(Instant now) const;
   [[nodiscard]] Instant heard_until() const { return source_.heard_until(); }
   // As it tells the relays while it leads.
   [[nodiscard]] wire::Merit merit(Instant now) const;
