@@ -51,6 +51,8 @@ class OnACampus(WithOneCourse):
         private = {each for each in self.captures(2, lecture) if each > before}
         self.kill(self.recorders[2])
         self.record(True)
+        # No recorder knows that, and one that takes it to be paused would delete it.
+        self.assertIn("being recorded", self.holdfast("recording", "delete", lecture, code=1))
         self.serve_recorder(1)
         until("the lecture to go on", lambda: max(self.captures(1, lecture)) > max(private) + 6e6)
         self.caption(lecture, "Public.")

@@ -19,6 +19,9 @@ namespace {
 using Ask = std::function<std::optional<std::string>(const std::string& path)>;
 using Errand = std::function<void(const std::string& recorder, const Ask& ask)>;
 
+constexpr const char* kBeingRecorded =
+    "that lecture is being recorded; end it first, or turn its recording off";
+
 struct NoAnswer : std::runtime_error {
   using std::runtime_error::runtime_error;
 };
@@ -40,6 +43,15 @@ std::map<std::string, std::string> recorders_of(const Settings& settings) {
   return recorders;
 }
 
+// A recorder that has missed the end of a pause would delete it, and the others would follow.
+bool is_being_recorded(const Settings& settings, const std::string& lecture) try {
+  if (!settings.recorder.server.is_of_campus()) return false;
+  const nlohmann::json booking = ControlClient(settings).get("/lectures/" + lecture);
+  return booking.contains("plan") && booking.value("record", false);
+} catch (const ServerError&) {
+  return false;  // recordings outlive their bookings
+}
+
 bool ask_all(const Settings& settings, std::ostream& errors, const Errand& errand) {
   const ServerSettings& server = settings.recorder.server;
   HttpClient client;
@@ -50,8 +62,7 @@ bool ask_all(const Settings& settings, std::ostream& errors, const Errand& erran
       errand(name, [&](const std::string& path) -> std::optional<std::string> {
         auto reply = client.fetch(port.call(path, archive_proof(server.fleet_secret)));
         if (!reply) throw NoAnswer(reply.error());
-        if (reply->status == 409)
-          throw ServerError("that lecture is being recorded; end it first, or turn its recording off");
+        if (reply->status == 409) throw ServerError(kBeingRecorded);
         if (reply->status == 404) return std::nullopt;
         if (reply->status != 200) throw NoAnswer(first_line_of(*reply));
         return std::move(reply->body);
@@ -113,6 +124,7 @@ bool list_recordings(const Sources& sources, std::ostream& out, std::ostream& er
 bool delete_recording(const Sources& sources, const std::string& lecture, std::ostream& out,
                       std::ostream& errors) {
   if (!parse_hex_id(lecture)) throw std::invalid_argument("a lecture's id is 16 hexadecimal digits");
+  if (is_being_recorded(load_settings(sources), lecture)) throw ServerError(kBeingRecorded);
   bool is_deleted = false;
   const bool is_whole =
       ask_all(load_settings(sources), errors, [&](const std::string& recorder, const Ask& ask) {
@@ -131,7 +143,7 @@ bool delete_recording(const Sources& sources, const std::string& lecture, std::o
   }
   if (!is_whole) {
     out << (is_deleted ? "The others will delete it when they reach one of these.\n"
-                       : "Nothing was deleted. Run this again when they are back.\n");
+                       : "No recorder has confirmed the deletion. Run this again when they are back.\n");
   }
   return is_whole;
 }

@@ -77,7 +77,7 @@ HttpResponse answer_for_archives(Library& library, const std::string& fleet_secr
   if (!has_ended && !note.is_paused()) return answer(409, "That lecture is being recorded. End it first.");
   log_event(LogLevel::kInfo, "recording deleted",
             {{"lecture", format_lecture_id(id)}, {"cause", "an operator"}});
-  has_ended ? recording->erase(life_after(note.life)) : recording->erase_so_far();
+  has_ended ? recording->erase(life_after(note.life)) : recording->erase_so_far(news.at);
   return answer(200, "deleted");
 }
 

@@ -177,6 +177,7 @@ void Library::read_folder(const fs::path& folder, const std::optional<Ledger::Ma
   if ((stored || mark || note.has_ended) && is_restored(folder, note, mark)) {
     log_event(LogLevel::kInfo, "recording restored", {{"lecture", format_lecture_id(id)}});
     note.life = life_after(std::max(note.life, mark ? mark->life : 0));
+    if (note.is_deleted) note.pauses.clear();
     note.is_deleted = note.has_expired = false;
     note.age = {};
   } else {

@@ -44,6 +44,7 @@ Duration way_out(const Pauses& pauses, const DateSpan& made) {
 // While the source is live the disk's note has no such time, so that it need not be written each second.
 RecordingNote as_stored(RecordingNote note) {
   if (!note.has_ended && note.live_until + kWrittenWithin >= note.until) note.live_until = {};
+  note.is_unreadable = false;
   return note;
 }
 
@@ -86,7 +87,12 @@ Recording::Recording(fs::path folder, const RecordingNote& note, bool is_stored,
 RecordingNote Recording::note() const {
   RecordingNote note = published_.get();
   if (note.has_ended) note.age = commons_->uptime.load() - ended_at_.load();
+  note.is_unreadable = is_unreadable_;
   return note;
+}
+
+void Recording::set_unreadable(bool is_unreadable) {
+  if (is_unreadable_.exchange(is_unreadable) != is_unreadable) commons_->lively.add(note().lecture);
 }
 
 fs::path Recording::copy_folder(std::uint32_t number) const {
@@ -376,10 +382,13 @@ void Recording::erase(std::uint64_t life) {
   if (life >= note_.life) bury(life, /*has_expired=*/false);
 }
 
-void Recording::erase_so_far() {
+void Recording::erase_so_far(Instant paused_at) {
+  // The lock may be held until recording has long been on again.
+  paused_at = std::min(paused_at, monotonic_now());
+  const std::uint64_t life = life_after(0);
   const std::scoped_lock lock(mutex_);
-  note_.life = life_after(note_.life);
-  note_.pauses[kFirstDeletion + note_.life] = {.until = date_now()};
+  note_.life = std::max(note_.life + 1, life);
+  note_.pauses[kFirstDeletion + note_.life] = {.until = date_now() - (monotonic_now() - paused_at)};
   inventory();
   publish();
 }
@@ -395,7 +404,7 @@ void Recording::expire() {
 
 void Recording::bury(std::uint64_t life, bool has_expired) {
   // Otherwise the folder may hold a backup that waits for the restart.
-  const bool had_archive = !note_.is_deleted;
+  is_burying_ = is_burying_ || !note_.is_deleted;
   set_age(note().age);
   note_ = {.lecture = note_.lecture,
            .stream = note_.stream,
@@ -406,7 +415,9 @@ void Recording::bury(std::uint64_t life, bool has_expired) {
            .is_deleted = true,
            .has_expired = has_expired,
            .live_until = note_.live_until,
-           .life = life};
+           .life = life,
+           // An expiry does not spread, but a deletion in a pause must.
+           .pauses = has_expired ? deletions_in(note_.pauses) : Pauses{}};
   fit_from_ = ++repairs_;
   is_blanking_ = false;
   listed_digest_ = 0;
@@ -414,7 +425,7 @@ void Recording::bury(std::uint64_t life, bool has_expired) {
   inventory_.reset();
   filler_.reset();
   // First, since on a full disk the note could not be written.
-  if (had_archive) remove_archive();
+  if (is_burying_) remove_archive();
   publish();
 }
 
@@ -423,12 +434,14 @@ void Recording::remove_archive() {
   for (const fs::directory_entry& each : fs::directory_iterator(folder_, absent)) {
     if (each.is_regular_file() && each.path().filename() != kNoteFile) fs::remove(each.path());
   }
+  is_burying_ = is_burying_ && absent && absent != std::errc::no_such_file_or_directory;
+  if (is_burying_) throw fs::filesystem_error("cannot list", folder_, absent);
 }
 
 // No writer adds the mark of the end, so files that have it are a backup.
 void Recording::clear() {
   const std::scoped_lock lock(mutex_);
-  if (!note_.is_deleted || has_archive_ended(folder_)) return;
+  if (!note_.is_deleted || (!is_burying_ && has_archive_ended(folder_))) return;
   remove_archive();
   remove_copies();
 }

@@ -30,6 +30,8 @@ class Recording {
   [[nodiscard]] std::filesystem::path copy_folder(std::uint32_t number) const;
   // It is damaged or badly made, so it is made again.
   void doubt_copy(std::uint32_t number);
+  // Other recorders then do not count on it.
+  void set_unreadable(bool is_unreadable);
 
   // Takes over who records it, its names, its end and its age.
   void learn(const RecordingNote& other);
@@ -54,7 +56,8 @@ class Recording {
   // Only the note stays, so that no other recorder gives it back. A recording of a later life is left alone.
   void erase(std::uint64_t life);
   // Of a lecture that goes on. It counts as a pause since the beginning, so recording may be turned on again.
-  void erase_so_far();
+  // What has come since it was last known to be paused stays.
+  void erase_so_far(Instant paused_at = kNever);
   void expire();
   // Of one that is deleted, it removes what a writer has added since.
   void clear();
@@ -94,6 +97,7 @@ class Recording {
   std::atomic<std::uint32_t> repairs_ = 0;
   std::atomic<std::uint32_t> fit_from_ = 0;
   std::atomic<std::uint32_t> doubted_copy_ = 0;
+  std::atomic<bool> is_unreadable_ = false;
   std::mutex mutex_;
   RecordingNote note_;      // but for its age
   std::size_t stored_ = 0;  // a hash of what matters in the note on the disk
@@ -109,6 +113,7 @@ class Recording {
   std::size_t filled_in_ = 0;  // since the last repair
   std::uint32_t last_copy_;
   bool is_blanking_ = false;  // it may still have something of a pause
+  bool is_burying_ = false;   // it is deleted, but its disk has yet to give up the archive
   bool was_live_;             // when this recorder last stopped
 };
 

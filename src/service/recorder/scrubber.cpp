@@ -36,6 +36,7 @@ std::string Scrubber::step(Instant now) {
       if (!next[0]->note().is_deleted)
         faults_[cursor_] = std::string("It cannot read a recording: ") + error.what() + '.';
     }
+    next[0]->set_unreadable(faults_.contains(cursor_));
   }
   return faults_.empty() ? "" : faults_.begin()->second;
 }

@@ -23,7 +23,7 @@ std::string_view host_in(std::string_view address) {
 void take_note(Holdings& holdings, const RecordingNote& note, bool is_lively) {
   holdings.covered.erase(note.lecture);
   holdings.lesser.erase(note.lecture);
-  if (!note.has_ended || note.is_deleted) {
+  if (!note.has_ended || note.is_deleted || note.is_unreadable) {
     holdings.ended.erase(note.lecture);
     return;
   }
@@ -81,7 +81,8 @@ Twins::Report Twins::visit_all(const std::function<RecorderNews()>& news) {
     }
   }
   Report report{std::exchange(filled_, 0), second_copies_.review(monotonic_now(), is_retired, holdings)};
-  if (is_retired && known.taped.empty() && report.lone_recordings == 0)
+  // A folder that it could not read may be a recording's only one.
+  if (is_retired && known.taped.empty() && report.lone_recordings == 0 && library_->fault().empty())
     report.handed_over_with = known.retired;
   return report;
 }
@@ -154,12 +155,22 @@ void Twins::compare(Twin& twin, RecordingNote theirs, bool is_taped) {
   const bool is_known = own.lecture != LectureId{};
   // Only an operator's deletion spreads, and only a restore undoes it. An age is judged by its own keep_days.
   if (theirs.has_expired && own.has_ended && !own.is_deleted) library_->adopt(theirs);
+  if (theirs.has_expired && is_known && !own.is_deleted && theirs.life >= own.life &&
+      !knows_all_of(own.pauses, theirs.pauses)) {
+    const std::shared_ptr<Recording> recording = library_->open(theirs);
+    recording->revive(theirs);
+    learn_pauses(twin, theirs, *recording);
+  }
   if (theirs.has_expired) return;
   if (theirs.is_deleted) return follow_deletion(theirs);
   if (!is_known && !theirs.recorders.contains(settings_.id.value())) return;
   if (theirs.is_blank() && (!is_known || own.is_deleted)) return;
   const bool is_restored = theirs.life > own.life;
-  if (own.is_deleted && !own.has_expired && !is_restored) return;
+  // Of what was deleted in a pause, it takes back only what the other has left when it has done so too.
+  if (own.is_deleted && !is_restored &&
+      (!own.has_expired || !knows_all_of(theirs.pauses, own.pauses) ||
+       is_off_the_record(own.pauses, theirs.until)))
+    return;
   if ((!is_known || own.is_deleted) &&
       (theirs.is_older_than(settings_.keep_days) || (!is_restored && own.is_older_than(settings_.keep_days))))
     return;

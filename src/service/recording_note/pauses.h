@@ -31,6 +31,10 @@ inline Pauses without_deletions(const Pauses& pauses) {
   return {pauses.begin(), pauses.lower_bound(kFirstDeletion)};
 }
 
+inline Pauses deletions_in(const Pauses& pauses) {
+  return {pauses.lower_bound(kFirstDeletion), pauses.end()};
+}
+
 // The one rule for pictures, sound and captions, wherever they come from.
 inline bool is_off_the_record(const Pauses& pauses, Pause::Time from, Pause::Time until) {
   return std::ranges::any_of(

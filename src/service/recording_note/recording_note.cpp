@@ -67,6 +67,7 @@ std::string write_notes(const std::vector<RecordingNote>& notes) {
                     {"format", note.format}});
     if (note.last_picture != std::chrono::sys_seconds{})
       list.back()["last_picture"] = note.last_picture.time_since_epoch().count();
+    if (note.is_unreadable) list.back()["unreadable"] = true;
     if (note.lacks_end) list.back()["lacks_end"] = true;
     if (note.bearings.lead) list.back()["clock_lead"] = note.bearings.lead->count();
     if (note.bearings.fed_in_a_pause != Pause::Time{})
@@ -133,7 +134,8 @@ std::vector<RecordingNote> read_notes(std::string_view text) try {
                        .has_sound_copy = each.value("sound_copy", false),
                        .is_copy_marred = each.value("copy_marred", false),
                        .upgraded_at = time("upgraded_at"),
-                       .format = number("format")};
+                       .format = number("format"),
+                       .is_unreadable = each.value("unreadable", false)};
     for (const json& recorder : each.value("recorders", json::array()))
       note.recorders.insert(static_cast<std::uint32_t>(recorder.get_ref<const std::uint64_t&>()));
     if (!note.stream.empty() && !are_of_one_stream(note.lecture, first_lecture_of(note.stream)))

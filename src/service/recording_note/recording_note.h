@@ -70,6 +70,7 @@ struct RecordingNote {
   bool is_copy_marred = false;           // that copy has since been damaged too
   std::chrono::sys_seconds upgraded_at;  // entries from before then are dated by their arrival, as 0.6.0 did
   std::uint64_t format = kFormat;
+  bool is_unreadable = false;  // just now; this is told, and not stored
 
   friend bool operator==(const RecordingNote&, const RecordingNote&) = default;
 

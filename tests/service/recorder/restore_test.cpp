@@ -99,6 +99,22 @@ TEST_F(Restore, IsNotWhatAWriterAddsAfterADeletion) {
   EXPECT_EQ(bytes_on_disk(), "");
 }
 
+TEST_F(Restore, IsNotWhatADeletionThatTheDiskRefusedHasLeft) {
+  for (const bool is_repeated : {true, false}) {
+    fs::rename(folder, root / "away");
+    std::ofstream(folder) << "no folder";
+    EXPECT_THROW(erase(), std::runtime_error);
+    fs::remove(folder);
+    fs::rename(root / "away", folder);
+    if (is_repeated) erase();
+    tidy();
+    restart();
+    EXPECT_TRUE(note().is_deleted);
+    EXPECT_EQ(bytes_on_disk(), "");
+    put_back();
+  }
+}
+
 TEST_F(Restore, IsNotWhatRelease060LeftBetweenTwoUpgrades) {
   RecordingNote old = note();
   old.format = 0;

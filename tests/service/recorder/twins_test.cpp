@@ -5,6 +5,7 @@
 #include "service/access/secrets.h"
 #include "service/recorder/archive_routes.h"
 #include "service/recorder/copy_files.h"
+#include "service/recorder/scrubber.h"
 #include "transport/http/server.h"
 #include "transport/net/addresses.h"
 
@@ -77,6 +78,81 @@ TEST_F(TwoRecorders, DeleteAPausedRecordingWhileItsLectureGoesOn) {
   visit();
   EXPECT_THAT(bytes_on_disk(), Not(HasSubstr("<picture 1>")));
   EXPECT_TRUE(note().is_blank());
+}
+
+TEST_F(TwoRecorders, ADeletionThatHasWaitedKeepsWhatCameAfterItsPause) {
+  record_live(twin, 1);
+  news.at = monotonic_now() - 100s;
+  twin.find(id)->learn_pauses({{7, {date(5s)}}}, RecordingClock(news.at, date(9s)), {}, news.at);
+  record_live(twin, 60);
+  EXPECT_EQ(ask_twin("/archives/delete?"), 200);
+  EXPECT_EQ(twin.note_of(id).digest, frame_at(60).identity());
+}
+
+// One of them is down from before the deletion until after the lecture's end.
+class DeletedInAPause : public TwoRecorders {
+ protected:
+  void delete_and_end(Library& at) {
+    record_live(at, 1);
+    at.find(id)->learn_pauses({{7, {date(5s)}}}, RecordingClock(monotonic_now(), date(9s)));
+    at.find(id)->erase_so_far();
+    at.adopt({.lecture = id, .has_ended = true});
+    at.find(id)->expire();
+  }
+};
+
+TEST_F(DeletedInAPause, IsFollowedByTheOneThatWasDownWhichKeepsWhatCameLater) {
+  record(*library, {frame_at(1), frame_at(60)});
+  delete_and_end(twin);
+  visit();
+  EXPECT_THAT(bytes_on_disk(), testing::AllOf(Not(HasSubstr("<picture 1>")), HasSubstr("<picture 60>")));
+}
+
+TEST_F(DeletedInAPause, IsNotTakenBackAndGivesWayToWhatCameLater) {
+  const auto other = record(twin, {frame_at(1), frame_at(60)});
+  delete_and_end(*library);
+  visit();
+  EXPECT_TRUE(note().is_deleted);
+  other->revive(note());
+  other->learn_pauses(note().pauses, "");
+  visit();
+  EXPECT_THAT(bytes_on_disk(), testing::AllOf(Not(HasSubstr("<picture 1>")), HasSubstr("<picture 60>")));
+}
+
+TEST_F(DeletedInAPause, GivesWayToABackupAmongWhichItsNoteStays) {
+  record(twin, {frame_at(1)});
+  std::optional<Library> own(root / "own");
+  delete_and_end(*own);
+  std::filesystem::copy(
+      twin.folder_of(id), own->folder_of(id),
+      std::filesystem::copy_options::skip_existing | std::filesystem::copy_options::recursive);
+  own.emplace(root / "own");
+  own->find(id)->read_again();
+  EXPECT_EQ(own->note_of(id).digest, frame_at(1).identity());
+}
+
+TEST_F(TwoRecorders, ARetiredOneDoesNotCountOnOneThatCannotReadItsDisk) {
+  record(*library, {frame_at(1)});
+  record(twin, {frame_at(1)});
+  news.retired = {3};
+  Scrubber scrubber({&twin, [](Library* /*borrowed*/) {}}, {});
+  const auto has_handed_over = [&](Duration later) {
+    scrubber.step(monotonic_now() + later);
+    return !visit().handed_over_with.empty();
+  };
+  std::filesystem::rename(twin.folder(), root / "gone");
+  EXPECT_FALSE(has_handed_over(1min));
+  std::filesystem::rename(root / "gone", twin.folder());
+  EXPECT_TRUE(has_handed_over(2min));
+}
+
+TEST_F(TwoRecorders, ARetiredOneHasNotHandedOverAFolderThatItCouldNotRead) {
+  std::filesystem::create_directories(root / "own" / folder.filename());
+  std::filesystem::create_symlink(kNoteFile, root / "own" / folder.filename() / kNoteFile);
+  const auto own = std::make_shared<Library>(root / "own");
+  ASSERT_NE(own->fault(), "");
+  news.retired = {3};
+  EXPECT_TRUE(Twins(own, {.id = 3}).visit_all([&] { return news; }).handed_over_with.empty());
 }
 
 TEST_F(TwoRecorders, ARetiredOneHasHandedOverOnlyWhenTheOtherHasItsPartOfALiveLecture) {

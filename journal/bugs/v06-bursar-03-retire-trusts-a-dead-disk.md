@@ -1,0 +1,13 @@
+# A dead disk counted as a second copy
+
+**Found by** an independent test of the recorders (bursar/03).
+
+**How it showed.** A running recorder's disk had gone. `host retire` of the only other holder exited with 0, and nobody played the recording.
+
+**Cause.** The recorder reported its fault to control, but went on giving its twins the notes in its memory.
+
+**Fix.** A note says `unreadable` for as long as the round of readings fails on it, and twins do not count such a copy.
+
+**What remains.** That round looks at 20 folders a second, so a large library takes minutes to be marked. A third recorder is named only after the usual 10 minutes.
+
+**Test.** `TwoRecorders.ARetiredOneDoesNotCountOnOneThatCannotReadItsDisk`.
