@@ -22,6 +22,10 @@ class RetireTest(ControlTest):
     def test_a_recorder_that_is_down_may_have_the_only_copy_whatever_it_last_said(self):
         self.assertIn("Keep its disk.", self.retire([RETIRED | {"state": "lost", "handed_over": True}], code=1))
 
+    def test_so_may_one_that_had_a_lecture_and_leaves_the_list_at_once(self):
+        self.stand_in(lambda: {"hosts": []}, lambda: RETIRED | {"state": "lost", "lectures": 1})
+        self.assertIn("Keep its disk.", self.holdfast("host", "retire", "recorder-1", code=1))
+
     def test_a_successor_that_has_fetched_a_part_does_not_hide_the_damage(self):
         note = {"lecture": "1d7c305300000001", "stream": "law", "ended": True, "digest": 1, "bytes": 100}
         notes = [note | {"bytes": 800, "sound_digest": 2, "sound_bytes": 900}, note]

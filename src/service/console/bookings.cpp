@@ -178,7 +178,11 @@ bool retire_host(const Sources& sources, const std::string& host, std::ostream& 
   const bool is_free = comes_true(60s, [&] {
     const json all = control.get("/hosts").at("hosts");
     const auto found = std::ranges::find_if(all, [&](const json& each) { return each.at("host") == host; });
-    if (found == all.end()) return true;
+    // It leaves the list once it has been silent for long, and has no lecture left.
+    if (found == all.end()) {
+      own.update({{"state", "lost"}, {"lectures", 0}});
+      return true;
+    }
     // The list learns of it a moment after the database.
     if (!found->value("retired", false)) return false;
     own = *found;
