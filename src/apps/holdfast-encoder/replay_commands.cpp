@@ -1,4 +1,3 @@
-#include <fstream>
 #include <thread>
 
 #include "apps/cli/commands.h"
@@ -6,7 +5,7 @@
 #include "media/replay/export.h"
 #include "media/replay/publish.h"
 #include "media/replay/replay_copy.h"
-#include "service/recording_note/recording_note.h"
+#include "service/recorder/merged_folders.h"
 #include "service/server/log.h"
 #include "transport/net/clock.h"
 
@@ -84,22 +83,6 @@ std::function<int()> declare_replay(CLI::App& app) {
   };
 }
 
-// What a recorder knows to be missing from that folder, if anything.
-const char* doubt_in_note(const std::filesystem::path& folder) try {
-  std::string text;
-  std::getline(std::ifstream(folder / kNoteFile), text, '\0');
-  const RecordingNote note = read_notes(text).at(0);
-  if (note.lacks_end) return "its recorder was away at the lecture's end, so the export may stop early";
-  std::uint64_t bytes = 0;
-  for (const std::filesystem::directory_entry& each : std::filesystem::directory_iterator(folder)) {
-    if (each.path().extension() == kArchiveExtension) bytes += each.file_size();
-  }
-  return note.is_damaged() || bytes < note.bytes ? "this archive has lost a part, so the export has a hole"
-                                                 : nullptr;
-} catch (const std::logic_error&) {
-  return nullptr;  // it has no note
-}
-
 std::function<int()> declare_export(CLI::App& app) {
   const auto flags = std::make_shared<ReplayFlags>();
   app.add_option("archive", flags->archives, "A lecture's folder on a recorder. Several copies are merged")
@@ -108,9 +91,9 @@ std::function<int()> declare_export(CLI::App& app) {
   app.add_option("-o,--output", flags->output, "The new MP4 file")->required();
   return [flags] {
     av_log_set_level(AV_LOG_ERROR);
-    std::vector<std::string> doubts = export_mp4(flags->archives, flags->output);
-    if (doubts.empty() && std::ranges::all_of(flags->archives, doubt_in_note))
-      doubts.emplace_back(doubt_in_note(flags->archives[0]));
+    const MergedFolders folders(flags->archives);
+    std::vector<std::string> doubts = export_mp4(flags->archives, flags->output, folders.common_date());
+    if (doubts.empty() && folders.doubt() != nullptr) doubts.emplace_back(folders.doubt());
     for (const std::string& doubt : doubts)
       std::cerr << "holdfast: " << doubt << "; name the other recorder's folder too, if there is one\n";
     return doubts.empty() ? 0 : kExitPartial;

@@ -61,23 +61,22 @@ void ArchiveFiles::File::note_scraps(const ParsedEntry& parsed, std::size_t byte
 }
 
 void ArchiveFiles::find_files() {
-  std::vector<fs::path> found;
-  for (const fs::path& copy : copies_) {
-    if (fs::is_regular_file(copy)) {
-      found.push_back(copy);
+  std::map<fs::path, std::size_t> found;
+  for (std::size_t copy = 0; copy < copies_.size(); ++copy) {
+    if (fs::is_regular_file(copies_[copy])) {
+      found.emplace(copies_[copy], copy);
       continue;
     }
-    for (const fs::directory_entry& each : fs::directory_iterator(copy)) {
+    for (const fs::directory_entry& each : fs::directory_iterator(copies_[copy])) {
       if (each.path().extension() == kArchiveExtension && each.is_regular_file())
-        found.push_back(each.path());
+        found.emplace(each.path(), copy);
     }
   }
-  std::ranges::sort(found);
-  for (const fs::path& path : found) {
+  for (const auto& [path, copy] : found) {
     if (std::ranges::count(files_, path, &File::path) > 0) continue;
     // A writer takes back a file whose head it could not write.
     std::error_code gone;
-    if (fs::file_size(path, gone) >= kArchiveHeadBytes && !gone) files_.push_back({path});
+    if (fs::file_size(path, gone) >= kArchiveHeadBytes && !gone) files_.push_back({path, copy});
   }
 }
 

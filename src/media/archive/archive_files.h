@@ -31,6 +31,8 @@ class ArchiveFiles {
   // Overwrites what is left of torn and damaged entries, if `goes` says so of the dates that they may have.
   void blank_scraps(const std::function<bool(const DateSpan&)>& goes);
 
+  // Which of the copies it is in.
+  [[nodiscard]] std::size_t copy_of(EntryPlace place) const { return files_.at(place.file).copy; }
   // None until a file has been found.
   [[nodiscard]] LectureId lecture() const { return lecture_; }
   [[nodiscard]] std::uint64_t damaged_bytes() const { return damaged_bytes_; }
@@ -48,6 +50,7 @@ class ArchiveFiles {
     void note_scraps(const ParsedEntry& parsed, std::size_t bytes_at_hand);
 
     std::filesystem::path path;
+    std::size_t copy = 0;
     std::uint64_t scanned = 0;
     std::optional<ArchiveWallTime> last_date;
     std::vector<Scrap> scraps;

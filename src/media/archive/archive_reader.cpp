@@ -26,6 +26,9 @@ void ArchiveReader::read_to_end() {
 
 void ArchiveReader::take_in(Instant now) {
   files_.scan([&](ArchiveEntry entry, EntryPlace place) {
+    const std::optional<ArchiveWallTime> date =
+        date_of_ ? date_of_(files_.copy_of(place), entry) : entry.received;
+    if (!date) return;
     const std::uint64_t identity = entry.identity();
     std::uint64_t turn = 0;
     bool is_a_copy = false;
@@ -41,7 +44,7 @@ void ArchiveReader::take_in(Instant now) {
       return;
     }
     epochs_[entry.epoch].try_emplace({entry.captured, entry.kind, turn, is_a_copy, identity},
-                                     Waiting{place, entry.received, now});
+                                     Waiting{place, *date, now});
   });
 }
 
@@ -103,6 +106,7 @@ std::optional<PlayedEntry> ArchiveReader::next() {
     }
     queue->erase(queue->begin());
     if (!entry) continue;
+    entry->received = waiting.received;
     if (std::optional<PlayedEntry> played = play(*std::move(entry), std::move(frame))) return played;
   }
   return std::nullopt;

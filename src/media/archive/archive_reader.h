@@ -22,6 +22,9 @@ struct PlayedEntry {
   std::string caption;
 };
 
+// Gives the date of an entry of that copy on a clock that all the copies share, or nothing to leave it out.
+using CommonDate = std::function<std::optional<ArchiveWallTime>(std::size_t copy, const ArchiveEntry& entry)>;
+
 // Merges any copies of an archive into the one line that can be played. It leaves out repeats, frames whose
 // reference is missing, keys that are not needed, and what a deposed leader went on to make. It throws what
 // ArchiveFiles throws.
@@ -32,8 +35,8 @@ class ArchiveReader {
   // Each is a file, or a folder of them. With a `codec`, the time for which the picture is of another is a
   // pause.
   explicit ArchiveReader(std::vector<std::filesystem::path> copies,
-                         std::optional<CodecId> codec = std::nullopt)
-      : files_(std::move(copies)), codec_(codec) {}
+                         std::optional<CodecId> codec = std::nullopt, CommonDate date_of = {})
+      : files_(std::move(copies)), codec_(codec), date_of_(std::move(date_of)) {}
 
   // Takes in what has been written since. Of a lecture that goes on, next() then keeps each entry back for
   // 2 s, since one before it may still come.
@@ -71,6 +74,7 @@ class ArchiveReader {
 
   ArchiveFiles files_;
   std::optional<CodecId> codec_;
+  CommonDate date_of_;
   bool is_of_other_codec_ = false;  // the last frame was
   std::map<std::uint32_t, Queue> epochs_;
   std::unordered_set<std::uint64_t> captions_;

@@ -182,6 +182,14 @@ TEST_F(Replay, TheTimeOfATestPictureIsCutOut) {
   EXPECT_THAT(text_of(root / "said"), HasSubstr("Duration: 00:00:12."));
 }
 
+TEST_F(Replay, AnExportHasNothingOfWhatIsLeftOut) {
+  export_mp4({archive}, root / "part.mp4", [](std::size_t /*copy*/, const ArchiveEntry& entry) {
+    return entry.captured >= 6s && entry.captured < 8s ? std::nullopt : std::optional(entry.received);
+  });
+  EXPECT_THAT(flashes("part.mp4"), ElementsAre(about(2), about(10)));
+  EXPECT_THAT(text_of(root / "part.vtt"), testing::Not(HasSubstr("Grüße")));
+}
+
 TEST_F(Replay, AnExportIsRefusedWhileAnotherWritesItsFile) {
   const Descriptor other(::creat((root / "one.mp4.draft").c_str(), 0600));
   ASSERT_EQ(::flock(other.get(), LOCK_EX), 0);
