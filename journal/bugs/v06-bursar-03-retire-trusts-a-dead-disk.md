@@ -8,6 +8,8 @@
 
 **Fix.** A note says `unreadable` for as long as the round of readings fails on it, and twins do not count such a copy.
 
-**What remains.** That round looks at 20 folders a second, so a large library takes minutes to be marked. A third recorder is named only after the usual 10 minutes.
+A new failure costs the round no time, so a whole disk is marked at once.
 
-**Test.** `TwoRecorders.ARetiredOneDoesNotCountOnOneThatCannotReadItsDisk`.
+**What remains.** The round may first be resting after a long recording, for up to its size at 16 MB/s. A third recorder is named only after the usual 10 minutes.
+
+**Tests.** `TwoRecorders.ARetiredOneDoesNotCountOnOneThatCannotReadItsDisk` and `OneWhoseDiskHasGone…`.

@@ -29,7 +29,8 @@ std::string Scrubber::step(Instant now) {
   for (int count = 0; count < kFoldersInAStep && now >= rested_at_; ++count) {
     const Library::Recordings next = library_->next_in_turn(cursor_, 1);
     if (next.empty()) break;
-    faults_.erase(cursor_);
+    const bool was_sound = faults_.erase(cursor_) == 0;
+    const Instant rested_at = rested_at_;
     try {
       examine(now, *next[0]);
     } catch (const std::runtime_error& error) {
@@ -37,6 +38,11 @@ std::string Scrubber::step(Instant now) {
         faults_[cursor_] = std::string("It cannot read a recording: ") + error.what() + '.';
     }
     next[0]->set_unreadable(faults_.contains(cursor_));
+    // The whole disk may have gone, and other recorders count on each recording until it has been tried.
+    if (was_sound && faults_.contains(cursor_)) {
+      rested_at_ = rested_at;
+      --count;
+    }
   }
   return faults_.empty() ? "" : faults_.begin()->second;
 }

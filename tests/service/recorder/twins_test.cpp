@@ -146,6 +146,15 @@ TEST_F(TwoRecorders, ARetiredOneDoesNotCountOnOneThatCannotReadItsDisk) {
   EXPECT_TRUE(has_handed_over(2min));
 }
 
+TEST_F(TwoRecorders, OneWhoseDiskHasGoneSaysSoOfAllItsRecordingsAtOnce) {
+  LectureId lecture = id;
+  for (int count = 0; count < 30; ++count, lecture = next_lecture(lecture))
+    library->adopt({.lecture = lecture, .stream = "law", .has_ended = true});
+  std::filesystem::rename(library->folder(), root / "gone");
+  Scrubber(library, {}).step(monotonic_now());
+  EXPECT_THAT(library->notes_of("law"), testing::Each(testing::Field(&RecordingNote::is_unreadable, true)));
+}
+
 TEST_F(TwoRecorders, ARetiredOneHasNotHandedOverAFolderThatItCouldNotRead) {
   std::filesystem::create_directories(root / "own" / folder.filename());
   std::filesystem::create_symlink(kNoteFile, root / "own" / folder.filename() / kNoteFile);
