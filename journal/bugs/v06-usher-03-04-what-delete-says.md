@@ -8,4 +8,4 @@
 
 **Fix.** On a campus the command first asks control whether the lecture is being recorded. With no answer from a recorder it says that none has confirmed the deletion.
 
-**Test.** `operations.off_the_record` asks for a deletion while no recorder knows that the pause is over. The wording has no test.
+**Test.** `operations.off_the_record` asks for a deletion while no recorder knows that the pause is over. `operations.retire` has a recorder that takes a deletion and does not answer.

@@ -33,6 +33,12 @@ class RetireTest(ControlTest):
         self.stand_in(lambda: {"hosts": hosts}, lambda: [notes.pop(0)])
         self.assertEqual(self.holdfast("recording", "list").split()[1], "damaged")
 
+    def test_a_deletion_that_a_recorder_took_and_did_not_answer_is_not_called_undone(self):
+        hosts = [{"host": "recorder-1", "address": f"127.0.0.1:{self.apis[0]}"}]
+        self.stand_in(lambda: {"hosts": hosts}, lambda: None)
+        said = self.holdfast("recording", "delete", "1d7c305300000001", code=1)
+        self.assertIn("No recorder has confirmed the deletion.", said)
+
     @known_issue("ready-at-one-recorder", r"\['ready', 'coding'\] != ")
     def test_a_recording_is_not_ready_while_either_recorder_still_codes_it(self):
         note = {"lecture": "1d7c305300000001", "stream": "law", "ended": True, "digest": 1, "bytes": 100}
@@ -55,7 +61,8 @@ class RetireTest(ControlTest):
                 self.wfile.write(json.dumps(body).encode())
 
             def do_POST(self):
-                self.answer(post())
+                if (body := post()) is not None:
+                    self.answer(body)
 
             def do_GET(self):
                 self.answer(get())
