@@ -69,6 +69,24 @@ TEST_F(TwoRecorders, OneKeepsTheDeletionOfWhatOnlyTheOtherHas) {
   EXPECT_TRUE(note().is_deleted);
 }
 
+TEST_F(OneLibrary, KeepsADeletionIfAllIsRestoredFromABackupThatRemovesNothing) {
+  namespace fs = std::filesystem;
+  const auto copy = [](const fs::path& from, const fs::path& to) {
+    fs::copy(from, to, fs::copy_options::overwrite_existing | fs::copy_options::recursive);
+  };
+  record();
+  copy(library->folder(), root / "nightly");
+  library->find(id)->erase(life_after(note().life));
+  tidy();
+  ASSERT_EQ(bytes_on_disk(), "");
+  copy(library->folder(), root / "nightly");
+  fs::remove_all(library->folder());
+  copy(root / "nightly", library->folder());
+  restart();
+  const KnownIssue issue("backup-that-removes-nothing", "it is back");
+  EXPECT_TRUE(note().is_deleted) << "it is back";
+}
+
 TEST_F(TwoRecorders, DeleteAPausedRecordingWhileItsLectureGoesOn) {
   record_live(*library, 1);
   record_live(twin, 1);
