@@ -18,6 +18,9 @@ declare class CaptureController {
   setFocusBehavior(behavior: "no-focus-change"): void;
 }
 
+// It plays nothing. If it were tied to a loudspeaker, the browser would stop it for good when that goes away.
+const mixerOptions = { sampleRate, sinkId: { type: "none" } };
+
 /** Why this browser cannot present, if it cannot. */
 export async function findLack(): Promise<string | undefined> {
   if (!isSecureContext) return "A browser shares a screen only with a page that was opened over https://.";
@@ -65,7 +68,7 @@ export class Broadcast {
   private isMicrophoneAnswered = false;
   private readonly worker: Worker;
   // It gives silence when there is nothing to hear, since encoders keep time by the sound.
-  private readonly mixer = new AudioContext({ sampleRate });
+  private readonly mixer = new AudioContext(mixerOptions);
   private readonly all = new GainNode(this.mixer, { channelCount: 1, channelCountMode: "explicit" });
   private readonly voice = new GainNode(this.mixer);
   private readonly name: string;
