@@ -413,7 +413,10 @@ void RecorderServer::keep_house(Instant now) {
   for (auto& [id, tape] : tapes_) {
     const bool has_ended =
         tape.closes_at != kNever && !(control_ && control_->bulletin().lectures.contains(id));
-    if (has_ended && tape.tap.feeders() > 0) fed_to_the_end_[id] = now;
+    if (has_ended && tape.tap.feeders() > 0) {
+      fed_to_the_end_[id] = now;
+      if (!tape.tap.is_catching_up(now)) times_of(id).note_fed_at_the_end(now);
+    }
     if (tape.tap.feeders() > 0 && tape.spool.fault().empty()) times_of(id).note_fed(now);
     if (now < tape.closes_at &&
         (tape.tap.is_catching_up(now) || (!has_ended && tape.tap.awaits_late_input())))

@@ -18,6 +18,7 @@ constexpr Duration kSleep = 2s;
 constexpr Duration kSourceAwaited = 3s;
 // Of a pause's beginning, by the note, whose dates are rounded down.
 constexpr Duration kLastEntryWithin = 2s;
+constexpr Duration kFedAfterTheEnd = 10s;
 constexpr Duration kLongestBacklog = 4min;
 // A live note is stored in each minute, and its disk may be slow.
 constexpr Duration kNoteBehind = 90s;
@@ -77,6 +78,10 @@ void Timekeeper::note_fed(Instant now) {
   keep_fed_at();
 }
 
+void Timekeeper::note_fed_at_the_end(Instant now) {
+  if (bearings_.fed_at_the_end == ArchiveWallTime{}) bearings_.fed_at_the_end = clock_.at(now);
+}
+
 // Once for each pause, since the note is then written.
 void Timekeeper::keep_fed_at() {
   if (is_off_the_record(pauses_, fed_at_) &&
@@ -86,6 +91,11 @@ void Timekeeper::keep_fed_at() {
 }
 
 bool Timekeeper::has_all_that_was_public(const RecordingNote& stored) const {
+  // The disk may not have taken all by then. Much later entries show that it was not the end.
+  const ArchiveWallTime end = bearings_.fed_at_the_end;
+  if (end != ArchiveWallTime{} && stored.until + kLastEntryWithin >= end &&
+      stored.until <= end + kFedAfterTheEnd)
+    return true;
   const ArchiveWallTime fed =
       std::max<ArchiveWallTime>(bearings_.fed_in_a_pause, stored.until + kLastEntryWithin);
   return is_off_the_record(stored.pauses, fed) && next_on_the_record(stored.pauses, fed) >= ended_by_;

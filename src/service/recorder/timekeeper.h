@@ -26,7 +26,10 @@ class Timekeeper {
   [[nodiscard]] bool awaits_bulletin() const { return leapt_at_.has_value(); }
   // Relays feed it, and its disk takes that.
   void note_fed(Instant now);
-  // Whether recording was off from where it was last fed until the lecture's end.
+  // It has heard of the lecture's end, and relays feed it with no backlog.
+  void note_fed_at_the_end(Instant now);
+  // Whether the archive reaches the lecture's end, or recording was off from where it was last fed until
+  // then.
   [[nodiscard]] bool has_all_that_was_public(const RecordingNote& stored) const;
   // The note may have pauses from another recorder.
   void learn(const RecordingNote& stored) { merge_pauses(pauses_, stored.pauses); }

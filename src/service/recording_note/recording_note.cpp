@@ -23,6 +23,7 @@ ClockBearings read_bearings(const json& note) {
     if (bearings.epoch != 0) bearings.epoch_began = Pause::Time(span(note["epoch_began"]));
   }
   if (note.contains("fed_in_a_pause")) bearings.fed_in_a_pause = Pause::Time(span(note["fed_in_a_pause"]));
+  if (note.contains("fed_at_the_end")) bearings.fed_at_the_end = Pause::Time(span(note["fed_at_the_end"]));
   for (const json& each : note.value("former_leads", json::array()))
     bearings.former_leads[Pause::Time(span(each.at("until")))] = span(each.at("lead"));
   return bearings;
@@ -72,6 +73,8 @@ std::string write_notes(const std::vector<RecordingNote>& notes) {
     if (note.bearings.lead) list.back()["clock_lead"] = note.bearings.lead->count();
     if (note.bearings.fed_in_a_pause != Pause::Time{})
       list.back()["fed_in_a_pause"] = note.bearings.fed_in_a_pause.time_since_epoch().count();
+    if (note.bearings.fed_at_the_end != Pause::Time{})
+      list.back()["fed_at_the_end"] = note.bearings.fed_at_the_end.time_since_epoch().count();
     if (note.bearings.epoch != 0) {
       list.back()["epoch"] = note.bearings.epoch;
       list.back()["epoch_began"] = note.bearings.epoch_began.time_since_epoch().count();

@@ -22,6 +22,7 @@ struct ClockBearings {
   Pause::Time epoch_began;
   std::map<Pause::Time, Duration> former_leads;  // up to each date at which it did not find its clock again
   Pause::Time fed_in_a_pause;                    // a date in the last pause until which relays fed it
+  Pause::Time fed_at_the_end;  // when it heard of the lecture's end, if relays were feeding it
 
   friend bool operator==(const ClockBearings&, const ClockBearings&) = default;
 };

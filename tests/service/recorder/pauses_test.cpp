@@ -235,6 +235,34 @@ TEST_F(EndAfterAPause, IsLackingIfItCameBackOnlyInThatPauseAndGotNoBacklog) {
   EXPECT_FALSE(times.has_all_that_was_public(note())) << "it is called ready";
 }
 
+// It hears of the end at 40 s, while it is fed. The power fails before it has closed the recording.
+class PowerCutAfterTheEnd : public OneLibrary {
+ protected:
+  bool lacks_end(std::uint32_t last_second) {
+    ArchiveWriter(folder, id).write(std::vector{frame_at(3), frame_at(last_second)});
+    library->adopt({.lecture = id, .stream = "law"});
+    Timekeeper times(kStart, date(0s), {});
+    for (const Duration at : {40s, 43s}) times.note_fed_at_the_end(kStart + at);
+    Librarian(library, "/bin/false", 0).tidy({.times = {{id, times}}});
+    restart();
+    Librarian(library, "/bin/false", 0).tidy({.has_ended = [](LectureId /*lecture*/) { return true; }});
+    EXPECT_TRUE(note().has_ended);
+    return note().lacks_end;
+  }
+};
+
+TEST_F(PowerCutAfterTheEnd, LeavesItWhole) {
+  EXPECT_FALSE(lacks_end(39));
+}
+
+TEST_F(PowerCutAfterTheEnd, LeavesItLackingIfTheDiskWasBehind) {
+  EXPECT_TRUE(lacks_end(37));
+}
+
+TEST_F(PowerCutAfterTheEnd, LeavesItLackingIfTheLectureWentOnAfterAll) {
+  EXPECT_TRUE(lacks_end(60));
+}
+
 TEST(Timekeeper, PlacesAPauseThatItHearsOfAtOnceThoughItsClockIsWrong) {
   for (const Duration error : {-2min, 0min, 2min}) {
     Timekeeper times(kStart, kNoon + error, {});
