@@ -72,6 +72,11 @@ bool is_copy_whole(const std::filesystem::path& folder) {
   return checksum && (!(std::ifstream(folder / kChecksumFile) >> sealed) || sealed == checksum);
 }
 
+bool is_copy_absent(const std::filesystem::path& folder) {
+  std::error_code unknown;
+  return !std::filesystem::exists(folder / kPlaylist, unknown) && !unknown;
+}
+
 bool is_copy_mostly_there(const std::filesystem::path& folder) {
   // An MP4 file begins with a box's size and its type.
   const auto has = [&](const std::string& name) {

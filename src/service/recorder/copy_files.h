@@ -15,5 +15,7 @@ bool is_copy_whole(const std::filesystem::path& folder);
 bool is_copy_mostly_there(const std::filesystem::path& folder);
 // Release 0.6.0 sealed none. Where the picture changes its size in its copies, Firefox may show grey.
 bool is_copy_outdated(const std::filesystem::path& folder);
+// It has no playlist. That takes no reading.
+bool is_copy_absent(const std::filesystem::path& folder);
 
 }  // namespace holdfast::inline service

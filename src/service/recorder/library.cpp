@@ -20,6 +20,7 @@ constexpr const char* kAgesFile = "ages";
 // A large library's file is written more seldom.
 constexpr Duration kAgesPeriod = 1min;
 constexpr Duration kAgesPeriodForEach = 5ms;
+constexpr int kAgesTriesInAPeriod = 30;  // while that fails
 constexpr Duration kPausesHeardWithin = 7 * 24h;
 
 // An age is of one life.
@@ -186,6 +187,10 @@ void Library::read_folder(const fs::path& folder, const std::optional<Ledger::Ma
   const bool is_stored = stored == note;
   note.age = std::max<Duration>(note.age, std::chrono::seconds(ages[name_in_ages(note)]));
   recordings_[id] = std::make_shared<Recording>(folder, note, is_stored, commons_);
+  // A backup may leave it out, and the scrubber's round takes days.
+  if (note.copy_state == RecordingNote::Copy::kWhole &&
+      is_copy_absent(recordings_[id]->copy_folder(note.copy)))
+    recordings_[id]->doubt_copy(note.copy);
 }
 
 fs::path Library::folder_of(LectureId lecture) const {
@@ -262,15 +267,25 @@ void Library::forget(LectureId lecture) {
 void Library::grow_older(Duration by) {
   commons_->uptime = commons_->uptime.load() + by;
   until_ages_are_stored_ -= by;
-  if (until_ages_are_stored_ > 0s) return;
+  if (until_ages_are_stored_ <= 0s) store_ages();
+  if (!ages_fault_.empty()) throw std::runtime_error(ages_fault_);
+}
+
+void Library::store_ages() {
   const Recordings recordings = all();
   until_ages_are_stored_ = kAgesPeriod + (kAgesPeriodForEach * std::ssize(recordings));
-  std::string text;
+  std::string text = recordings.empty() ? "\n" : "";  // a full disk would take an empty file
   for (const std::shared_ptr<Recording>& recording : recordings) {
     const RecordingNote note = recording->note();
     text += name_in_ages(note) + ' ' + std::to_string(note.age / 1s) + '\n';
   }
-  replace_file(folder_ / kAgesFile, Bytes(text.begin(), text.end()));
+  try {
+    replace_file(folder_ / kAgesFile, Bytes(text.begin(), text.end()));
+    ages_fault_.clear();
+  } catch (const std::runtime_error& error) {
+    ages_fault_ = error.what();
+    until_ages_are_stored_ /= kAgesTriesInAPeriod;
+  }
 }
 
 }  // namespace holdfast::inline service

@@ -34,10 +34,12 @@ class Library {
   std::shared_ptr<Recording> adopt(const RecordingNote& other);
   // Removes the note of one that has expired.
   void forget(LectureId lecture);
-  // For one thread alone. All the ages are stored in one file now and then, and it throws if that fails.
+  // For one thread alone. All the ages are stored in one file now and then. It throws while the last try has
+  // failed.
   void grow_older(Duration by);
 
  private:
+  void store_ages();
   void read_folders();
   // Adds to `marks` what the ledger is to say of it from now on.
   void read_folder(const std::filesystem::path& folder, const std::optional<Ledger::Marks>& ledger,
@@ -48,6 +50,7 @@ class Library {
   const std::shared_ptr<LibraryCommons> commons_ = std::make_shared<LibraryCommons>(folder_);
   std::string fault_;
   Duration until_ages_are_stored_ = 1min;
+  std::string ages_fault_;
   mutable std::mutex mutex_;
   std::map<LectureId, std::shared_ptr<Recording>> recordings_;
 };

@@ -9,6 +9,7 @@
 
 #include "core/wire/lecture_id.h"
 #include "service/access/jwt.h"
+#include "service/recorder/copy_files.h"
 #include "transport/net/places.h"
 
 namespace holdfast::inline service {
@@ -190,6 +191,11 @@ HttpResponse ReplayDesk::list(sys_seconds now, const Revocations& revoked, const
     if (note.stream.empty()) note.stream = stream;  // its note was lost, but its id tells that
     if ((named != LectureId{} && named != note.lecture) || !opens(*verdict, note)) continue;
     if (note.stream != stream || note.copy == 0) continue;
+    // While a lost copy is made again, the page must take another recorder's.
+    if (note.has_ended && note.copy_state == RecordingNote::Copy::kUnfinished) {
+      const std::shared_ptr<Recording> recording = library_.find(note.lecture);
+      if (!recording || is_copy_absent(recording->copy_folder(note.copy))) continue;
+    }
     recordings.push_back({{"lecture", format_lecture_id(note.lecture)},
                           {"title", note.title},
                           {"started", note.from.time_since_epoch().count()},

@@ -91,6 +91,24 @@ TEST_F(Restore, WithNoNoteToANewDiskIsOfferedToItsStream) {
   }
 }
 
+TEST_F(Restore, WithNoCopyIsNeitherReadyNorOfferedUntilThatIsMadeAgain) {
+  RecorderSettings settings;
+  settings.server.stream = "law";
+  const auto is_offered = [&] {
+    return ReplayDesk(settings, *library)
+               .answer({}, {}, {.method = "GET", .target = "/recordings", .headers = {{"host", "127.0.0.1"}}})
+               .body.find(format_lecture_id(id)) != std::string::npos;
+  };
+  for (const bool has_copy : {false, true}) {
+    serve_whole_copy();
+    if (!has_copy) fs::remove_all(folder / "copy-1");
+    restart();
+    tidy();
+    EXPECT_EQ(note().copy_state == RecordingNote::Copy::kWhole, has_copy);
+    EXPECT_EQ(is_offered(), has_copy);
+  }
+}
+
 TEST_F(Restore, IsNotWhatAWriterAddsAfterADeletion) {
   erase();
   ArchiveWriter(folder, id).write(std::vector{frame_at(4)});

@@ -90,6 +90,16 @@ TEST_F(Upkeep, TheNoteOfOneThatExpiredLongAgoGoesToo) {
   EXPECT_EQ(library->find(id), nullptr);
 }
 
+TEST_F(Upkeep, AnIdleDiskThatTakesNothingIsAFaultUntilItDoes) {
+  const fs::path draft = library->folder() / "ages.new";
+  fs::create_symlink("/dev/full", draft);
+  EXPECT_THROW(library->grow_older(1min), std::runtime_error);
+  EXPECT_THAT(tidy().fault, testing::HasSubstr("No space left"));
+  fs::remove(draft);
+  library->grow_older(3s);
+  EXPECT_EQ(tidy().fault, "");
+}
+
 TEST_F(Upkeep, ALargeLibraryIsListedInSmallAnswers) {
   for (std::uint64_t number = 0; number < 3 * kNotesInAPage; ++number)
     library->open({.lecture = LectureId{raw(id) + number}, .stream = "law"});
