@@ -12,8 +12,10 @@
 
 That test also found [an older half](v06-sexton-01-pause-ends-on-a-slow-clock.md), which the bound does not touch.
 
+That change brought a part of the bug back (cantor/02, a later independent test). The archive's last date was read at the librarian's first look, which on a slow disk came after a whole pause, and 10 to 41 s of public pictures went. That date now counts only if it is still to come. Earlier ones are reached by the moving bound, or by the pause's end.
+
 **Not changed.** An open pause that only a twin has told of has no such bound, since the tape does not know of it.
 
 **Cost.** None that we know of.
 
-**Tests.** `OffTheRecord.OldNewsOfAnOpenPauseBlanksNothingLater` and `AnOpenPauseBlanksWhatAClockThatWasAheadRecorded`.
+**Tests.** `OffTheRecord.OldNewsOfAnOpenPause…` and `AnOpenPauseBlanksWhatAClockThatWasAheadRecorded`.

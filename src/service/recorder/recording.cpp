@@ -264,7 +264,8 @@ void Recording::learn_pauses(const Pauses& pauses, const RecordingClock& clock, 
   const std::scoped_lock lock(mutex_);
   if (!clock_ && !note_.has_ended && !note_.is_deleted) {
     inventory();
-    recorded_before_ = note_.until + 1s;
+    // Any other date may be this process's own, from after a pause that `pauses` still has open.
+    if (note_.until > clock.at(monotonic_now())) recorded_before_ = note_.until + 1s;
   }
   clock_ = clock;
   seen_open_at_.clear();

@@ -47,6 +47,14 @@ TEST_F(OffTheRecord, OldNewsOfAnOpenPauseBlanksNothingLater) {
   EXPECT_THAT(bytes_on_disk(), AllOf(HasSubstr("<picture 1>"), Not(HasSubstr("<picture 20>"))));
 }
 
+TEST_F(OffTheRecord, OldNewsOfAnOpenPauseBlanksNothingLaterAtTheFirstLookEither) {
+  ArchiveWriter(library->folder_of(id), id).write(std::vector{frame_at(1), frame_at(6), frame_at(20)});
+  const Instant known_at = monotonic_now() - 15s;
+  library->adopt({.lecture = id, .stream = "law", .recorders = {1}})
+      ->learn_pauses({{7, {date(5s)}}}, RecordingClock(known_at, date(8s)), {}, known_at);
+  EXPECT_THAT(bytes_on_disk(), AllOf(Not(HasSubstr("<picture 6>")), HasSubstr("<picture 20>")));
+}
+
 TEST_F(OffTheRecord, AnOpenPauseBlanksWhatAClockThatWasAheadRecorded) {
   ArchiveWriter(library->folder_of(id), id).write(std::vector{frame_at(1), frame_at(20)});
   const Instant known_at = monotonic_now();
