@@ -238,6 +238,21 @@ TEST(TwoOutputs, ChangePlacesOnlyWhenTheOneOnTheAirFallsSilent) {
   EXPECT_TRUE(outputs.lose(0));
 }
 
+TEST(TwoOutputs, ShowNoPictureAgainWhenTheSpareHasStalled) {
+  const auto picture = std::make_shared<Picture>(PictureSize{16, 16});
+  OutputSwitch outputs;
+  const auto is_shown = [&](Duration at, std::size_t output, Duration made) {
+    return outputs.offer(kStart + at, output, picture, Made{kStart + made, kStart + made}).picture != nullptr;
+  };
+  for (Duration made{}; made < 1s; made += 40ms) ASSERT_TRUE(is_shown(made, 0, made));
+  int repeated = 0;
+  for (Duration made{}; made < 1s; made += 40ms) repeated += is_shown(made + 1100ms, 1, made) ? 1 : 0;
+  ASSERT_TRUE(is_shown(2100ms, 1, 1s));
+  ASSERT_FALSE(is_shown(2101ms, 0, 1s));
+  const KnownIssue issue("turn-to-a-stalled-output", "repeated");
+  EXPECT_EQ(repeated, 0);
+}
+
 TEST(TwoOutputs, ShowNoPictureAgainWhenTheQuickerRunsOut) {
   constexpr Duration kPeriod = 40ms;
   constexpr int kPictures = 25;
