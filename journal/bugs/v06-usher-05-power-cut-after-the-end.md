@@ -10,4 +10,4 @@
 
 **Cost.** One more write of the note. A cut before that write, in the first second after the end, still gives `damaged`: that disk looks like one of a recorder that died before the end.
 
-**Tests.** `recorder.PowerCutAfterTheEnd.*`.
+**Tests.** `recorder.PowerCutAfterTheEnd.*`. The one for that first second is expected to fail.

@@ -263,6 +263,16 @@ TEST_F(PowerCutAfterTheEnd, LeavesItWhole) {
   EXPECT_FALSE(lacks_end(39));
 }
 
+TEST_F(PowerCutAfterTheEnd, LeavesItWholeThoughTheNoteWasNotYetWritten) {
+  ArchiveWriter(folder, id).write(std::vector{frame_at(3), frame_at(39)});
+  library->adopt({.lecture = id, .stream = "law"});
+  restart();
+  Librarian(library, "/bin/false", 0).tidy({.has_ended = [](LectureId /*lecture*/) { return true; }});
+  ASSERT_TRUE(note().has_ended);
+  const KnownIssue issue("damaged-by-a-power-cut", "called damaged");
+  EXPECT_FALSE(note().lacks_end) << "it is called damaged";
+}
+
 TEST_F(PowerCutAfterTheEnd, LeavesItLackingIfTheDiskWasBehind) {
   EXPECT_TRUE(lacks_end(37));
 }
