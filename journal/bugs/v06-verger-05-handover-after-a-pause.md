@@ -8,6 +8,8 @@
 
 **Fix.** A successor that has joined a call relieves a living host only 1.3 s after its first picture. A handover takes that much longer.
 
+**What failed.** The first version went by the first capture, which comes a moment after the source is live. An independent test (dean/01) saw a successor lead in that moment, in 1 of 20 handovers on idle cores. Now that moment counts too.
+
 **Not built.** A smaller doubt, from the copier's word on how long its bytes had waited. The doubt also covers the burst after a sender's stall, which may be private.
 
 **What is open.** An encoder with nobody to wait behind, as a lone one that restarts, still loses that second (`restart-after-a-pause`). To wait would keep the picture from students.

@@ -71,6 +71,8 @@ TEST_F(MovedEncoder, LeadsOnlyOnceItCanDateTheCallThatItHasJoined) {
   fleet.end_source(1);
   fleet.run(3s);
   fleet.end_source(1, false);
+  fleet.join_call(1, /*is_captured=*/false);
+  fleet.run(30ms);
   fleet.join_call(1);
   fleet.run(1s);
   EXPECT_TRUE(status(0).leads);

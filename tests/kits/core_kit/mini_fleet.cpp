@@ -381,8 +381,8 @@ void MiniFleet::end_source(std::size_t index, bool has_ended) {
   encoders_.at(index)->source.end(has_ended);
 }
 
-void MiniFleet::join_call(std::size_t index) {
-  encoders_.at(index)->source.join_call(now_);
+void MiniFleet::join_call(std::size_t index, bool is_captured) {
+  encoders_.at(index)->source.join_call(is_captured ? now_ : kNever);
 }
 
 void MiniFleet::date_sources(const std::function<Made(Instant)>& made) {

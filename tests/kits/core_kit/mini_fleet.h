@@ -83,8 +83,8 @@ class MiniFleet final : private Recorder {
   void show_still_image(std::size_t index, bool is_still);
   // Its source makes no more captures.
   void end_source(std::size_t index = 0, bool has_ended = true);
-  // Its source begins now, in a call that is a minute old.
-  void join_call(std::size_t index);
+  // Its source begins now, in a call that is a minute old. A real one is live a moment before it captures.
+  void join_call(std::size_t index, bool is_captured = true);
   // Both encoders mark what they capture as made when this says.
   void date_sources(const std::function<Made(Instant captured)>& made);
   void pause_encoder(Duration span, std::size_t index = 0);

@@ -84,7 +84,8 @@ wire::Input Inputs::own() const {
 bool Inputs::is_settling(Instant now) const {
   const Instant live_since = source_.live_since();
   const Instant called_at = source_.presented_since();
-  return live_since != kNever && called_at != kLongAgo && called_at < live_since &&
+  // A source is live a moment before its first capture.
+  return source_.state() == SourceState::kLive && called_at != kLongAgo && called_at < live_since &&
          live_since > now - kSettling;
 }
 
