@@ -100,6 +100,19 @@ TEST(Workers, OneThatLosesItsCpuMovesItsExcessThoughTheOthersSleep) {
   EXPECT_THAT(seated, testing::AllOf(testing::Ge(18U), testing::Le(20U)));
 }
 
+TEST(Workers, OneThatHasMovedItsExcessDoesNotTakeItBack) {
+  Scenario scenario = threaded(3);
+  scenario.cohorts.front().relays = {0, 0};
+  std::uint32_t most_seated = 0;
+  const auto gauge = [&](RelayId relay, TrueTime at, const RelayStatus& status) {
+    if (relay != RelayId{0}) return CpuBudget{.seats = 300};
+    if (at > 9s) most_seated = std::max(most_seated, status.own.members + status.own.guests);
+    return CpuBudget{.seats = at > 7s ? 54U : 300U};
+  };
+  SimulatedRun(scenario, 1, {.gauge_cpu = gauge}).expect_all_checks();
+  EXPECT_EQ(most_seated, 18U);
+}
+
 TEST(Workers, OneThatIsBrieflyLateKeepsItsMembers) {
   const SimulatedRun run(threaded(1), 1, {.stuck_workers = {{RelayId{0}, 1, 12s, 12900ms}}});
   expect_right_answers(run);

@@ -62,6 +62,9 @@ SeatAnswer Sections::answer(Instant now, WorkerIndex worker, const wire::Hello& 
   // Only a client that names two tabs gets here.
   if (viewers_.is_elsewhere(hello.viewer, worker))
     return {.verdict = {wire::Refusal{RefusalReason::kUnavailable}}};
+  // It could not change its thread, so the other threads' room is of no use to it.
+  if (hello.by_choice && hello.report.tenure != 0 && workers_->has_better_worker(worker, false))
+    return {.verdict = {wire::Refusal{RefusalReason::kUnavailable}}};
   // A section looks for the pass among its own seats first.
   SeatVerdict verdict{.is_pass_in_use = pass != SeatPass{} && holders_.is_elsewhere(pass.holder, worker)};
   if (verdict.is_pass_in_use) pass = {};
