@@ -14,7 +14,7 @@ namespace {
 constexpr Duration kRetryAfter = 3s;
 // Of the last review's refusals, in the running figure.
 constexpr double kNewsWeight = 0.1;
-// A figure for the CPU that dips for less than this moves nobody.
+// A figure for the CPU that dips for less than this moves nobody, unless frames are already left out.
 constexpr Duration kToleratedDip = 1s;
 constexpr double kTooBusyToLend = 0.95;
 constexpr Duration kJam = 60ms;
@@ -286,7 +286,8 @@ bool Admission::can_feed(std::size_t children, std::size_t seated) const {
 }
 
 std::uint32_t Admission::surplus(std::size_t seated) const {
-  if (fitted_at_ + kToleratedDip < reviewed_at_) return std::max(excess(seated), crowded_);
+  if (fitted_at_ + kToleratedDip < reviewed_at_ || deepest_level() < kDeepestLevel)
+    return std::max(excess(seated), crowded_);
   return !closed_ && host_capacity(seated).limit == RefusalReason::kCpu ? 0 : excess(seated);
 }
 
