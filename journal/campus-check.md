@@ -69,6 +69,16 @@ Seeds 1 to 3 had [viewer ids that clashed](#wrong-guesses), so their checks 1, 3
 | 7 | A control host that is cut off or paused within a transaction stops the other's API, reads too, for up to 10 s. | The manual now says so. `timetable.answers` still fails on it. |
 | 8 | As a pool host was cut off, one picture that a viewer showed reached neither archive. It happened once, on an overloaded machine. | Open, with no test. The servers' records were deleted before it was traced. |
 
+## A run of 0.7.0
+
+Seed 1 at c6d16b44 had 36 faults, on idle cores and with no stall. Two of the rules that it borrows failed.
+
+- **`recovery.key_caused` fails wrongly, 17 times.** Each of those keys was made 8 to 32 ms after a relay had seated one of the students whom `doors.py` seats and revokes, every 3 to 4 s.
+  They are joiners, and so are owed a key, but the rule knows only the swarm's viewers. Each was sent the key that its relay had, and [asked for the next](keys-and-joins.md), as in 0.6.0. No key came too soon or went to a healthy viewer.
+  The checker is unchanged, so expect this failure on the lecture `page`.
+- **`join.late`, once, is the known issue `late-join`.** The viewer asked at 105.5 s, within a power cut of all hosts. An encoder started at 106.5 s and led a second later. Its first key waited until 108.9 s, for the spacing from any key that it could not know of.
+  The picture came 0.2 s after that key, and 250 ms too late.
+
 ## Wrong guesses
 
 - **The presenter's clock went back in one picture of 90, by one square.** The recording had it too, and the same pictures from a file did not. Chromium's own AV1 encoder does it with no Holdfast at all:
