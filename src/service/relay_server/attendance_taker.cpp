@@ -13,6 +13,7 @@ namespace holdfast::inline service {
 namespace {
 
 constexpr Duration kTellPeriod = 5s;
+constexpr Duration kLongestLastCall = 3s;
 constexpr std::size_t kStaysInACall = 10'000;
 
 namespace fs = std::filesystem;
@@ -125,12 +126,23 @@ SideThread::Job job_of(const auto& worker, const std::shared_ptr<AttendanceBook>
 
 AttendanceTaker::AttendanceTaker(EventLoop& loop, const ServerSettings& settings, RelayId id)
     : book_(std::make_shared<AttendanceBook>()),
+      last_call_(std::make_shared<std::promise<void>>()),
       keep_(job_of(std::make_shared<StayKeeper>(settings, id), book_)),
       keeper_(loop, kTellPeriod, keep_),
-      sender_(loop, kTellPeriod, job_of(std::make_shared<StaySender>(settings), book_)) {}
+      sender_(loop, kTellPeriod,
+              [send = job_of(std::make_shared<StaySender>(settings), book_),
+               last_call = last_call_](bool is_last) {
+                send(is_last);
+                if (is_last) last_call->set_value();
+                return SideThread::Sequel();
+              }) {}
 
 AttendanceTaker::~AttendanceTaker() {
   keep_(true);
+  if (book_->untold().empty()) return;
+  const std::future<void> ended = last_call_->get_future();
+  sender_.ask();
+  if (ended.wait_for(kLongestLastCall) == std::future_status::ready) keep_(true);
 }
 
 void AttendanceTaker::add(std::vector<Stay> seen) {

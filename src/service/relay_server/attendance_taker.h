@@ -1,5 +1,7 @@
 #pragma once
 
+#include <future>
+
 #include "service/relay_server/attendance_book.h"
 #include "service/server/side_thread.h"
 #include "service/settings/server_settings.h"
@@ -13,7 +15,7 @@ inline constexpr Duration kRollCallPeriod = 1s;
 class AttendanceTaker {
  public:
   AttendanceTaker(EventLoop& loop, const ServerSettings& settings, RelayId id);
-  // Waits for the disk.
+  // Waits for the disk, and briefly for control, since a retired relay never starts again.
   ~AttendanceTaker();
   AttendanceTaker(const AttendanceTaker&) = delete;
   AttendanceTaker& operator=(const AttendanceTaker&) = delete;
@@ -23,6 +25,7 @@ class AttendanceTaker {
 
  private:
   std::shared_ptr<AttendanceBook> book_;
+  std::shared_ptr<std::promise<void>> last_call_;
   SideThread::Job keep_;
   SideThread keeper_;
   SideThread sender_;
