@@ -20,7 +20,8 @@ The script was still wrong in about half of its runs, with up to 8.4 s under 20 
 So a thread of 96 seats went from 87 viewers to 117, and had to move them again. In `sim` it swung between 18 and 30. Now a full thread refuses a counted viewer that comes by choice, as a full relay does. One that has stalled is still seated.
 
 **It thinned before it moved.** A relay leaves out a level of frames after each 0.4 s of overload, and takes 2 s of calm to restore one. But it let a dip in its CPU last 1 s before it moved anyone.
-So each small loss of CPU halved the frame rate for seconds, with one thread too, as in 0.6.0. Now a relay that already leaves frames out moves its excess at once.
+So each small loss of CPU halved the frame rate for seconds, with one thread too, as in 0.6.0. Now a relay that already leaves frames out moves its excess at once, if the others have open seats for all its viewers.
+Without that condition, a full fleet whose seats waver owed up to 93 seats, and failed the 68 of `WaveringSeats`.
 
 These are the seconds under 20 frames for the script's scenario in `sim`, with one thread and half of each share, on seeds 1 to 4.
 
@@ -43,4 +44,4 @@ The second rule moves viewers who fit, and adds little to the first, so it was n
 ## What remains
 
 Viewers with a round trip of 120 ms have not left when the frame rate falls, 0.4 s later, and so have 1 to 3 s under 20 frames in 29 s. At 60 ms that happens on two seeds of three.
-A thread still waits the second if another that is awake sends all its frames. `Overload.ARelayThatLosesCpuMovesFarViewersBeforeTheirFrameRateFalls` is expected to fail (`thinned-while-moving`).
+A relay still waits the second in a fleet with less room, and a thread does if another that is awake sends all its frames. `Overload.ARelayThatLosesCpuMovesFarViewersBeforeTheirFrameRateFalls` is expected to fail (`thinned-while-moving`).

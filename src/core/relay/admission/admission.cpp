@@ -286,8 +286,10 @@ bool Admission::can_feed(std::size_t children, std::size_t seated) const {
 }
 
 std::uint32_t Admission::surplus(std::size_t seated) const {
-  if (fitted_at_ + kToleratedDip < reviewed_at_ || deepest_level() < kDeepestLevel)
-    return std::max(excess(seated), crowded_);
+  // In a fleet that is nearly full, haste would only hold the others' seats for a figure that wavers.
+  const bool is_urgent =
+      deepest_level() < kDeepestLevel && seats_elsewhere(&wire::MapRow::open_seats) >= seated;
+  if (fitted_at_ + kToleratedDip < reviewed_at_ || is_urgent) return std::max(excess(seated), crowded_);
   return !closed_ && host_capacity(seated).limit == RefusalReason::kCpu ? 0 : excess(seated);
 }
 
