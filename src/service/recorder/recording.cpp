@@ -279,10 +279,13 @@ void Recording::learn_pauses(const Pauses& pauses, const RecordingClock& clock, 
   publish();
 }
 
-void Recording::learn_pauses(const Pauses& pauses, std::string_view summary) {
+void Recording::learn_pauses(const Pauses& pauses, std::string_view summary,
+                             std::optional<Duration> blank_ones_lead) {
   const std::scoped_lock lock(mutex_);
   if (note_.is_deleted) return;
-  const Leads leads = inventory().leads_over(summary);
+  Leads leads = inventory().leads_over(summary);
+  if (leads.since.empty() && note_.digest != 0 && blank_ones_lead && note_.bearings.lead)
+    leads.since[{}] = *note_.bearings.lead - *blank_ones_lead;
   // What it has recorded shows that the lecture did not open with a pause, whatever the other was told.
   Pauses told = pauses;
   for (auto& [revision, pause] : told) {
@@ -403,6 +406,15 @@ void Recording::expire() {
   if (!note_.is_deleted) bury(note_.life, /*has_expired=*/true);
 }
 
+void Recording::expire_as(const RecordingNote& other) {
+  const std::scoped_lock lock(mutex_);
+  if (note_.bytes > 0) return;
+  note_.pauses = other.pauses;
+  note_.bearings = other.bearings;
+  bury(other.life, /*has_expired=*/true);
+  set_age(other.age);
+}
+
 void Recording::bury(std::uint64_t life, bool has_expired) {
   // Otherwise the folder may hold a backup that waits for the restart.
   is_burying_ = is_burying_ || !note_.is_deleted;
@@ -418,7 +430,8 @@ void Recording::bury(std::uint64_t life, bool has_expired) {
            .live_until = note_.live_until,
            .life = life,
            // An expiry does not spread, but a deletion in a pause must.
-           .pauses = has_expired ? deletions_in(note_.pauses) : Pauses{}};
+           .pauses = has_expired ? deletions_in(note_.pauses) : Pauses{},
+           .bearings = {.lead = note_.bearings.lead}};
   fit_from_ = ++repairs_;
   is_blanking_ = false;
   listed_digest_ = 0;
@@ -469,6 +482,10 @@ void Recording::revive(const RecordingNote& other) {
     set_age(other.age);
   } else if (!note_.has_expired) {
     return;
+  } else if (!note_.pauses.empty() && knows_all_of(other.pauses, note_.pauses)) {
+    // All that it is about to fetch is dated by the other's clock.
+    note_.pauses = deletions_in(other.pauses);
+    note_.bearings.lead = other.bearings.lead;
   }
   note_.is_deleted = note_.has_expired = false;
   publish();

@@ -38,7 +38,10 @@ class Recording {
   // Both blank what it has from those times. The second takes another recorder's, with that one's summary.
   void learn_pauses(const Pauses& pauses, const RecordingClock& clock, const ClockBearings& bearings = {},
                     Instant known_at = kNever);
-  void learn_pauses(const Pauses& pauses, std::string_view summary);
+  // A blank archive shares no entry by which to compare the clocks, so its lead over the campus's time
+  // serves.
+  void learn_pauses(const Pauses& pauses, std::string_view summary,
+                    std::optional<Duration> blank_ones_lead = {});
   // Brings the note up to date with the archive.
   void review();
   // The same, when the files are no longer what they were.
@@ -59,6 +62,8 @@ class Recording {
   // What has come since it was last known to be paused stays.
   void erase_so_far(Instant paused_at = kNever);
   void expire();
+  // Of one that it never had, it keeps the other's deletions for those that are down.
+  void expire_as(const RecordingNote& other);
   // Of one that is deleted, it removes what a writer has added since.
   void clear();
   // Joins the life of another recorder's recording, if that is later, or this one has only expired.

@@ -161,6 +161,10 @@ void Twins::compare(Twin& twin, RecordingNote theirs, bool is_taped) {
     recording->revive(theirs);
     learn_pauses(twin, theirs, *recording);
   }
+  if (theirs.has_expired && !is_known && !is_taped && !theirs.pauses.empty() &&
+      !theirs.is_older_than(settings_.keep_days) &&
+      !std::filesystem::exists(library_->folder_of(theirs.lecture)))
+    library_->open(theirs)->expire_as(theirs);
   if (theirs.has_expired) return;
   if (theirs.is_deleted) return follow_deletion(theirs);
   if (!is_known && !theirs.recorders.contains(settings_.id.value())) return;
@@ -169,7 +173,7 @@ void Twins::compare(Twin& twin, RecordingNote theirs, bool is_taped) {
   // Of what was deleted in a pause, it takes back only what the other has left when it has done so too.
   if (own.is_deleted && !is_restored &&
       (!own.has_expired || !knows_all_of(theirs.pauses, own.pauses) ||
-       is_off_the_record(own.pauses, theirs.until)))
+       (!own.pauses.empty() && is_off_the_record(deletions_in(theirs.pauses), theirs.until))))
     return;
   if ((!is_known || own.is_deleted) &&
       (theirs.is_older_than(settings_.keep_days) || (!is_restored && own.is_older_than(settings_.keep_days))))
@@ -257,7 +261,7 @@ bool Twins::holds_all(const Twin& twin, Recording& recording) {
 
 std::string Twins::learn_pauses(const Twin& twin, const RecordingNote& theirs, Recording& recording) {
   std::string summary = call(twin, "/archives/summary?lecture=" + format_lecture_id(theirs.lecture));
-  recording.learn_pauses(theirs.pauses, summary);
+  recording.learn_pauses(theirs.pauses, summary, theirs.digest == 0 ? theirs.bearings.lead : std::nullopt);
   return summary;
 }
 

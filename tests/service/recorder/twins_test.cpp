@@ -110,14 +110,51 @@ TEST_F(TwoRecorders, ADeletionThatHasWaitedKeepsWhatCameAfterItsPause) {
 // One of them is down from before the deletion until after the lecture's end.
 class DeletedInAPause : public TwoRecorders {
  protected:
-  void delete_and_end(Library& at) {
-    record_live(at, 1);
-    at.find(id)->learn_pauses({{7, {date(5s)}}}, RecordingClock(monotonic_now(), date(9s)));
+  void delete_and_end(Library& at, Duration lead = {}) {
+    ArchiveWriter(at.folder_of(id), id).write(std::vector{frame_at(1, lead)});
+    at.adopt({.lecture = id, .stream = "law", .recorders = {4}})
+        ->learn_pauses({{7, {date(5s + lead)}}}, RecordingClock(monotonic_now(), date(9s + lead)),
+                       {.lead = lead});
     at.find(id)->erase_so_far();
     at.adopt({.lecture = id, .has_ended = true});
     at.find(id)->expire();
   }
+  void expect_it_in_its_place(Duration lead) {
+    record_live(*library, 1);
+    record_live(*library, 60);
+    library->find(id)->learn_pauses({}, RecordingClock(), {.lead = 0s});
+    delete_and_end(twin, lead);
+    visit();
+    EXPECT_THAT(bytes_on_disk(), testing::AllOf(Not(HasSubstr("<picture 1>")), HasSubstr("<picture 60>")));
+  }
 };
+
+TEST_F(DeletedInAPause, OnAFastClockTakesNothingLater) {
+  expect_it_in_its_place(1h);
+}
+
+TEST_F(DeletedInAPause, OnASlowClockTakesAllThatCameBefore) {
+  expect_it_in_its_place(-1h);
+}
+
+TEST_F(DeletedInAPause, OnAFastClockGivesWayToWhatCameLater) {
+  delete_and_end(*library, 1h);
+  record_live(twin, 60);
+  twin.find(id)->learn_pauses({}, RecordingClock(monotonic_now(), date(100s)), {.lead = 0s});
+  twin.find(id)->revive(note());
+  twin.find(id)->learn_pauses(note().pauses, "", 1h);
+  visit();
+  EXPECT_EQ(note().digest, frame_at(60).identity());
+}
+
+TEST_F(DeletedInAPause, IsPassedOnByOneThatNeverHadIt) {
+  delete_and_end(twin, 1h);
+  visit();
+  EXPECT_TRUE(note().has_expired);
+  EXPECT_EQ(note().life, twin.note_of(id).life);
+  EXPECT_EQ(note().pauses, twin.note_of(id).pauses);
+  EXPECT_EQ(note().bearings.lead, 1h);
+}
 
 TEST_F(DeletedInAPause, IsFollowedByTheOneThatWasDownWhichKeepsWhatCameLater) {
   record(*library, {frame_at(1), frame_at(60)});
