@@ -104,8 +104,7 @@ Duration Av1Source::place(Instant now) const {
 }
 
 void Av1Source::catch_up(Instant said_at, Duration place) {
-  if (place > std::max(step_.played(said_at), Duration{}) + RecordingStep::kFarthestApart)
-    keep_step(said_at, place);
+  if (step_.is_behind(said_at, place)) keep_step(said_at, place);
 }
 
 RecordingMark Av1Source::recording() const {

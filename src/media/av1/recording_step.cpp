@@ -5,6 +5,7 @@
 namespace holdfast::inline media {
 namespace {
 
+constexpr Duration kFarthestApart = 500ms;
 // Several of a relay's beacons to a standby.
 constexpr Duration kLeaderSilence = 1s;
 
@@ -73,6 +74,13 @@ bool RecordingStep::is_over() const {
 bool RecordingStep::came_too_late() const {
   const std::scoped_lock lock(mutex_);
   return is_off_ && leaders_place_ >= kOver && !was_in_step_;
+}
+
+bool RecordingStep::is_behind(Instant said_at, Duration place) const {
+  const Duration own = played(said_at);
+  // The other's copy may have been cut short, so one that is playing goes on to its own end.
+  if (place >= kOver && own != Duration{} && !is_off()) return false;
+  return place > std::max(own, Duration{}) + kFarthestApart;
 }
 
 std::optional<Instant> RecordingStep::leaders_start(Instant now) const {

@@ -13,7 +13,6 @@ class RecordingStep {
  public:
   // A place beyond any recording, which a leader tells once its lecture has ended.
   static constexpr Duration kOver = 1000h;
-  static constexpr Duration kFarthestApart = 500ms;
 
   explicit RecordingStep(Instant now) : made_at_(now) {}
 
@@ -33,6 +32,8 @@ class RecordingStep {
   [[nodiscard]] bool is_over() const;
   // And it never played beside the leader's.
   [[nodiscard]] bool came_too_late() const;
+  // Whether to go to the place that the other encoder had then, though that one may be no leader.
+  [[nodiscard]] bool is_behind(Instant said_at, Duration place) const;
   // When the leader's recording was at its beginning. None once this one has caught up and hears no leader.
   [[nodiscard]] std::optional<Instant> leaders_start(Instant now) const;
   // Zero if it has no place yet.

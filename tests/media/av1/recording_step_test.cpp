@@ -37,6 +37,23 @@ TEST_F(StandbysRecording, HeedsTheLastWordOfALeaderThatDiedAfterItStarted) {
   EXPECT_TRUE(step.is_off());
 }
 
+TEST_F(StandbysRecording, OnlySkipsAheadToTheOtherEncodersPlace) {
+  EXPECT_FALSE(step.is_behind(kStart, 0s));
+  EXPECT_TRUE(step.is_behind(kStart, 60s));
+  step.on_picture(kStart + 9s, 9s);
+  EXPECT_FALSE(step.is_behind(kStart + 9s, 3s));
+  EXPECT_FALSE(step.is_behind(kStart + 9s, 9400ms));
+  EXPECT_TRUE(step.is_behind(kStart + 9s, 10s));
+}
+
+TEST_F(StandbysRecording, HeedsTheOtherEncodersEndUnlessItIsPlaying) {
+  EXPECT_TRUE(step.is_behind(kStart, RecordingStep::kOver));
+  step.on_picture(kStart + 3s, 3s);
+  EXPECT_FALSE(step.is_behind(kStart + 3s, RecordingStep::kOver)) << "a short copy stops the whole one";
+  step.on_leader(kStart + 4s, 99s);
+  EXPECT_TRUE(step.is_behind(kStart + 5s, RecordingStep::kOver));
+}
+
 TEST_F(StandbysRecording, PlaysFromItsStartIfBothWereStopped) {
   step.on_leader(kStart - 10ms, 60s);
   EXPECT_FALSE(step.is_off());
