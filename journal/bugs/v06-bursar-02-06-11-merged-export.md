@@ -25,3 +25,5 @@ Nor are deletions applied, since to name a backup is to restore it.
 
 In a hall nothing relates the clocks of two folders that share no epoch, so their own dates order them (`export-by-unrelated-clocks`). Recorders that have met since have fetched each other's epochs.
 A folder that missed a pause still has it when it is exported alone, since nothing in it tells of that.
+
+This fix brought one loss (sacrist/03). If one recorder died in a pause, and the other's folder has no note of that pause, an export of both ends at the pause and exits 3. Nothing then tells where the pause ended, and that folder may be one that missed it. Alone, it exports whole.

@@ -9,3 +9,7 @@
 **Cost.** Such a lecture is coded a second time, while students play the first copy. We did not measure how often.
 
 **Test.** `TwoLibraries.EvenOneSoundAtTheEndHasTheCopyMadeAgain`.
+
+## What remains
+
+An independent test (cantor/03) found copies 40 to 184 ms apart in 4 of 11 runs, after pauses of over 10 s. A long gap is cut to 1 s, so one fetched entry at its edge moves all that follows, and under ten do not have a copy made again. No fix was tried, and only that script shows it.
