@@ -13,3 +13,4 @@
 **Cost.** If control does not answer, a relay with something to tell takes up to 3.5 s longer to stop.
 
 **What remains.** `host retire` does not wait for the report. If the relay is killed within those 5 s, or control does not take its last call, the stays are only in its `fleet.state_dir` until it runs again.
+An independent test (proctor/02) showed that with two silent control hosts of three: the first used up the last call's 3 s.

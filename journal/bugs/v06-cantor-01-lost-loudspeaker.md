@@ -6,7 +6,7 @@
 
 **Cause.** The mixer was an `AudioContext` on the default loudspeaker, though it plays nothing. Chrome suspends such a context when its device fails, and the mixer's samples are also the lecture's clock.
 
-**Fix.** The mixer has no device: `sinkId: { type: "none" }`. Chrome 109 alone can present and lacks that option.
+**Fix.** Once it is suspended, the mixer does without a device, by `setSinkId({ type: "none" })`, and resumes. Chrome 109 alone can present and lacks that call.
 
 | in a bare page, Chrome 156 | sound lost |
 |---|---|
@@ -16,5 +16,8 @@
 | no device from the start | none |
 
 **What failed.** `resume()` was tried first. It worked in the bare page, but in the presenter's the script still failed. Why is not known.
+Then it had no device from the start. An independent test (`tests/finds/provost/`) found that this lost more sound on a saturated core: 61 and 131 packets in 30 s against 19 and 26. Probably such a mixer runs on an ordinary thread. Busy computers are the commoner fault, so that was undone.
 
-**Test.** `browser.mixer` checks only that the mixer asks for no device, since CI has no sound server. The find's script shows the effect, and needs PulseAudio.
+**Cost.** About a second of sound is lost with the loudspeaker, and from then on a busy computer loses more.
+
+**Test.** `browser.mixer` checks only those calls, in a made-up browser, since CI has no sound server. The find's script shows the effect, and needs PulseAudio.

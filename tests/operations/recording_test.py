@@ -276,6 +276,12 @@ class WithNoControl(WithOneRecorder, SecuredFleetTest):
         self.assertEqual(self.figure(1, "dropped_entries_total"), 0)
 
         draft = self.archive(1, lecture) / "recording.json.new"
+
+        # The note is also written at each turn of the minute, and it is the new copy's write that is to hang.
+        def is_early_in_a_stored_minute():
+            stored = json.loads(draft.with_suffix("").read_text())[0]["until"]
+            return 0 <= time.time() - stored // 60 * 60 < 40
+        until("the note of this minute", is_early_in_a_stored_minute)
         os.mkfifo(draft)  # so its next write hangs, as on a slow disk
         os.kill(next(json.loads(line)["pid"] for line in recorder.log.read_text().splitlines() if "copy begun" in line),
                 signal.SIGKILL)

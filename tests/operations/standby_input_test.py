@@ -359,6 +359,17 @@ class StandbyInputTest(ProcessTest):
         until("its own end", lambda: self.status(1)["source"] == "ended")
         self.assertLess(self.frames_of(1), FPS, "it played the lecture again")
 
+    def test_a_copy_that_has_run_out_before_any_relay_was_up_ends_no_lecture(self):
+        for relay in self.relays.values():
+            relay.kill()
+            relay.wait()
+        talk = self.record("talk.mp4", 1)
+        self.serve("encoder", 2, "--input", talk)
+        until("its end", lambda: self.status(2)["source"] == "ended")
+        later = self.serve("encoder", 1, "--input", talk)
+        until("the other's end", lambda: self.status(1)["source"] == "ended")
+        self.assertNotIn("is not played", later.log.read_text())
+
     def list_segments(self, numbers, ending=""):
         text = f"#EXTM3U\n#EXT-X-TARGETDURATION:1\n#EXT-X-MEDIA-SEQUENCE:{numbers[0]}\n"
         (self.folder / "next").write_text(text + "".join(f"#EXTINF:2,\nall{each}.ts\n" for each in numbers) + ending)

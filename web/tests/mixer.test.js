@@ -8,11 +8,19 @@ import { runInNewContext } from "node:vm";
 const source = fileURLToPath(new URL("../src/presenter/broadcast.ts", import.meta.url));
 const script = `${execFileSync("esbuild", [source, "--bundle", "--global-name=page"])}; page.Broadcast`;
 
-test("the mixer needs no loudspeaker, which may be unplugged", () => {
-  const sinks = [];
+test("the mixer keeps time by the loudspeaker, and goes on without one that is unplugged", async () => {
+  const mixers = [];
   class AudioContext {
+    state = "running";
     constructor({ sinkId }) {
-      sinks.push(sinkId?.type ?? "loudspeaker");
+      this.sink = sinkId?.type ?? "loudspeaker";
+      mixers.push(this);
+    }
+    async setSinkId({ type }) {
+      this.sink = type;
+    }
+    async resume() {
+      if (this.sink === "none") this.state = "running";
     }
   }
   class Worker {
@@ -35,5 +43,10 @@ test("the mixer needs no loudspeaker, which may be unplugged", () => {
     crypto: { getRandomValues: (numbers) => numbers },
   });
   new Broadcast("", 0, false, () => {});
-  assert.deepEqual(sinks, ["none"]);
+  const [mixer] = mixers;
+  await mixer.onstatechange?.();
+  assert.equal(mixer.sink, "loudspeaker");
+  mixer.state = "suspended";
+  await mixer.onstatechange?.();
+  assert.deepEqual([mixer.sink, mixer.state], ["none", "running"]);
 });

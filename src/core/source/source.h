@@ -100,7 +100,7 @@ class Source {
   [[nodiscard]] virtual RecordingMark recording() const { return {}; }
   virtual bool refuse_if_other_than(const RecordingMark& /*leaders*/) { return false; }
   // So are these, since no relay may be there to tell the leader's place. This is played(), but zero for a
-  // recording that ended before it had a place: the other encoder's copy may be sound.
+  // recording that no leader has sent: the other encoder's copy may be the better one.
   [[nodiscard]] virtual Duration place(Instant /*now*/) const { return {}; }
   // The other encoder was there at that time. It may be no leader, so this only ever skips ahead.
   virtual void catch_up(Instant /*said_at*/, Duration /*place*/) {}

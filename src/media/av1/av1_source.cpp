@@ -100,7 +100,9 @@ void Av1Source::keep_step(Instant said_at, Duration played) {
 }
 
 Duration Av1Source::place(Instant now) const {
-  return step_.played(now) == Duration{} ? Duration{} : played(now);
+  if (step_.is_off()) return played(now);
+  const std::scoped_lock lock(mutex_);
+  return is_streaming_ && step_.played(now) != Duration{} ? played(now) : Duration{};
 }
 
 void Av1Source::catch_up(Instant said_at, Duration place) {

@@ -113,7 +113,7 @@ class Av1Source : public Source {
 
   RecordingStep step_;
   RecordingPrints prints_;
-  std::mutex mutex_;
+  mutable std::mutex mutex_;
   std::deque<Finished> finished_;  // a frame and a join key at most
   std::deque<AudioPacket> audio_;
   bool is_streaming_ = false;

@@ -110,12 +110,15 @@ TEST_F(TwoRecorders, ADeletionThatHasWaitedKeepsWhatCameAfterItsPause) {
 // One of them is down from before the deletion until after the lecture's end.
 class DeletedInAPause : public TwoRecorders {
  protected:
-  void delete_and_end(Library& at, Duration lead = {}) {
+  void delete_in_a_pause(Library& at, Duration lead = {}) {
     ArchiveWriter(at.folder_of(id), id).write(std::vector{frame_at(1, lead)});
     at.adopt({.lecture = id, .stream = "law", .recorders = {4}})
         ->learn_pauses({{7, {date(5s + lead)}}}, RecordingClock(monotonic_now(), date(9s + lead)),
                        {.lead = lead});
     at.find(id)->erase_so_far();
+  }
+  void delete_and_end(Library& at, Duration lead = {}) {
+    delete_in_a_pause(at, lead);
     at.adopt({.lecture = id, .has_ended = true});
     at.find(id)->expire();
   }
@@ -135,6 +138,26 @@ TEST_F(DeletedInAPause, OnAFastClockTakesNothingLater) {
 
 TEST_F(DeletedInAPause, OnASlowClockTakesAllThatCameBefore) {
   expect_it_in_its_place(-1h);
+}
+
+// Its clock was set back with the campus's, so its lead is that of the other, which had stopped by then.
+TEST_F(DeletedInAPause, BeforeTheCampussTimeStepsTakesNothingLater) {
+  record_live(*library, 1);
+  record_live(*library, 60);
+  library->find(id)->learn_pauses({}, RecordingClock(), {.lead = 1h});
+  delete_and_end(twin, 1h);
+  visit();
+  ASSERT_THAT(bytes_on_disk(), Not(HasSubstr("<picture 1>")));
+  const KnownIssue issue("deletion-placed-by-clocks", "erased too");
+  EXPECT_THAT(bytes_on_disk(), HasSubstr("<picture 60>")) << "what came later is erased too";
+}
+
+TEST_F(DeletedInAPause, IsPassedOnBeforeTheLecturesEndToo) {
+  delete_in_a_pause(twin);
+  visit();
+  ASSERT_FALSE(twin.note_of(id).pauses.empty());
+  const KnownIssue issue("deletion-lost-with-its-recorder", "only one");
+  EXPECT_NE(library->find(id), nullptr) << "only one recorder knows of the deletion";
 }
 
 TEST_F(DeletedInAPause, OnAFastClockGivesWayToWhatCameLater) {

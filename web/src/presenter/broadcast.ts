@@ -18,8 +18,21 @@ declare class CaptureController {
   setFocusBehavior(behavior: "no-focus-change"): void;
 }
 
-// It plays nothing. If it were tied to a loudspeaker, the browser would stop it for good when that goes away.
-const mixerOptions = { sampleRate, sinkId: { type: "none" } };
+interface Mixer extends AudioContext {
+  setSinkId?(sink: { type: "none" }): Promise<void>;
+}
+
+// It plays nothing, but only a loudspeaker's thread keeps time on a busy computer. The browser stops it for good
+// when that goes away, so it then does without.
+function createMixer(): AudioContext {
+  const mixer: Mixer = new AudioContext({ sampleRate });
+  mixer.onstatechange = async () => {
+    if (mixer.state !== "suspended") return;
+    await mixer.setSinkId?.({ type: "none" });
+    await mixer.resume();
+  };
+  return mixer;
+}
 
 /** Why this browser cannot present, if it cannot. */
 export async function findLack(): Promise<string | undefined> {
@@ -68,7 +81,7 @@ export class Broadcast {
   private isMicrophoneAnswered = false;
   private readonly worker: Worker;
   // It gives silence when there is nothing to hear, since encoders keep time by the sound.
-  private readonly mixer = new AudioContext(mixerOptions);
+  private readonly mixer = createMixer();
   private readonly all = new GainNode(this.mixer, { channelCount: 1, channelCountMode: "explicit" });
   private readonly voice = new GainNode(this.mixer);
   private readonly name: string;
