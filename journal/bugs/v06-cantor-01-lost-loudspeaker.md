@@ -21,3 +21,7 @@ Then it had no device from the start. An independent test (`tests/finds/provost/
 **Cost.** About a second of sound is lost with the loudspeaker, and from then on a busy computer loses more.
 
 **Test.** `browser.mixer` checks only those calls, in a made-up browser, since CI has no sound server. The find's script shows the effect, and needs PulseAudio.
+
+## What remains
+
+A loudspeaker that hangs, as after `pactl suspend-sink`, leaves the mixer "running" with its clock stopped. So students hear nothing until it is back. An independent test of this fix found that, also in the code before it. A mixer with no device from the start would not have it. The page could instead watch the mixer's clock, which was not tried.

@@ -25,3 +25,4 @@ A second test (proctor/01) started the whole copy only after that end, with the 
 ## What remains
 
 An encoder whose short copy has ended goes on telling that end, though the other plays on (proctor/03). If that one is lost too, its replacement heeds the end. That was so before this fix. None was tried: an ended encoder could tell the leader's place instead.
+A short copy that nobody was sent also still ends the lecture through the beacons, if relays come up before the other encoder does. That too was so before.
