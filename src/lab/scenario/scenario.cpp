@@ -7,9 +7,7 @@
 #include <fstream>
 #include <system_error>
 
-#include "core/base/load.h"
 #include "core/base/terms.h"
-#include "core/base/tight_booking.h"
 #include "lab/scenario/sections.h"
 
 namespace holdfast::inline lab {
@@ -19,7 +17,7 @@ ScreenModel read_screen(const Field& field) {
   constexpr Field::Bounds kSide{1, 16'384};
   constexpr double kMaxKeyBytes = kMaxFrameBytes / (kJoinKeyFactor + 1.0);
   field.allow({"width", "height", "fps", "key_bytes", "floor_bytes", "spread", "kinds", "phases", "max_mbps",
-               "playout_ms", "sound"});
+               "playout_ms", "sound", "shrinks"});
   ScreenModel model;
   model.width = static_cast<int>(field["width"].whole(kSide));
   model.height = static_cast<int>(field["height"].whole(kSide));
@@ -28,6 +26,7 @@ ScreenModel read_screen(const Field& field) {
   model.floor_bytes = field["floor_bytes"].whole({0, kMaxKeyBytes});
   model.spread = field["spread"].number({0, 1});
   if (const auto sound = field.find("sound")) model.has_sound = sound->flag();
+  if (const auto shrinks = field.find("shrinks")) model.shrinks = shrinks->flag();
   const std::vector<std::string> names = field["kinds"].names();
   std::vector<ScreenPhase> kinds;
   for (const std::string& name : names) {
@@ -43,32 +42,19 @@ ScreenModel read_screen(const Field& field) {
   return model;
 }
 
-void read_stream(const Field& field, const std::vector<SiteSpec>& sites, auto& owner) {
+void read_stream(const Field& field, auto& owner) {
   owner.stream = read_screen(field);
   const auto cap = field.find("max_mbps");
-  owner.max_mbps = cap ? cap->number(kStreamMbps) : default_cap_mbps([&](double mbps) {
-    return std::ranges::all_of(
-        sites, [&](const SiteSpec& site) { return link_seats(site.egress_mbps, mbps, site.max_viewers); });
-  });
+  owner.max_mbps = cap ? cap->number(kStreamMbps) : kDefaultMaxMbps;
   owner.states_cap = cap.has_value();
   owner.playout_ms.reset();
   if (const auto delay = field.find("playout_ms"))
     owner.playout_ms = static_cast<std::uint32_t>(delay->number({0, kMaxPlayoutMs}));
 }
 
-// Its viewers are the class, and would fill the links if the largest relay were lost.
-bool is_tightly_booked(const Scenario& scenario) {
-  double egress_mbps = 0;
-  for (const SiteSpec& site : scenario.sites) egress_mbps += site.egress_mbps * site.relays.size();
-  egress_mbps -= std::ranges::max_element(scenario.sites, {}, &SiteSpec::egress_mbps)->egress_mbps;
-  std::uint32_t viewers = 0;
-  for (const CohortSpec& cohort : scenario.cohorts) viewers += cohort.count;
-  return scenario.max_mbps == kLeastDefaultMbps && !link_seats(egress_mbps, kLeastDefaultMbps, viewers);
-}
-
 LectureSpec top_lecture(const Scenario& scenario) {
-  return {"lecture",         scenario.encoders,   scenario.stream,
-          scenario.max_mbps, scenario.playout_ms, scenario.states_cap};
+  return {"lecture",           scenario.encoders,   scenario.stream,         scenario.max_mbps,
+          scenario.playout_ms, scenario.states_cap, scenario.guaranteed_mbps};
 }
 
 template <typename Named>
@@ -85,7 +71,7 @@ LectureSpec read_lecture(const Field& field, const Scenario& scenario) {
   lecture.name = read_new_name(field["name"], scenario.lectures);
   if (lecture.name.size() > kMaxNameBytes)
     field["name"].refuse(fmt::format("is over {} bytes", kMaxNameBytes));
-  if (const auto stream = field.find("stream")) read_stream(*stream, scenario.sites, lecture);
+  if (const auto stream = field.find("stream")) read_stream(*stream, lecture);
   if (const auto encoders = field.find("encoders")) lecture.encoders = encoders->whole({1, 2});
   if (const auto first = field.find("first_frame"))
     lecture.first_frame = first->whole({0, kLatestFirstFrame});
@@ -239,7 +225,7 @@ Scenario parse_scenario(std::string_view text) {
   if (text.size() > kMaxScenarioBytes) throw std::runtime_error("larger than 4 MiB");
   const Field top = Field::parse(text);
   top.allow({"name", "summary", "seeds", "duration_s", "encoders", "own_certificates", "stream",
-             "encoder_link", "sites", "links", "cohorts", "events", "checks", "lectures"});
+             "encoder_link", "sites", "links", "cohorts", "events", "checks", "lectures", "class_size"});
   Scenario scenario;
   scenario.text = text;
   scenario.name = top["name"].text();
@@ -251,7 +237,11 @@ Scenario parse_scenario(std::string_view text) {
   for (const Field& site : top["sites"].items(1, kMaxListEntries)) {
     scenario.sites.push_back(read_site(site, scenario.sites));
   }
-  read_stream(top["stream"], scenario.sites, scenario);
+  read_stream(top["stream"], scenario);
+  if (const auto size = top.find("class_size")) {
+    if (top.find("lectures")) size->refuse("is for a fleet of one lecture, so it cannot go with lectures");
+    scenario.class_size = size->whole({1, kMaxScenarioViewers});
+  }
   if (const auto lectures = top.find("lectures")) {
     for (const Field& lecture : lectures->items(1, kMaxListEntries))
       scenario.lectures.push_back(read_lecture(lecture, scenario));
@@ -262,9 +252,7 @@ Scenario parse_scenario(std::string_view text) {
   for (const Field& cohort : top["cohorts"].items(0, kMaxCohorts)) {
     scenario.cohorts.push_back(read_cohort(cohort, scenario));
   }
-  if (!top.find("lectures") && !top["stream"].find("max_mbps") && !scenario.playout_ms &&
-      is_tightly_booked(scenario))
-    scenario.playout_ms = kTightPlayout / 1ms;
+  choose_rates(scenario);
   for (const Field& event : top.optional_items("events", kMaxListEntries)) {
     scenario.events.push_back(read_event(event, scenario));
   }

@@ -75,6 +75,7 @@ struct LectureSpec {
   double max_mbps = kDefaultMaxMbps;  // the operator's cap on the stream
   std::optional<std::uint32_t> playout_ms;
   bool states_cap = false;        // or else control chooses that of a named lecture
+  double guaranteed_mbps = 0;     // if its class does not fit at the cap
   std::uint32_t first_frame = 0;  // of its looping phases
   double from_s = 0;
   std::optional<double> to_s;
@@ -259,6 +260,8 @@ struct Scenario {
   double max_mbps = kDefaultMaxMbps;  // the operator's cap on the stream
   std::optional<std::uint32_t> playout_ms;
   bool states_cap = false;
+  double guaranteed_mbps = 0;
+  std::uint32_t class_size = 0;       // if the operator states one
   std::vector<LectureSpec> lectures;  // none if the fields above describe the only one
   EncoderLinkSpec encoder_link;
   std::vector<SiteSpec> sites;  // their relay ids never overlap, and may leave holes

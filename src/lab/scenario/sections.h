@@ -34,6 +34,8 @@ EncoderLinkSpec read_encoder_link(const Field& field);
 LinkSpec read_link(const Field& field, std::string name);
 // `scenario` already has its sites and cohorts.
 FaultSpec read_event(const Field& field, const Scenario& scenario);
+// What the operator left to the system. `scenario` already has its sites, lectures and cohorts.
+void choose_rates(Scenario& scenario);
 
 // The position of the entry whose name `field` holds.
 template <typename Named>

@@ -22,6 +22,7 @@ struct ScreenModel {
   double spread = 0;
   std::vector<ScreenPhase> phases;  // looped; at least one frame in all
   bool has_sound = false;
+  bool shrinks = false;  // any frame but a key can be coded coarser
 };
 
 inline constexpr std::uint32_t kJoinKeyFactor = 3;

@@ -71,6 +71,16 @@ TEST(Scenario, SoundAndPlayoutAreOptional) {
             "stream.playout_ms: must be a number from 0 to 500, not 501");
 }
 
+TEST(Scenario, ClassSizeAndShrinksAreOptional) {
+  EXPECT_EQ(small_scenario("{}").class_size, 0);
+  EXPECT_FALSE(small_scenario("{}").stream.shrinks);
+  const Scenario set = small_scenario(R"({"class_size": 750, "stream": {"shrinks": true}})");
+  EXPECT_EQ(set.class_size, 750);
+  EXPECT_TRUE(set.stream.shrinks);
+  EXPECT_EQ(refusal(R"({"class_size": 750, "lectures": [{"name": "law"}]})"),
+            "class_size: is for a fleet of one lecture, so it cannot go with lectures");
+}
+
 TEST(Scenario, BomAndCrlfChangeNothing) {
   const std::string saved =
       "\xef\xbb\xbf" + std::regex_replace(small_scenario_text(), std::regex("\n"), "\r\n");
