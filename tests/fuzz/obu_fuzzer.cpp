@@ -1,6 +1,7 @@
 #include <cstdint>
 
 #include "core/base/invariant.h"
+#include "core/wire/frame_marks.h"
 #include "media/av1/obu.h"
 
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
@@ -8,5 +9,10 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   std::size_t total = 0;
   for (const holdfast::ByteView unit : holdfast::temporal_units({data, size})) total += unit.size();
   holdfast::invariant(total == size, "the units make up the payload");
+
+  const holdfast::FrameMarks marks = holdfast::marks_of({data, size});
+  holdfast::Bytes again;
+  append_marked(again, {data, size}, marks);
+  holdfast::invariant(holdfast::marks_of(again).stamp == marks.stamp, "marks are read as they were written");
   return 0;
 }

@@ -47,6 +47,7 @@ void FrameCache::add_to_stream(const SharedFrame& frame) {
   Frames& frames = header.on_spine() ? spine_ : inner_;
   frames.insert(first_after(frames, header.id), frame);
   newest_ = std::max(newest_, header.id);
+  if (header.captured >= newest_captured_) newest_stamp_ = header.marks.stamp;
   newest_captured_ = std::max(newest_captured_, header.captured);
   while (!inner_.empty() && inner_.front()->header().captured < newest_captured_ - kInnerKept)
     inner_.pop_front();

@@ -49,6 +49,7 @@ class FrameCache {
   // The oldest frame from which the cached spine leads to the newest.
   [[nodiscard]] FrameId chain_from() const { return chain_from_; }
   [[nodiscard]] SourceTime newest_captured() const { return newest_captured_; }
+  [[nodiscard]] const SenderStamp& newest_stamp() const { return newest_stamp_; }
   [[nodiscard]] std::size_t mean_spine_bytes() const {
     return spine_.empty() ? 0 : spine_bytes_ / spine_.size();
   }
@@ -83,6 +84,7 @@ class FrameCache {
   std::size_t spine_bytes_ = 0;
   FrameId newest_{};
   SourceTime newest_captured_{};
+  SenderStamp newest_stamp_;
   FrameId chain_from_{};
   FrameId resumed_at_{};  // the first frame of the newest term, and its reference
   FrameId resumed_from_{};

@@ -8,6 +8,7 @@
 #include "core/base/event.h"
 #include "core/base/ids.h"
 #include "core/base/recording_mark.h"
+#include "core/base/sender_stamp.h"
 #include "core/base/terms.h"
 #include "core/base/time.h"
 
@@ -24,6 +25,7 @@ struct Capture {
   bool needs_key = false;         // no earlier picture can be its reference (the size changed)
   bool can_wait = false;          // but until that key, it can be coded at the old size
   bool wants_spine = false;       // the rest of a page waits for a spine frame
+  SenderStamp stamp;
 };
 
 struct EncodeRequest {
@@ -55,6 +57,7 @@ enum class Following : std::uint8_t { kIdle, kBusy, kFailed };
 struct AudioPacket {
   Instant at;  // when its first sample was captured
   Bytes opus;  // at most kMaxOpusBytes
+  SenderStamp stamp;
 };
 
 struct SourceFormat {
@@ -80,6 +83,8 @@ class Source {
   [[nodiscard]] virtual SourceState state() const = 0;
   // Its input is one image, which will never change.
   [[nodiscard]] virtual bool is_still_image() const { return false; }
+  // Its presenter says that the lecture is paused.
+  [[nodiscard]] virtual bool is_paused() const { return false; }
   // The time of the first capture since its input last came, or kNever while it has none. Earlier captures
   // may repeat the last screen of another lecture.
   [[nodiscard]] virtual Instant live_since() const { return kLongAgo; }
@@ -95,6 +100,12 @@ class Source {
   [[nodiscard]] virtual Duration played(Instant /*now*/) const { return {}; }
   // The leader had played its own so far at that time.
   virtual void keep_step(Instant /*said_at*/, Duration /*played*/) {}
+  // Another run captured that picture of a live sender at that time. A standby drops any delay beyond that.
+  virtual void note_shown(Instant /*at*/, const SenderStamp& /*stamp*/, bool /*is_standby*/) {}
+  // Whether their sender is known to have stamped its own before one that was shown.
+  [[nodiscard]] virtual bool is_before(const SenderStamp& /*own*/, const SenderStamp& /*shown*/) const {
+    return false;
+  }
   // These two are for the server round the core. A source that finds that the leader plays another recording
   // says so, and is disconnected from then on.
   [[nodiscard]] virtual RecordingMark recording() const { return {}; }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "core/base/sender_stamp.h"
 #include "core/wire/map_page.h"
 #include "core/wire/offers.h"
 #include "core/wire/sessions.h"
@@ -62,6 +63,7 @@ struct StreamStatus {
   Load fleet;
   std::uint32_t recent_audience = 0;  // the most viewers that the fleet has had lately
   SourceTime live_until{};  // from a relay that feeds recorders: when it last heard that the source is live
+  bool paused = false;      // by its presenter. The source stays live, with a card and silence.
 
   static void fields(auto& io, auto& self) {
     Run::fields(io, self.run);
@@ -84,6 +86,7 @@ struct StreamStatus {
     load_fields(io, self.fleet);
     io.number(self.recent_audience);
     io.tagged(55, self.live_until);
+    io.tagged(130, self.paused);
   }
 };
 
@@ -167,11 +170,13 @@ struct Progress {
   std::uint32_t fleet_relays = 0;
   std::uint32_t recent_audience = 0;
   FrameId checkpoint{};
+  SenderStamp newest_stamp;  // of the frame of `newest_captured`
 
   [[nodiscard]] FrameId entry() const { return std::max(newest_key, checkpoint); }
 
   static void fields(auto& io, auto& self) {
     io.tagged(30, self.checkpoint);
+    io.tagged(140, self.newest_stamp);
     Run::fields(io, self.run);
     Standing::fields(io, self.standing);
     io.number(self.newest_key);

@@ -52,9 +52,8 @@ Frame Frame::seal(const FrameHeader& header, ByteView payload) {
   Frame frame;
   frame.header_ = header;
   frame.payload_offset_ = writer.view().size();
-  frame.sealed_.resize(frame.payload_offset_ + payload.size());
-  const auto after_header = std::copy(writer.view().begin(), writer.view().end(), frame.sealed_.begin());
-  std::copy(payload.begin(), payload.end(), after_header);
+  frame.sealed_.assign(writer.view().begin(), writer.view().end());
+  append_marked(frame.sealed_, payload, header.marks);
   frame.content_hash_ = hash_content(frame.sealed_);
   const std::uint64_t checksum = chain(frame.content_hash_, header.reference_checksum);
   std::memcpy(frame.sealed_.data(), &checksum, sizeof checksum);
@@ -72,6 +71,7 @@ std::optional<Frame> Frame::verify(Bytes sealed) {
   if (!reader.ok() || !is_coherent(frame.header_)) return std::nullopt;
   frame.content_hash_ = hash_content(sealed);
   if (chain(frame.content_hash_, frame.header_.reference_checksum) != checksum) return std::nullopt;
+  frame.header_.marks = marks_of(payload);
   frame.payload_offset_ = sealed.size() - payload.size();
   frame.sealed_ = std::move(sealed);
   return frame;

@@ -6,6 +6,7 @@
 #include "core/base/event.h"
 #include "core/base/source_clock.h"
 #include "core/base/terms.h"
+#include "core/wire/frame_marks.h"
 
 namespace holdfast::inline core {
 
@@ -23,6 +24,7 @@ struct FrameHeader {
   std::uint8_t read_slot = kNoSlot;
   std::uint8_t refresh_slot = kNoSlot;
   std::uint64_t reference_checksum = 0;  // for a join key, that of the frame whose picture it holds
+  FrameMarks marks;
 
   [[nodiscard]] bool on_spine() const { return kind != FrameKind::kInner; }
   [[nodiscard]] bool is_leaf() const { return kind == FrameKind::kInner && refresh_slot == kNoSlot; }
@@ -36,6 +38,7 @@ class Frame {
 
   [[nodiscard]] const FrameHeader& header() const { return header_; }
   [[nodiscard]] ByteView sealed() const { return sealed_; }
+  // With the padding that holds the marks.
   [[nodiscard]] ByteView payload() const { return sealed().subspan(payload_offset_); }
 
   // What names its picture: frames that predict from it chain to this.

@@ -503,7 +503,8 @@ wire::Progress Uplink::progress(Instant now) const {
           .relays = subtree_,
           .fleet_relays = stream_.stream_status.fleet.relays,
           .recent_audience = stream_.stream_status.recent_audience,
-          .checkpoint = cache.checkpoint_id()};
+          .checkpoint = cache.checkpoint_id(),
+          .newest_stamp = cache.newest_stamp()};
 }
 
 void Uplink::set_requests(Instant now, const wire::Requests& requests) {

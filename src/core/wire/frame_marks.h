@@ -1,0 +1,21 @@
+#pragma once
+
+#include "core/base/bytes.h"
+#include "core/base/sender_stamp.h"
+
+namespace holdfast::inline core {
+
+// The part of a frame's header that can grow. It is sealed into the payload as AV1's padding, so whoever does
+// not know a field, or any of them, still verifies, forwards, stores and decodes the frame.
+// All its fields are tagged, and together take at most 125 bytes.
+struct FrameMarks {
+  SenderStamp stamp;
+
+  static void fields(auto& io, auto& self) { io.tagged(140, self.stamp); }
+};
+
+// They replace any that the payload has. Marks that are all zero take no room.
+void append_marked(Bytes& out, ByteView payload, const FrameMarks& marks);
+FrameMarks marks_of(ByteView payload);
+
+}  // namespace holdfast::inline core
