@@ -74,6 +74,7 @@ void SpineFetcher::choose_run() {
 void SpineFetcher::look(Instant now) {
   std::erase_if(failed_at_, [&](const auto& each) { return !roster_.hears(each.first); });
   choose_run();
+  const Child* furthest = nullptr;
   for (const Child* child : roster_.present()) {
     const wire::Progress& its = *child->progress();
     sight_.relays += its.relays;
@@ -81,7 +82,11 @@ void SpineFetcher::look(Instant now) {
     if (its.run.epoch != cache_.epoch() || its.run == Run{}) continue;
     sight_.highest_term = std::max(sight_.highest_term, its.run.term);
     if (its.run.term > sight_.newest.run.term) continue;
-    sight_.newest.newest_captured = std::max(sight_.newest.newest_captured, its.newest_captured);
+    if (its.newest_captured > sight_.newest.newest_captured) {
+      sight_.newest.newest_captured = its.newest_captured;
+      sight_.newest.newest_stamp = its.newest_stamp;
+      furthest = child;
+    }
     if (its.newest_spine > sight_.newest.newest_spine) {
       sight_.newest.newest_spine = its.newest_spine;
       sight_.newest.spine_captured = its.spine_captured;
@@ -95,6 +100,8 @@ void SpineFetcher::look(Instant now) {
     if (sight_.donor == nullptr || donor_rank(now, *child) > donor_rank(now, *sight_.donor))
       sight_.donor = child;
   }
+  if (sight_.newest.newest_stamp)
+    source_.note_shown(newest_captured_at(*furthest), sight_.newest.newest_stamp, /*is_standby=*/true);
 }
 
 FrameId SpineFetcher::start_at(const Child& child) const {
@@ -194,6 +201,7 @@ Inheritance SpineFetcher::hand_over(Instant now) {
           .newest_known = is_ahead ? cache_.newest() : sight_.newest.newest_spine,
           .newest_captured = is_ahead ? cache_.newest_captured() : sight_.newest.spine_captured,
           .sent_until = std::max(sight_.newest.newest_captured, cache_.newest_captured()),
+          .shown = sight_.newest.newest_stamp,
           .recent_audience = sight_.recent_audience};
 }
 

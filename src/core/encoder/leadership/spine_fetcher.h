@@ -22,8 +22,14 @@ struct Inheritance {
   FrameId newest_known{};  // the newest frame that it or a relay has, and when it was captured
   SourceTime newest_captured{};
   SourceTime sent_until{};  // relays have the captures up to this one
+  SenderStamp shown;        // of that one
   std::uint32_t recent_audience = 0;
 };
+
+// When the newest frame that a relay has was captured, or a little later.
+inline Instant newest_captured_at(const Child& relay) {
+  return relay.progress_at() - (relay.progress()->source_now - relay.progress()->newest_captured);
+}
 
 // An epoch's clock begins here, since a source may offer a capture from just before.
 inline constexpr SourceTime kFirstSourceTime = 1s;
