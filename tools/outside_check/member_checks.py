@@ -7,7 +7,7 @@ from itertools import accumulate
 from faults import spans_of
 from records import KEYS, MS, NEVER, SECOND, Event
 from run import Run
-from spans import touches, union
+from spans import Span, touches, union
 from verdict import Verdict
 from viewers import Viewer
 
@@ -81,14 +81,34 @@ def drops(run: Run, viewer: Viewer) -> list[int]:
     return sorted(times)
 
 
+def is_sent_whole(run: Run, viewer: Viewer, key: Event, since: int) -> bool:
+    made = run.stream.making(key.frame, key.kind)
+    sent = sum(each.size for each in viewer.named["sent"]
+               if (each.frame, each.kind) == (key.frame, key.kind) and since <= each.at <= key.at + run.clock_error)
+    return made is not None and sent >= made.size
+
+
 def check_rejoining(run: Run, viewer: Viewer, verdict: Verdict) -> None:
-    keys = [each.at for each in viewer.named["confirmed"] if each.kind in KEYS]
+    keys = [each for each in viewer.named["confirmed"] if each.kind in KEYS]
     for lost in drops(run, viewer):
         back = next((each for each in run.views.of_viewer[viewer.id] if each.start > lost), None)
         if back and back.start <= run.end:
             since, until = lost - run.clock_error, back.start + run.clock_error
-            verdict.expect("membership.key", any(since <= at <= until for at in keys), until,
+            is_paid = any(since <= key.at <= until and is_sent_whole(run, viewer, key, since) for key in keys)
+            verdict.expect("membership.key", is_paid, until,
                            lambda: f"{viewer.name} lost its relay at {lost / SECOND:.3f} s, and counts with no key")
+
+
+def rejoining_spans(run: Run, viewer: Viewer) -> list[Span]:
+    """From each drop until the scenario's `rejoin_s` is out, if it sets that."""
+    rejoin = run.setting.get("rejoin_us", 0)
+    spans = []
+    for lost in drops(run, viewer) if rejoin else []:
+        due = lost + rejoin
+        for start, end in union(spans_of(viewer.own_blocks)):
+            due += max(end - max(start, lost), 0) if start < due else 0
+        spans.append((lost, due))
+    return spans
 
 
 def check_included(run: Run, viewer: Viewer, counts: Counts, verdict: Verdict) -> None:
@@ -96,8 +116,13 @@ def check_included(run: Run, viewer: Viewer, counts: Counts, verdict: Verdict) -
         return
     unsettled = [*spans_of(viewer.blocks), (-NEVER, viewer.times[0]), (viewer.end, NEVER),
                  *(gap for gap in viewer.gaps if gap[1] - gap[0] > 500 * MS)]
-    unsettled = union((start, end + 5 * SECOND) for start, end in unsettled)
+    rejoining = rejoining_spans(run, viewer)
+    unsettled = union([*rejoining, *((start, end + 5 * SECOND) for start, end in unsettled)])
     memberships = union((each.start - run.clock_error, each.end) for each in run.views.of_viewer[viewer.id])
+    for lost, due in rejoining:
+        if due < viewer.end and not touches(viewer.refusals, due, due):
+            verdict.expect("membership.rejoin", any(lost < start <= due for start, _ in memberships), due,
+                           lambda: f"{viewer.name} lost its relay at {lost / SECOND:.3f} s, and is no member yet")
     for at in range(0, viewer.end, 250 * MS):
         if not touches(unsettled, at, at):
             verdict.expect("membership.member", touches(memberships, at, at), at,

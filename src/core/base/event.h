@@ -90,6 +90,8 @@ enum class EventKind : std::uint8_t {
   kToldEnded,  // by a viewer: viewer. A relay has said that the lecture is over.
 
   kCheckpointed,  // by the encoder that leads: epoch, frame, checksum, bytes
+
+  kOpened,  // by a viewer: viewer. A connection of its has shaken hands with a relay.
 };
 
 struct Event {

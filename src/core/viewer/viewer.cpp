@@ -71,6 +71,7 @@ class Viewer::Core {
         expected_at_(now) {}
 
   void on_opened(Instant now, ConnectionId connection) {
+    recorder_.record({.kind = EventKind::kOpened, .viewer = config_.id});
     Link* link = links_.find(connection);
     if (link == nullptr) return;
     if (link->state == Link::State::kDialing) playout_.shift().on_handshake(now - link->since, link->carrier);

@@ -19,10 +19,11 @@ Audience::Audience(const Evidence& evidence)
 
 void Audience::judge(const Subject& subject) {
   std::vector<bool> counted(evidence_->stream.declarations.size());
+  std::set<TrueTime> drops;
   for (const Life& life : subject.lives) {
     const Holdings holdings(*evidence_, subject, life, findings_);
     judge_references(*evidence_, subject, life, holdings, findings_);
-    judge_countings(*evidence_, subject, life, holdings, counted, findings_);
+    judge_countings(*evidence_, subject, life, holdings, counted, drops, findings_);
     turnout_.occupancy.add(life);
   }
   if (!subject.keeps_records()) {
@@ -32,9 +33,10 @@ void Audience::judge(const Subject& subject) {
   }
   const Watch watch(*evidence_, subject);
   const Pace pace = measure_pace(watch);
+  const std::vector<TimeSpan> owing = spells_of_owing(watch, drops);
   SpanSet entitled;
   if (subject.is_covered()) {
-    judge_settled_membership(watch, counted, findings_);
+    judge_settled_membership(watch, owing, counted, findings_);
     judge_gaps(watch, findings_);
     liveness_.judge(watch, findings_);
     entitled = judge_keys(watch, findings_);
@@ -46,7 +48,7 @@ void Audience::judge(const Subject& subject) {
   }
   judge_end(watch, findings_);
   count(watch, entitled);
-  turnout_.links[subject.described == nullptr ? "undescribed" : subject.note()->link].add(watch, pace);
+  turnout_.links[subject.described == nullptr ? "undescribed" : subject.note()->link].add(watch, pace, owing);
 }
 
 // Checks 11 and 12 excuse nothing that a server does.

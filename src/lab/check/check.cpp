@@ -92,6 +92,9 @@ class Checker {
     for (const Findings& found : scanners) findings.merge(found);
     for (const ScannedLog& log : logs) {
       report_.events += log.events;
+      report_.handshakes += log.handshakes;
+      report_.seats_taken += std::ranges::count_if(
+          log.admitted, [&](const auto& seat) { return seat.second <= context.world.run.until; });
       report_.clock_step_ms = std::max(report_.clock_step_ms, log.clock_step / 1ms);
     }
     return logs;

@@ -97,7 +97,7 @@ Holdings::Holdings(const Evidence& evidence, const Subject& subject, const Life&
     } else if (step.kind == EventKind::kConfirmed) {
       const Frame& frame = frames[step.frame];
       if (is_key(step.frame_kind)) {
-        keys_.push_back(step.at);
+        keys_.push_back(step);
       } else if (frame.reference == kNoFrame || !held[frame.reference]) {
         findings.add(Rule::kBrokenChain, step.at, "{} confirmed frame {} without holding its reference {}",
                      subject.name, frame.id, frame.reference_id);
@@ -116,11 +116,6 @@ Holdings::Holdings(const Evidence& evidence, const Subject& subject, const Life&
 bool Holdings::confirmed(FrameIndex frame, TimeSpan within) const {
   const auto found = std::ranges::lower_bound(by_frame_, std::pair(frame, within.from));
   return found != by_frame_.end() && found->first == frame && found->second <= within.until;
-}
-
-bool Holdings::confirmed_key(TimeSpan within) const {
-  const auto found = std::ranges::lower_bound(keys_, within.from);
-  return found != keys_.end() && *found <= within.until;
 }
 
 FrameIndex Holdings::newest_by(TrueTime at) const {

@@ -12,7 +12,7 @@ class Holdings {
   Holdings(const Evidence& evidence, const Subject& subject, const Life& life, Findings& findings);
 
   [[nodiscard]] bool confirmed(FrameIndex frame, TimeSpan within) const;
-  [[nodiscard]] bool confirmed_key(TimeSpan within) const;
+  [[nodiscard]] const std::vector<Step>& confirmed_keys() const { return keys_; }
   // The one that was made last, or kNoFrame if it had confirmed none.
   [[nodiscard]] FrameIndex newest_by(TrueTime at) const;
   [[nodiscard]] const std::vector<TrueTime>& withdrawals() const { return withdrawals_; }
@@ -20,7 +20,7 @@ class Holdings {
  private:
   std::vector<std::pair<FrameIndex, TrueTime>> by_frame_;
   std::vector<std::pair<TrueTime, FrameIndex>> newest_;
-  std::vector<TrueTime> keys_;
+  std::vector<Step> keys_;
   std::vector<TrueTime> withdrawals_;
 };
 

@@ -23,7 +23,7 @@ class CountingJudge {
  public:
   CountingJudge(const Evidence& evidence, const Subject& subject, const Life& life, const Holdings& holdings,
                 Findings& findings)
-      : evidence_(evidence), subject_(subject), holdings_(holdings), findings_(findings) {
+      : evidence_(evidence), subject_(subject), life_(life), holdings_(holdings), findings_(findings) {
     for (const Trace* trace : life.at_relays) {
       for (const Membership& membership : trace->memberships) {
         const TrueTime lost = lost_since(membership, *trace);
@@ -62,6 +62,8 @@ class CountingJudge {
       }
     }
   }
+
+  [[nodiscard]] const std::vector<Drop>& drops() const { return drops_; }
 
  private:
   [[nodiscard]] Duration limit(const Membership& membership) const {
@@ -160,13 +162,37 @@ class CountingJudge {
     }
   }
 
+  // It confirmed a key within that time, and by then had been sent as many bytes of it within that time too.
+  [[nodiscard]] bool has_earned_key(TimeSpan within) const {
+    return std::ranges::any_of(holdings_.confirmed_keys(), [&](const Step& key) {
+      const Frame& frame = evidence_.stream.frames[key.frame];
+      return within.from <= key.at && key.at <= within.until &&
+             bytes_sent(key, {within.from, key.at + evidence_.clock_error}) >=
+                 (key.frame_kind == FrameKind::kJoinKey ? frame.join_key_bytes : frame.bytes);
+    });
+  }
+
+  [[nodiscard]] std::uint64_t bytes_sent(const Step& key, TimeSpan within) const {
+    std::uint64_t bytes = 0;
+    for (const Trace* trace : life_.at_relays) {
+      for (const KeyBurst& burst : trace->key_bursts) {
+        if (burst.frame == key.frame && burst.kind == key.frame_kind && within.from <= burst.at &&
+            burst.at <= within.until) {
+          bytes += burst.bytes;
+        }
+      }
+    }
+    return bytes;
+  }
+
   void judge_return(const Membership& membership, TrueTime first_counted) {
     for (const Drop& drop : drops_) {
       const TrueTime since = drop.at - evidence_.clock_error;
       if (drop.membership != &membership && membership.span.from > drop.at + evidence_.clock_error &&
-          !holdings_.confirmed_key({since + 1us, first_counted + evidence_.clock_error})) {
+          !has_earned_key({since + 1us, first_counted + evidence_.clock_error})) {
         findings_.add(Rule::kNoKey, first_counted,
-                      "{} was dropped with relay {}, and counts again at relay {} without a key frame",
+                      "{} was dropped with relay {}, and counts again at relay {} without a key frame that "
+                      "was sent whole since",
                       subject_.name, raw(drop.membership->session->relay), raw(membership.session->relay));
         return;
       }
@@ -175,6 +201,7 @@ class CountingJudge {
 
   const Evidence& evidence_;
   const Subject& subject_;
+  const Life& life_;
   const Holdings& holdings_;
   Findings& findings_;
   std::vector<Drop> drops_;
@@ -223,11 +250,42 @@ void judge_settled_span(const Watch& watch, TimeSpan settled, const std::vector<
   }
 }
 
+// When `rejoin_s` runs out for a viewer that was dropped at that time.
+TrueTime rejoin_due(const Watch& watch, TrueTime dropped) {
+  TrueTime due = dropped + watch.evidence.world.start->rejoin;
+  const SpanSet own = watch.own_blocked();
+  for (const TimeSpan& block : own.spans()) {
+    if (block.from < due && block.until > dropped) {
+      due = block.until == kForever ? kForever : due + (block.until - std::max(block.from, dropped));
+    }
+  }
+  return due;
+}
+
+// From when a viewer that has been steady since then must be a member.
+TrueTime settles_at(const Watch& watch, const std::vector<TimeSpan>& owing, TrueTime steady_from) {
+  const auto spell = std::ranges::find_if(
+      owing, [&](const TimeSpan& each) { return each.from <= steady_from && steady_from < each.until; });
+  if (spell == owing.end() || watch.evidence.world.start->rejoin == Duration{}) {
+    return steady_from + kSettled;
+  }
+  const TrueTime due = rejoin_due(watch, spell->from);
+  if (spell->until > due) {
+    return std::max(due, steady_from);
+  }
+  // Its relay's first report of it may still be on its way.
+  return std::max(steady_from + kSettled, std::min(due, spell->until + kLease));
+}
+
 }  // namespace
 
 void judge_countings(const Evidence& evidence, const Subject& subject, const Life& life,
-                     const Holdings& holdings, std::vector<bool>& counted, Findings& findings) {
+                     const Holdings& holdings, std::vector<bool>& counted, std::set<TrueTime>& drops,
+                     Findings& findings) {
   CountingJudge judge(evidence, subject, life, holdings, findings);
+  for (const Drop& drop : judge.drops()) {
+    drops.insert(drop.at);
+  }
   for (const Trace* trace : life.at_relays) {
     for (const Membership& membership : trace->memberships) {
       judge.judge(membership, counted);
@@ -235,18 +293,33 @@ void judge_countings(const Evidence& evidence, const Subject& subject, const Lif
   }
 }
 
-void judge_settled_membership(const Watch& watch, const std::vector<bool>& counted, Findings& findings) {
+std::vector<TimeSpan> spells_of_owing(const Watch& watch, const std::set<TrueTime>& drops) {
+  std::vector<TimeSpan> spells;
+  for (const TrueTime dropped : drops) {
+    TrueTime back = kForever;
+    for (const Membership* membership : watch.memberships) {
+      if (membership->span.from > dropped + watch.evidence.clock_error) {
+        back = std::min(back, membership->span.from);
+      }
+    }
+    spells.push_back({dropped, back});
+  }
+  return spells;
+}
+
+void judge_settled_membership(const Watch& watch, const std::vector<TimeSpan>& owing,
+                              const std::vector<bool>& counted, Findings& findings) {
   const SpanSet upset = counting_upsets(watch);
   TimeSpan steady{kForever, -kForever};
   for (const Gap& gap : watch.gaps) {
     if (gap.is_touched || upset.inside(gap.span) > Duration{} || length(gap.span) > kMaxNetGap) {
-      judge_settled_span(watch, {steady.from + kSettled, steady.until}, counted, findings);
+      judge_settled_span(watch, {settles_at(watch, owing, steady.from), steady.until}, counted, findings);
       steady = {kForever, -kForever};
     } else {
       steady = {std::min(steady.from, gap.span.from), gap.span.until};
     }
   }
-  judge_settled_span(watch, {steady.from + kSettled, steady.until}, counted, findings);
+  judge_settled_span(watch, {settles_at(watch, owing, steady.from), steady.until}, counted, findings);
 }
 
 }  // namespace holdfast::inline lab::check

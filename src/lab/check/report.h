@@ -68,6 +68,7 @@ struct Figures {
   Spread delay_ms;
   Spread join_ms;
   Spread failover_ms;
+  Spread rejoin_ms;
   Spread catch_up_ms;
   SoundFigures sound;
   std::uint64_t freezes = 0;  // as WebRTC counts them, on net gaps
@@ -108,6 +109,8 @@ struct Report {
   std::vector<double> key_frames_at_s;
   std::uint64_t anchors = 0;
   std::uint64_t key_bytes_to_members = 0;
+  std::uint64_t seats_taken = 0;
+  std::uint64_t handshakes = 0;  // zero in records that do not tell of them
   double encoder_reports_per_s = 0;
   std::uint64_t encoder_reports_peak = 0;  // in the busiest second
   std::uint64_t confirmations_peak = 0;    // heard by relays, in the busiest second

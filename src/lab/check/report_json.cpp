@@ -53,6 +53,7 @@ Json to_json(const Figures& figures) {
           {"delay_ms", to_json(figures.delay_ms)},
           {"join_ms", to_json(figures.join_ms)},
           {"failover_ms", to_json(figures.failover_ms)},
+          {"rejoin_ms", to_json(figures.rejoin_ms)},
           {"catch_up_ms", to_json(figures.catch_up_ms)},
           {"sound", to_json(figures.sound)},
           {"freezes", figures.freezes},
@@ -125,6 +126,8 @@ Json to_json(const Report& report) {
           {"relay_cpu_s", to_json(report.relay_cpu_s)},
           {"relay_sent_bytes", report.all.sent_bytes == 0 ? Json(nullptr) : Json(report.all.sent_bytes)},
           {"viewer_seconds", report.all.viewer_seconds},
+          {"seats_taken", report.seats_taken},
+          {"handshakes", report.handshakes == 0 ? Json(nullptr) : Json(report.handshakes)},
           {"all", to_json(report.all)},
           {"links", to_json(report.links)},
           {"lectures", to_json(report.lectures)}};

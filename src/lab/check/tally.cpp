@@ -57,7 +57,7 @@ const Gap* gap_after_kill(const Watch& watch, const FaultNote& kill) {
 
 }  // namespace
 
-void Tally::add(const Watch& watch, const Pace& pace) {
+void Tally::add(const Watch& watch, const Pace& pace, const std::vector<TimeSpan>& owing) {
   ++sums_[kViewers];
   sums_[kWatchers] += watch.pictures.empty() ? 0 : 1;
   sums_[kFrames] += watch.pictures.size();
@@ -75,6 +75,13 @@ void Tally::add(const Watch& watch, const Pace& pace) {
   }
   for (const Pace::CatchUp& catching : pace.catch_ups) {
     samples_[kCatchUp].add(catching.took);
+  }
+  // One that is still out when the run ends counts until then. One that leaves first tells nothing.
+  for (const TimeSpan& spell : owing) {
+    if (spell.from < watch.until &&
+        (spell.until <= watch.until || watch.until == watch.evidence.world.run.until)) {
+      samples_[kRejoin].add(std::min(spell.until, watch.until) - spell.from);
+    }
   }
   add_gaps(watch);
   add_raw_gaps(watch);
@@ -222,6 +229,7 @@ Figures Tally::figures() const {
           .delay_ms = samples_[kDelay].spread_ms(),
           .join_ms = samples_[kJoin].spread_ms(),
           .failover_ms = samples_[kFailover].spread_ms(),
+          .rejoin_ms = samples_[kRejoin].spread_ms(),
           .catch_up_ms = samples_[kCatchUp].spread_ms(),
           .sound = sound_figures(),
           .freezes = sums_[kFreezes],

@@ -8,7 +8,8 @@ namespace holdfast::inline lab::check {
 // Sums viewers up into the figures of a report. Any order of adding and merging gives the same figures.
 class Tally {
  public:
-  void add(const Watch& watch, const Pace& pace);
+  // `owing` is from each loss of its relay until it was a member again.
+  void add(const Watch& watch, const Pace& pace, const std::vector<TimeSpan>& owing);
   void merge(const Tally& other);
   [[nodiscard]] Figures figures() const;
 
@@ -50,6 +51,7 @@ class Tally {
     kDelay,
     kJoin,
     kFailover,
+    kRejoin,
     kCatchUp,
     kSampleCount
   };

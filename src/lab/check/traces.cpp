@@ -34,6 +34,8 @@ class LogScan {
       take_from_parent(at, event);
     } else if (event.kind == EventKind::kPlayed) {
       take_played(at, event);
+    } else if (event.kind == EventKind::kOpened) {
+      out_.handshakes += at <= context_.world.run.until ? 1 : 0;
     } else {
       take_from_viewer(at, event);
     }
@@ -185,6 +187,9 @@ class LogScan {
         trace.bytes_by_second.emplace_back(at / 1s, 0);
       }
       trace.bytes_by_second.back().second += event.bytes;
+      if (is_key(event.frame_kind)) {
+        trace.key_bursts.push_back({at, frame, event.frame_kind, event.bytes});
+      }
     }
     if (at > context_.world.run.until) {
       return;
@@ -367,6 +372,7 @@ void load_steps(const ScanContext& context, const StoredLog& log, const std::vec
     Trace& trace = scanned.traces.at(viewer);
     trace.steps = std::move(again.traces[viewer].steps);
     trace.bytes_by_second = std::move(again.traces[viewer].bytes_by_second);
+    trace.key_bursts = std::move(again.traces[viewer].key_bursts);
   }
 }
 

@@ -57,6 +57,14 @@ struct Membership {
   TimeSpan span;
 };
 
+// Pieces of a key that a relay sent at once, parity and resends among them.
+struct KeyBurst {
+  TrueTime at{};
+  FrameIndex frame = kNoFrame;
+  FrameKind kind{};
+  std::uint32_t bytes = 0;
+};
+
 // All that one log says about one life of a viewer.
 struct Trace {
   RelayId relay{};  // whose log, unless it is the viewer's own
@@ -66,6 +74,7 @@ struct Trace {
   // These grow with the run, so they are loaded only while the viewer is judged.
   std::vector<Step> steps;
   std::vector<std::pair<std::int64_t, std::uint64_t>> bytes_by_second;  // rising
+  std::vector<KeyBurst> key_bursts;
   TrueTime relay_died = kForever;
   std::uint64_t key_bytes = 0;
   std::uint64_t other_bytes = 0;
@@ -166,6 +175,7 @@ struct ScannedLog {
   std::vector<RunUse> runs_sent;
   std::map<std::int64_t, std::uint64_t> confirmations_by_second;
   std::uint64_t key_bytes_to_members = 0;
+  std::uint64_t handshakes = 0;
 };
 
 struct ScanContext {

@@ -174,9 +174,10 @@ CohortSpec read_cohort(const Field& field, const Scenario& scenario) {
 }
 
 ChecksSpec read_checks(const Field& field) {
-  field.allow({"key_free_s", "refusals", "min_admitted", "masked"});
+  field.allow({"key_free_s", "refusals", "min_admitted", "masked", "rejoin_s"});
   ChecksSpec checks;
   if (const auto masked = field.find("masked")) checks.masked = masked->flag();
+  if (const auto rejoin = field.find("rejoin_s")) checks.rejoin_s = rejoin->number({5, kSeconds.high});
   for (const Field& entry : field.optional_items("key_free_s", kMaxListEntries)) {
     const auto ends = entry.items(2, 2);
     const double from_s = ends[0].number(kSeconds);

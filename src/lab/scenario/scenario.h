@@ -247,6 +247,7 @@ struct ChecksSpec {
   Refusals refusals{};
   std::vector<MinAdmitted> min_admitted;
   bool masked = false;
+  std::optional<double> rejoin_s;
 };
 
 struct Scenario {

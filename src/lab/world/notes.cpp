@@ -54,6 +54,7 @@ void note_run(const World& world, TrueTime start, RecordStore& store) {
                    .refusals_required = checks.refusals == ChecksSpec::Refusals::kRequired,
                    .refusals_optional = checks.refusals == ChecksSpec::Refusals::kUnstated};
   run.masked = checks.masked;
+  run.rejoin = from_seconds(checks.rejoin_s.value_or(0));
   run.encoders = world.encoder_count();
   for (const auto& span : checks.key_free) {
     run.key_free.push_back({start + from_seconds(span.from_s), start + from_seconds(span.to_s)});

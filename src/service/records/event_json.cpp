@@ -72,6 +72,7 @@ Shape shape_of(EventKind kind) {
     case EventKind::kPlayed:          return {"played", kViewer | kSound | kChecksum | kCount};
     case EventKind::kToldEnded:       return {"told_ended", kViewer};
     case EventKind::kCheckpointed:    return {"checkpointed", kFrame | kChecksum | kBytes};
+    case EventKind::kOpened:          return {"opened", kViewer};
       // clang-format on
   }
   return {"unknown", ~0};

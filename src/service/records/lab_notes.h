@@ -38,6 +38,7 @@ struct RunStartNote {
   std::vector<std::string> links;  // the names of its link classes, used or not
   bool masked = false;             // check 12 applies
   std::uint32_t encoders = 1;
+  Duration rejoin{};  // check 4's time for one that owes a key; zero if the scenario sets none
 };
 
 // Later events are left out of the checks and the figures.

@@ -24,7 +24,7 @@ static_assert(kNoteNames.size() == std::variant_size_v<LabNote>);
 constexpr std::array kOptionalFields{
     "direction"sv,         "peer_servers"sv, "peer_viewers"sv, "peer_all_viewers"sv, "mbps"sv,
     "refusals_optional"sv, "links"sv,        "masked"sv,       "encoders"sv,         "retry_us"sv,
-    "peer_encoders"sv,     "lecture"sv,      "share"sv};
+    "peer_encoders"sv,     "lecture"sv,      "share"sv,        "rejoin_us"sv};
 
 constexpr auto names(FaultKind /*tag*/) {
   return std::array{"break"sv,  "outage"sv, "rate"sv,   "group_rate"sv,    "bloat"sv,
@@ -60,6 +60,7 @@ void fields(RunStartNote& note, auto field) {
   field("links", note.links);
   field("masked", note.masked);
   field("encoders", note.encoders);
+  field("rejoin_us", note.rejoin);
 }
 void fields(RunEndNote& note, auto field) {
   field("at_us", note.at);

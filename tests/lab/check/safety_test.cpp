@@ -46,11 +46,11 @@ class Safety : public testing::Test, public Script {
   }
 
   // Relay 0 dies for good at 5 s with only Ann, who moves to relay 1 at once and is a member there from 8 s.
-  void fail_over() {
+  void fail_over(TrueTime promoted = 8s) {
     erase([](const Line& line) { return line.event.viewer == kBob; });
     viewers.pop_back();
     lives.pop_back();
-    move(150, 8s);
+    move(150, promoted);
     erase(during(kRelay0, 5s, kForever));
     fault(FaultKind::kKill, FaultTarget::kRelay, 0, 5s, kForever);
     stop_citing(kSession0, 5s);
@@ -296,6 +296,47 @@ TEST_F(Safety, AKeyFromBeforeTheDropDoesNotCount) {
   make_join_key(153);
   send_join_key(kRelay1, 153);
   EXPECT_EQ(judge().violations(Rule::kNoKey), 0U);
+}
+
+TEST_F(Safety, AKeyCountsOnlyIfItWasSentWholeAfterTheDrop) {
+  fail_over();
+  make_join_key(145);
+  send_join_key(kRelay1, 145);
+  Event key = about(kConfirmed, kAnn, 145);
+  key.frame_kind = FrameKind::kJoinKey;
+  add(kViewers, 7s, key);
+  EXPECT_EQ(judge().violations(Rule::kNoKey), 1U) << "it only confirmed an old one again";
+  key.kind = kSent;
+  key.bytes = 3 * kKeyBytes - 1;
+  add(kRelay1, 6s, key);
+  key.bytes = 1;
+  add(kRelay1, 7100ms, key);
+  EXPECT_EQ(judge().violations(Rule::kNoKey), 1U) << "it confirmed that before its last byte was sent";
+  add(kRelay1, 6900ms, key);
+  EXPECT_EQ(judge().violations(Rule::kNoKey), 0U);
+}
+
+TEST_F(Safety, OneThatOwesAKeyHasTheScenariosTimeFromTheFaultAndItsOwnBlocks) {
+  fail_over(12s);
+  EXPECT_EQ(judge().violations(Rule::kLeftOut), 1U);
+  EXPECT_NEAR(judge().all.rejoin_ms.max.value_or(0), 7000, 20);
+  start.rejoin = 7100ms;
+  EXPECT_EQ(judge().violations(Rule::kLeftOut), 0U);
+  start.rejoin = 6900ms;
+  EXPECT_EQ(judge().violations(Rule::kLeftOut), 1U);
+  fault(FaultKind::kOutage, FaultTarget::kViewer, 0, 10s, 10050ms);
+  EXPECT_EQ(judge().violations(Rule::kLeftOut), 1U) << "a block does not start the time again";
+  faults.back().until = 10200ms;
+  EXPECT_EQ(judge().violations(Rule::kLeftOut), 0U);
+}
+
+TEST_F(Safety, SeatsAndHandshakesAreCountedToTheEndOfTheRun) {
+  const std::uint64_t seats = judge().seats_taken;
+  EXPECT_EQ(seats, 2U);
+  for (const TrueTime at : {1s, 2s, 21s}) add(kViewers, at, {.kind = kOpened, .viewer = kAnn});
+  move(150, 8s);
+  EXPECT_EQ(judge().seats_taken, seats + 1);
+  EXPECT_EQ(judge().handshakes, 2U);
 }
 
 TEST_F(Safety, AViewerThatAnotherRelayAlreadyCountsIsNotDropped) {

@@ -147,6 +147,7 @@ void Script::send_join_key(Log relay, std::uint64_t frame) {
   for (const EventKind kind : {kSent, kConfirmed}) {
     Event event = about(kind, kAnn, frame);
     event.frame_kind = FrameKind::kJoinKey;
+    event.bytes = kind == kSent ? 3 * kKeyBytes : 0;
     add(kind == kSent ? relay : kViewers, captured(frame) + (kind == kSent ? 9ms : 14ms), event);
   }
 }

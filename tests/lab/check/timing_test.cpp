@@ -211,7 +211,7 @@ TEST_F(Timing, AKeyOfItsOwnNeedsASevereBlock) {
   block_ann(kOutage, 5s, 6s);
   const Report report = judge();
   EXPECT_EQ(report.violations(Check::kRecovery), 2U) << "it is sent one, and causes one";
-  EXPECT_EQ(report.key_bytes_to_members, 1000U);
+  EXPECT_EQ(report.key_bytes_to_members, 3 * kKeyBytes);
   faults[0].kind = kSleep;
   EXPECT_EQ(judge().violations(Rule::kKeySent), 1U) << "its pictures were back by then";
   faults[0].until = 6440ms;
