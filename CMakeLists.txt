@@ -1,11 +1,11 @@
 cmake_minimum_required(VERSION 3.25)
-project(holdfast VERSION 0.7.0 LANGUAGES CXX)
+project(holdfast VERSION 0.8.0 LANGUAGES CXX)
 
 option(BUILD_TESTING "Build the tests and benchmarks" ON)
 option(HOLDFAST_SANITIZE "Build with ASan and UBSan" OFF)
 # A test that is given a port then gets no packets meant for its last owner. It is off because it needs root.
 # Turn it on where many tests run at once: journal/ci-time.md.
-option(HOLDFAST_ISOLATE_TESTS "Run each C++ test in a network namespace of its own" OFF)
+option(HOLDFAST_ISOLATE_TESTS "Run each C++ and Python test in a network namespace of its own" OFF)
 option(HOLDFAST_FUZZ "Build the fuzzers; needs Clang" OFF)
 
 set(CMAKE_CXX_STANDARD 20)
@@ -41,9 +41,7 @@ holdfast_add_folders(src)
 holdfast_check_layers()
 include(cmake/profile.cmake)
 if(BUILD_TESTING)
-  find_package(GTest REQUIRED)
-  include(GoogleTest)
-  enable_testing()
+  include(cmake/tests.cmake)
   holdfast_add_folders(tests)
   holdfast_add_folders(bench)
 endif()

@@ -4,5 +4,6 @@ set -euo pipefail
 cd "$(dirname "$(readlink -f "$0")")"
 tools/install.sh build package test
 tools/build.sh build all -DBUILD_TESTING=ON
-# Many tests run several processes in real time, so each gets two cores.
-exec ctest --test-dir build --output-on-failure --no-tests=error --timeout 600 -j "$(((${JOBS:-$(nproc)} + 1) / 2))" "$@"
+# cmake/schedule.cmake decides how many run at once, so -j is only a ceiling.
+exec ctest --test-dir build --output-on-failure --no-tests=error --timeout 600 -j "$((4 * ${JOBS:-$(nproc)}))" \
+  --output-junit tests.xml --test-output-truncation middle "$@"

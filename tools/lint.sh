@@ -19,11 +19,9 @@ tools/unique_types.py || status=1
 lint '\.py$' flake8 --max-line-length 120
 lint '^(tools|bench)/.*\.py$' -n 1 mypy --strict --ignore-missing-imports --no-error-summary --cache-dir build/mypy
 if printf '%s\n' "${files[@]}" | grep -E '\.ts$' >/dev/null; then
-  { npm --prefix web ls &>/dev/null || npm --prefix web ci; } &&
-    npm --prefix web run --silent lint && npm --prefix web run --silent typecheck || status=1
+  tools/install_npm.sh && npm --prefix web run --silent lint && npm --prefix web run --silent typecheck || status=1
 fi
 # WebAssembly is compiled apart, for another target.
 mapfile -t files < <(printf '%s\n' "${files[@]}" | grep -v '^src/apps/[^/]*wasm/')
-lint '\.cpp$' -n 1 -P "${JOBS:-$(nproc)}" clang-tidy-22 -p build --quiet --extra-arg=-fno-caret-diagnostics \
-  --extra-arg=-Wno-unknown-warning-option
+lint '\.cpp$' tools/tidy.py
 exit "$status"

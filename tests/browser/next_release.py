@@ -6,7 +6,6 @@ test can see that the two releases did differ. Only the files that this changes 
 """
 
 import json
-import os
 import re
 import shlex
 import subprocess
@@ -17,6 +16,8 @@ from pathlib import Path
 SOURCE = Path(__file__).resolve().parents[2]
 PROGRAMS = ("holdfast", "holdfast-relay", "holdfast-encoder", "holdfast-lab")
 VERSION = "99.0.0"
+# Tests in real time run beside it.
+JOBS = 4
 # The relay's own copies of its busiest files. Without them it takes those of the libraries.
 PROFILED = "CMakeFiles/holdfast_busiest.dir/"
 CHANGED = r"wire::write|dispatch<|send_message\(|HOLDFAST_VERSION"
@@ -109,7 +110,7 @@ def main() -> None:
     native = {entry["file"] for entry in json.loads((build / "compile_commands.json").read_text())}
     compilations = [command for command in commands_of(build, *PROGRAMS)
                     if "-MT" in command and command[-1] in native and Path(command[-1]).is_relative_to(SOURCE / "src")]
-    with ThreadPoolExecutor(int(os.environ.get("JOBS", 4))) as pool:
+    with ThreadPoolExecutor(JOBS) as pool:
         objects = [pair for pair in pool.map(lambda command: compile_again(build, out, command), compilations) if pair]
         list(pool.map(lambda program: link(build, out, program, objects), PROGRAMS))
 

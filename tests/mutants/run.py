@@ -7,14 +7,16 @@ Build `holdfast` first.
 """
 
 import argparse
+import contextlib
 import json
 import os
 import re
 import shlex
+import shutil
 import subprocess
 import sys
-import tempfile
 import tomllib
+from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
@@ -98,7 +100,7 @@ class Builder:
         made = str(folder / name.replace("/", "_"))
         first_flag = next(index for index, word in enumerate(words) if word.startswith("-"))
         flags = words[first_flag:words.index("-MD")]
-        output_of([words[first_flag - 1], f"-I{folder}", *flags, "-include", "utility", "-O1", "-w",
+        output_of([*words[:first_flag], f"-I{folder}", *flags, "-include", "utility", "-O1", "-w",
                    "-o", made, "-c", str(copy if copy.exists() else source)], self.build)
         return made
 
@@ -171,6 +173,18 @@ def find_stale(mutants: list[Table]) -> int:
     return stale
 
 
+@contextlib.contextmanager
+def workshop(keep: Path | None, build: Path) -> Iterator[Path]:
+    """The usual folder has a fixed name, since a compiler's cache goes by the paths of the sources."""
+    folder = (keep or build / "mutants").resolve()
+    if not keep:
+        shutil.rmtree(folder, ignore_errors=True)
+    folder.mkdir()
+    yield folder
+    if not keep:
+        shutil.rmtree(folder)
+
+
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("names", nargs="*", help="default: all")
@@ -186,9 +200,7 @@ def main() -> int:
     if flags.match_only:
         return 1 if find_stale(mutants) else 0
     caught = 0
-    with tempfile.TemporaryDirectory() as temporary:
-        folder = (flags.keep or Path(temporary)).resolve()
-        folder.mkdir(exist_ok=flags.keep is None)
+    with workshop(flags.keep, flags.build) as folder:
         for seed in range(1, flags.seeds + 1):
             for name, changes in load("scenarios.toml").items():
                 write_scenario(name, changes, seed, folder)

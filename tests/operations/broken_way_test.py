@@ -106,13 +106,11 @@ class BrokenWayTest(PoolRig):
 
 
 if __name__ == "__main__":
-    if sys.argv[1:2] == ["inside"]:
-        subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
-        unittest.main(argv=sys.argv[1:])
-    if os.geteuid() != 0:
-        print("This test needs root, to make namespaces.")
-        sys.exit(77)
-    # Side by side, each with a firewall of its own.
-    runs = [subprocess.Popen(["unshare", "--net", sys.executable, "-B", __file__, "inside", f"BrokenWayTest.{name}"])
-            for name in unittest.defaultTestLoader.getTestCaseNames(BrokenWayTest)]
-    sys.exit(any([run.wait() for run in runs]))
+    # In a network namespace, so that its firewall is its own.
+    if sys.argv[1:2] != ["inside"]:
+        if os.geteuid() != 0:
+            print("This test needs root, to make namespaces.")
+            sys.exit(77)
+        os.execvp("unshare", ["unshare", "--net", sys.executable, "-B", __file__, "inside", *sys.argv[1:]])
+    subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
+    unittest.main(argv=sys.argv[1:])

@@ -158,9 +158,9 @@ class ManualTest(ProcessTest):
 
 if __name__ == "__main__":
     # The campus is a network namespace too, so nothing here touches this machine's own network.
-    if sys.argv[1:] != ["inside"]:
+    if sys.argv[1:2] != ["inside"]:
         if os.geteuid() != 0 or subprocess.run(["unshare", "--net", "--mount", "true"]).returncode != 0:
             print("This test needs root, to make namespaces.")
             sys.exit(77)
-        os.execvp("unshare", ["unshare", "--net", sys.executable, "-B", __file__, "inside"])
-    unittest.main(argv=sys.argv[:1])
+        os.execvp("unshare", ["unshare", "--net", sys.executable, "-B", __file__, "inside", *sys.argv[1:]])
+    unittest.main(argv=sys.argv[1:])

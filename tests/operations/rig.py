@@ -6,6 +6,7 @@ import http.client
 import json
 import os
 import secrets
+import shutil
 import socket
 import subprocess
 import tempfile
@@ -20,6 +21,7 @@ UNDER_UNIT = HOLDFAST.with_name("under-unit")
 UNITS = {file.stem.removeprefix("holdfast-").rstrip("@"): file for file in (SOURCE / "packaging").glob("*.service")}
 PATIENCE_S = 90
 SWARM_SIZE = 5
+LOG_LINES_SHOWN = 8
 # In a mount namespace, this keeps all changes to the system in the folder $1.
 OVERLAY = """
 set -e
@@ -82,8 +84,27 @@ def write_small_scenario(folder, seconds):
 
 
 class ProcessTest(unittest.TestCase):
+    result = unittest.TestResult()
+
+    def run(self, result):
+        self.result = result
+        return super().run(result)
+
     def setUp(self):
-        self.folder = Path(self.enterContext(tempfile.TemporaryDirectory(prefix="holdfast-")))
+        self.folder = Path(tempfile.mkdtemp(prefix="holdfast-"))
+        self.commands_by_log = {}
+        self.addCleanup(self.remove_or_keep_folder, len(self.result.failures + self.result.errors))
+
+    def remove_or_keep_folder(self, earlier_faults):
+        """A case that has failed keeps it, and prints the ends of its logs."""
+        if len(self.result.failures + self.result.errors) == earlier_faults:
+            shutil.rmtree(self.folder)
+            return
+        for log, command in self.commands_by_log.items():
+            if log.exists() and (lines := log.read_text(errors="replace").splitlines()):
+                reports = [line for line in lines[:-LOG_LINES_SHOWN] if "Sanitizer: " in line]
+                print(f"--- {log.name}: {command[:150]}", *reports, *lines[-LOG_LINES_SHOWN:], sep="\n")
+        print(f"Its files are kept in {self.folder}", flush=True)
 
     def as_packaged(self, command):
         """A server gets its unit's restrictions, if the program was built with its tests."""
@@ -100,6 +121,7 @@ class ProcessTest(unittest.TestCase):
             process = subprocess.Popen(self.as_packaged(command), stdin=subprocess.DEVNULL, stdout=subprocess.PIPE,
                                        stderr=errors, text=True, **options)
         process.log = log
+        self.commands_by_log[log] = " ".join(Path(str(word)).name for word in command)
         self.enterContext(process)
         self.addCleanup(process.kill)
         return process

@@ -12,7 +12,8 @@ function(holdfast_play seeds share)
     cmake_path(GET file STEM name)
     if(NOT TEST played.${name})
       add_test(NAME played.${name}
-        COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/play.py $<TARGET_FILE:holdfast> ${file} ${seeds} ${share})
+        COMMAND ${holdfast_run_idle} python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/play.py
+          $<TARGET_FILE:holdfast> ${file} ${seeds} ${share})
       set_tests_properties(played.${name} PROPERTIES LABELS played)
     endif()
   endforeach()
@@ -29,3 +30,6 @@ endforeach()
 holdfast_play(1 1 tools/outside_check/scenarios/*.json tests/lab/played/open/*.json)
 holdfast_play(24 1 scenarios/cases/crowded-door.json tests/lab/sim/found/far_viewer_is_left_on_tcp.json)
 holdfast_play(10 1 scenarios/deep-queues.json tests/lab/sim/found/*.json)
+
+get_directory_property(tests TESTS)
+holdfast_when_testing("holdfast_schedule(SIMULATED SECONDS 5 TESTS ${tests})")

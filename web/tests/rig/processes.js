@@ -2,7 +2,7 @@
 import { spawn } from "node:child_process";
 import { createSocket } from "node:dgram";
 import { once } from "node:events";
-import { existsSync, mkdtempSync, rmSync } from "node:fs";
+import { existsSync, mkdtempSync, rmSync, writeFileSync } from "node:fs";
 import { createServer } from "node:net";
 import { tmpdir } from "node:os";
 import { basename, dirname, join } from "node:path";
@@ -20,21 +20,33 @@ const children = new Set();
 const underUnit = join(dirname(holdfast), "under-unit");
 // All that a server may write in.
 const folders = mkdtempSync(join(tmpdir(), "holdfast-browser-"));
+let hasFailed = false;
 process.on("exit", () => {
   children.forEach((child) => child.kill("SIGKILL"));
-  rmSync(folders, { recursive: true, force: true, maxRetries: 5 });
+  if (!hasFailed) rmSync(folders, { recursive: true, force: true, maxRetries: 5 });
 });
 for (const signal of ["SIGINT", "SIGTERM"]) process.on(signal, () => process.exit(1));
 
-/** Runs `body`, then undoes what it started, newest first. */
+function keepLogs(logs) {
+  hasFailed = true;
+  const folder = mkdtempSync(`${folders}/logs-`);
+  logs.forEach(({ command, log }, index) => writeFileSync(`${folder}/${index}.log`, `${command}\n${log}`));
+  console.error(`Its files are kept in ${folders}, and its logs in ${basename(folder)}`);
+}
+
+/** Runs `body`, then undoes what it started, newest first. If it fails, its folders and logs are kept. */
 export async function withScope(body) {
   const cleanups = [];
   // A cleanup that fails must not leave the rest running, or the test would never end.
   const undo = async () => {
     if (cleanups.length > 0) await Promise.resolve().then(cleanups.shift()).finally(undo);
   };
+  const scope = { defer: (cleanup) => cleanups.unshift(cleanup), logs: [] };
   try {
-    return await body({ defer: (cleanup) => cleanups.unshift(cleanup) });
+    return await body(scope);
+  } catch (error) {
+    keepLogs(scope.logs);
+    throw error;
   } finally {
     await undo();
   }
@@ -42,7 +54,7 @@ export async function withScope(body) {
 
 export function makeFolder(scope) {
   const folder = mkdtempSync(`${folders}/`);
-  scope.defer(() => rmSync(folder, { recursive: true, force: true, maxRetries: 5 }));
+  scope.defer(() => hasFailed || rmSync(folder, { recursive: true, force: true, maxRetries: 5 }));
   return folder;
 }
 
@@ -81,12 +93,14 @@ export function start(scope, program, args, { env = {}, stopSignal = "SIGKILL" }
   children.add(child);
   const exited = once(child, isAgent ? "exit" : "close").finally(() => children.delete(child));
   if (isAgent) endGroupWith(scope, child);
-  const running = { log: "", exited, stdin: child.stdin, pid: child.pid };
+  const command = [program, ...args].join(" ");
+  const running = { command, log: "", exited, stdin: child.stdin, pid: child.pid };
+  scope.logs?.push(running);
   child.stderr.on("data", (text) => (running.log = (running.log + text).slice(-maxLogLength)));
   running.lines = createInterface(child.stdout);
   running.firstLine = new Promise((resolve, reject) => {
     running.lines.once("line", resolve);
-    exited.then(() => reject(new Error(`${program} ${args.join(" ")} ended: ${running.log}`)), reject);
+    exited.then(() => reject(new Error(`${command} ended: ${running.log}`)), reject);
   });
   running.firstLine.catch(() => {});
   running.stop = (signal = stopSignal) => {

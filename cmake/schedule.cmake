@@ -1,0 +1,54 @@
+# Read by ctest, to run as many tests at once as the cores can bear: journal/ci-time.md.
+# A test in real time books the cores that it used when it was last timed. Simulations take what those leave idle.
+include_guard(GLOBAL)
+cmake_policy(VERSION 3.25)
+
+# Tests come in bursts, so their averages may book only this much of a core, in hundredths.
+set(bookable 55)
+set(least_booking 20)
+
+set(jobs $ENV{JOBS})
+if(NOT jobs)
+  execute_process(COMMAND nproc OUTPUT_VARIABLE jobs OUTPUT_STRIP_TRAILING_WHITESPACE)
+endif()
+math(EXPR most_booking "${jobs} * ${bookable}")
+set(CTEST_RESOURCE_SPEC_FILE ${holdfast_build}/Testing/cores-${jobs}.json)
+file(CONFIGURE OUTPUT ${CTEST_RESOURCE_SPEC_FILE} @ONLY CONTENT [[
+{"version": {"major": 1, "minor": 0},
+ "local": [{"booked": [{"id": "0", "slots": @most_booking@}], "idle": [{"id": "0", "slots": @jobs@}]}]}
+]])
+
+file(STRINGS ${holdfast_times} rows REGEX "^[0-9]")
+foreach(row IN LISTS rows)
+  string(REGEX MATCH "^([0-9]+) ([0-9]+) (.+)" row "${row}")
+  set("seconds_${CMAKE_MATCH_3}" ${CMAKE_MATCH_1})
+  set("booking_${CMAKE_MATCH_3}" ${CMAKE_MATCH_2})
+endforeach()
+
+# A test that has not been timed is taken to need SECONDS and BOOKING. None books less than LEAST.
+function(holdfast_schedule)
+  cmake_parse_arguments(PARSE_ARGV 0 arg "SIMULATED" "SECONDS;BOOKING;LEAST" "TESTS")
+  foreach(test IN LISTS arg_TESTS)
+    set(seconds ${arg_SECONDS})
+    set(booking ${arg_BOOKING})
+    if(DEFINED "seconds_${test}")
+      set(seconds ${seconds_${test}})
+      set(booking ${booking_${test}})
+    endif()
+    if(arg_SIMULATED)
+      set_tests_properties("${test}" PROPERTIES RESOURCE_GROUPS idle:1 COST ${seconds} TIMEOUT 1500)
+      continue()
+    endif()
+    foreach(least ${least_booking} ${arg_LEAST})
+      if(booking LESS least)
+        set(booking ${least})
+      endif()
+    endforeach()
+    if(booking GREATER most_booking)
+      set(booking ${most_booking})
+    endif()
+    # The longest start first. So do the widest, which find no room once narrow ones fill each gap.
+    math(EXPR cost "${seconds} * (100 + ${booking}) / 100")
+    set_tests_properties("${test}" PROPERTIES RESOURCE_GROUPS booked:${booking} COST ${cost})
+  endforeach()
+endfunction()

@@ -1,0 +1,28 @@
+#!/usr/bin/python3 -IS
+"""Runs a test, and then prints the CPU time of all its processes. Usage: run_test.py COMMAND..."""
+
+import ctypes
+import os
+import sys
+
+PR_SET_CHILD_SUBREAPER = 36
+
+
+def main(command: list[str]) -> int:
+    # A browser leaves its renderers as orphans, whose time would go uncounted.
+    ctypes.CDLL(None).prctl(PR_SET_CHILD_SUBREAPER, 1, 0, 0, 0)
+    if (test := os.fork()) == 0:
+        os.execvp(command[0], command)
+    while (ended := os.wait())[0] != test:
+        pass
+    code = os.waitstatus_to_exitcode(ended[1])
+    if code < 0:
+        print(f"Signal {-code} ended the test.", file=sys.stderr)
+    times = os.times()
+    if "--gtest_list_tests" not in command:
+        print(f"CPU time: {times.children_user + times.children_system:.2f} s", file=sys.stderr)
+    return code if code >= 0 else 128 - code
+
+
+if __name__ == "__main__":
+    sys.exit(main(sys.argv[1:]))
