@@ -57,7 +57,10 @@ std::function<int()> declare_lecture(CLI::App& app) {
       app.add_subcommand("remove", "Take a lecture out of the timetable, and end it if it is on");
   remove->add_option("id", *id, "Which one")->required();
   CLI::App* keys = app.add_subcommand("keys", "Show what a booked lecture's presenter and captioner need");
-  keys->add_option("id", *id, "Which one, or a stream for its open or next one")->required();
+  CLI::App* record = app.add_subcommand("record", "Turn a booked lecture's recording on");
+  CLI::App* no_record = app.add_subcommand("no-record", "Take a booked lecture off the record");
+  for (CLI::App* each : {keys, record, no_record})
+    each->add_option("id", *id, "Which one, or a stream for its open or next one")->required();
   app.fallthrough(false);
   const auto run = [=] {
     const bool asks_control = admin->empty() && has_control(sources());
@@ -67,6 +70,8 @@ std::function<int()> declare_lecture(CLI::App& app) {
       add_booking(sources(), order->fields, std::cout);
     } else if (keys->parsed()) {
       show_lecture_keys(sources(), *id, std::cout);
+    } else if (record->parsed() || no_record->parsed()) {
+      give_order(sources(), record->parsed() ? "record" : "no-record", *id, std::cout);
     } else if (list->parsed()) {
       asks_control ? list_bookings(sources(), std::cout) : list_lectures(sources(), *admin, std::cout);
     } else if (start->parsed()) {

@@ -95,6 +95,7 @@ void fields(auto io, Is<BookedLecture> auto& self) {
   io("record", self.record);
   io("state", self.state);
   io("changed_at", self.changed_at);
+  io("orders", self.orders);
 }
 
 void fields(auto io, Is<EncoderSlot> auto& self) {
@@ -169,6 +170,8 @@ json encode(const Value& value) {
     return format_address(value);
   } else if constexpr (Is<Value, sys_seconds>) {
     return value.time_since_epoch().count();
+  } else if constexpr (Is<Value, Orders>) {
+    return format_orders(value);
   } else if constexpr (Is<Value, PlannedRelay>) {
     return value.id;
   } else if constexpr (Is<Value, Revocations>) {
@@ -210,6 +213,8 @@ void decode(const json& from, Value& value) {
     std::uint32_t seconds = 0;
     decode(from, seconds);
     value = sys_seconds(std::chrono::seconds(seconds));
+  } else if constexpr (Is<Value, Orders>) {
+    value = parse_orders(from.get_ref<const std::string&>());
   } else if constexpr (Is<Value, PlannedRelay>) {
     decode(from, value.id);
   } else if constexpr (Is<Value, Revocations>) {

@@ -49,8 +49,7 @@ void take_lectures(Bulletin& next, const Bulletin& other) {
       next.lectures[id] = lecture;
     } else if (open->first == id) {
       take_later_hosts(open->second, lecture);
-      if (lecture.booking.changed_at > open->second.booking.changed_at)
-        open->second.booking = lecture.booking;
+      open->second.booking = reconciled(open->second.booking, lecture.booking);
     } else {
       next.end(next.made_at, id);
       continue;
@@ -125,8 +124,8 @@ bool forgets_pauses(const Bulletin& next, const Bulletin& last) {
 bool forgets_lectures(const Bulletin& next, const Bulletin& last) {
   const auto is_dropped = [&](const auto& each) {
     const auto kept = next.lectures.find(each.first);
-    return kept == next.lectures.end() ? !next.has_ended(each.first)
-                                       : kept->second.booking.changed_at < each.second.booking.changed_at;
+    if (kept == next.lectures.end()) return !next.has_ended(each.first);
+    return reconciled(kept->second.booking, each.second.booking) != kept->second.booking;
   };
   return std::ranges::any_of(last.lectures, is_dropped) || forgets_pauses(next, last) ||
          std::ranges::any_of(last.ended, [&](const auto& each) { return !next.has_ended(each.first); }) ||

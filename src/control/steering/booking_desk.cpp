@@ -44,6 +44,11 @@ std::string_view why_it_keeps_its_input(const HeardHost& agent, bool is_planned,
   return "";
 }
 
+std::string stay_as_ordered(const std::vector<std::string_view>& fields) {
+  if (fields.empty()) return "";
+  return fmt::format("{} {} as ordered", fmt::join(fields, ", "), fields.size() == 1 ? "stays" : "stay");
+}
+
 constexpr const char* kHasEnded = "the lecture of that start has ended";
 
 }  // namespace
@@ -117,7 +122,7 @@ std::string BookingDesk::refusal_of_change(const BookedLecture& old, const Booke
   return "";
 }
 
-BookingOutcome BookingDesk::book(BookedLecture booking, const OmittedFields& omitted) {
+BookingOutcome BookingDesk::book(BookedLecture booking, const OmittedFields& omitted, Asker asker) {
   Course& course = courses_[first_lecture_of(booking.stream)];
   if (!course.name.empty() && course.name != booking.stream)
     return {booking, "that stream's name has the same hash as " + course.name + "; choose another"};
@@ -127,17 +132,28 @@ BookingOutcome BookingDesk::book(BookedLecture booking, const OmittedFields& omi
     if (each->second.state != kRemoved && (same == last || each->second.id > same->second.id)) same = each;
   }
   const bool is_new = same == last;
+  if (is_new && first != last && asker == Asker::kFile)
+    return {.booking = first->second, .overruled = "the lecture stays removed"};
+  std::string overruled;
   booking.id = is_new ? LectureId{} : same->second.id;
   // After a restore, some host may have it open as it was booked before.
   if (booking.from <= now_ + kChangeOfLectures) booking.changed_at = now_;
+  if (is_new && asker == Asker::kOrder) note_orders(now_, omitted, {}, booking);
   if (!is_new) {
     booking.state = same->second.state;
     booking.changed_at = same->second.changed_at;
+    booking.orders = same->second.orders;
     keep_omitted(omitted, same->second, booking);
-    if (booking == same->second) return {booking};
+    if (asker == Asker::kFile) overruled = stay_as_ordered(keep_ordered(same->second, booking));
+    // An order that changes no value still holds against a later file, and against an earlier order that a
+    // restore has lost.
+    const bool is_over = same->second.is_over(now_) || bulletin_.ended.contains(booking.id);
+    const sys_seconds stamp = stamp_of_change(now_, same->second);
+    if (asker == Asker::kOrder && !is_over) note_orders(stamp, omitted, same->second, booking);
+    if (booking == same->second) return {.booking = booking, .overruled = overruled};
     if (const std::string refusal = refusal_of_change(same->second, booking); !refusal.empty())
       return {booking, refusal};
-    booking.changed_at = std::max(now_, booking.changed_at + 1s);
+    booking.changed_at = stamp;
     room_.remove(same->second);
   }
   std::string refusal = fit_into(course, booking);
@@ -153,7 +169,7 @@ BookingOutcome BookingDesk::book(BookedLecture booking, const OmittedFields& omi
   course.by_start.emplace(booking.from, booking);
   ids_.insert(booking.id);
   room_.add(booking);
-  return {booking, "", true};
+  return {booking, "", true, false, overruled};
 }
 
 }  // namespace holdfast::inline control

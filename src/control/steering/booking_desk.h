@@ -12,6 +12,7 @@ struct BookingOutcome {
   bool is_change = false;  // of the timetable
   // It is past, and its stream was unknown, as after a restore. Its recordings may yet need links.
   bool is_of_a_past_course = false;
+  std::string overruled;  // what of a file's row has given way to an order
 };
 
 // Decides on new bookings, one after another. It does no I/O.
@@ -24,8 +25,9 @@ class BookingDesk {
               std::span<const BookedLecture> known, std::span<const std::string> streams);
 
   // If its stream has a booking with that very start, that one is changed and keeps its id and the omitted
-  // fields. So a timetable can be read again, and a lecture that overruns can be made longer.
-  BookingOutcome book(BookedLecture booking, const OmittedFields& omitted = {});
+  // fields. So a timetable can be read again, and a lecture that overruns can be made longer. A file changes
+  // nothing that an order has set, and brings back no lecture that was removed.
+  BookingOutcome book(BookedLecture booking, const OmittedFields& omitted = {}, Asker asker = Asker::kOrder);
 
  private:
   struct Course {

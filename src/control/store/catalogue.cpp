@@ -26,6 +26,7 @@ constexpr std::array kSchema{
     "NULL, "
     "max_kbps INTEGER NOT NULL, site TEXT NOT NULL, input TEXT NOT NULL)",
     "CREATE TABLE IF NOT EXISTS changes (lecture TEXT PRIMARY KEY, changed_at BIGINT NOT NULL)",
+    "CREATE TABLE IF NOT EXISTS orders (ordered TEXT PRIMARY KEY, stamps TEXT NOT NULL)",
     "CREATE TABLE IF NOT EXISTS requests (name TEXT PRIMARY KEY, made_at BIGINT NOT NULL, answer TEXT NOT "
     "NULL)",
     "CREATE INDEX IF NOT EXISTS requests_by_time ON requests (made_at)",
@@ -68,7 +69,29 @@ BookedLecture booking_of(const Database::Row& row) {
           row[8],
           row[9],
           number(10) != 0,
-          time(11)};
+          time(11),
+          parse_orders(row[12])};
+}
+
+// Release 0.7.0 did not note who changed a booking. So of a changed one, a file turns no recording on, and
+// changes nothing at all if it has opened.
+void presume_orders(Database& database) {
+  if (database.run("INSERT INTO revisions VALUES ('orders', 0, '') ON CONFLICT DO NOTHING RETURNING name", {})
+          .empty())
+    return;
+  const Bulletin bulletin =
+      read_bulletin(database.run("SELECT content FROM revisions WHERE name = 'bulletin'", {}).at(0).at(0));
+  std::vector<Database::Row> rows;
+  for (const Database::Row& row : database.run(
+           "SELECT id, record, changed_at FROM changes JOIN bookings ON lecture = id WHERE state = 0", {})) {
+    const sys_seconds at(std::chrono::seconds(std::stoll(row[2])));
+    BookedLecture booking{.until = at};
+    if (bulletin.lectures.contains(LectureId{parse_hex_id(row[0]).value_or(0)}))
+      note_orders(at, {}, {}, booking);
+    if (row[1] == "0") booking.orders[Ordered::kRecord] = at;
+    if (!booking.orders.empty()) rows.push_back({row[0], format_orders(booking.orders)});
+  }
+  database.insert("orders", std::move(rows), "ON CONFLICT DO NOTHING");
 }
 
 }  // namespace
@@ -84,6 +107,7 @@ Catalogue::Catalogue(const std::string& place) : database_(open_database(place))
     }
     if (database.run("SELECT revision FROM revisions WHERE name = 'format'", {}).at(0).at(0) != kFormat)
       throw std::runtime_error("control.database was written by a later release of Holdfast");
+    presume_orders(database);
     RevocationTable(database).create();
     StudentTables(database).create();
   });
@@ -92,7 +116,9 @@ Catalogue::Catalogue(const std::string& place) : database_(open_database(place))
 std::vector<BookedLecture> Catalogue::select(const std::string& condition, const Database::Row& values) {
   const auto rows = database_->run(
       std::string("SELECT ") + kColumns +
-          ", COALESCE(changed_at, 0) FROM bookings LEFT JOIN changes ON lecture = id WHERE " + condition,
+          ", COALESCE(changed_at, 0), COALESCE(stamps, '') FROM bookings LEFT JOIN changes ON lecture = id "
+          "LEFT JOIN orders ON ordered = id WHERE " +
+          condition,
       values);
   std::vector<BookedLecture> bookings(rows.size());
   std::ranges::transform(rows, bookings.begin(), booking_of);
@@ -118,12 +144,17 @@ void Catalogue::store(std::span<const BookedLecture> bookings) {
   std::set<std::string> streams;
   std::vector<Database::Row> rows;
   std::vector<Database::Row> changes;
+  std::vector<Database::Row> orders;
   for (const BookedLecture& booking : bookings) {
     streams.insert(booking.stream);
     rows.push_back(row_of(booking));
     if (booking.changed_at != sys_seconds{})
       changes.push_back({format_lecture_id(booking.id), text_of(booking.changed_at)});
+    if (!booking.orders.empty())
+      orders.push_back({format_lecture_id(booking.id), format_orders(booking.orders)});
   }
+  database_->insert("orders", std::move(orders),
+                    "ON CONFLICT (ordered) DO UPDATE SET stamps = excluded.stamps");
   database_->insert("changes", std::move(changes),
                     "ON CONFLICT (lecture) DO UPDATE SET changed_at = excluded.changed_at");
   database_->insert(std::string("bookings (") + kColumns + ')', std::move(rows),
@@ -139,7 +170,7 @@ void Catalogue::note_stream(const std::string& name) {
 
 std::vector<BookingOutcome> Catalogue::book(sys_seconds now, const HeardHosts& hosts,
                                             std::span<const BookedLecture> bookings,
-                                            const OmittedFields& omitted) {
+                                            const OmittedFields& omitted, Asker asker) {
   std::vector<BookingOutcome> outcomes(bookings.size());
   if (bookings.empty()) return outcomes;
   std::vector<std::size_t> order(bookings.size());
@@ -157,7 +188,7 @@ std::vector<BookingOutcome> Catalogue::book(sys_seconds now, const HeardHosts& h
     BookingDesk desk(now, hosts, stored, known, streams);
     std::map<LectureId, std::size_t> last_change;
     for (const std::size_t at : order) {
-      outcomes[at] = desk.book(bookings[at], omitted);
+      outcomes[at] = desk.book(bookings[at], omitted, asker);
       if (outcomes[at].is_of_a_past_course) note_stream(bookings[at].stream);
       if (outcomes[at].is_change) last_change[outcomes[at].booking.id] = at;
     }
@@ -310,11 +341,29 @@ bool Catalogue::raise_helm(std::uint64_t seen, std::size_t hosts_heard) {
   return replace("helm", seen, seen + 1, to_string(hosts_heard));
 }
 
+void Catalogue::take_newer(std::span<const BookedLecture> copies) {
+  std::vector<BookedLecture> newer;
+  for (const BookedLecture& copy : copies) {
+    const std::optional<BookedLecture> own = find(copy.id);
+    if (!own) {
+      newer.push_back(copy);
+    } else {
+      newer.push_back(own->changed_at == sys_seconds{} ? reconciled(copy, *own) : reconciled(*own, copy));
+    }
+  }
+  store(newer);
+}
+
 bool Catalogue::catch_up(const Bulletin& theirs) {
   revocations().take_back(theirs.revocations);
   bool is_taken = false;
   change_bookings([&] {
-    const Bulletin own = bulletin();
+    Bulletin own = bulletin();
+    // A control host of release 0.7.0 that shares the database lists no orders, and may have given later
+    // ones.
+    for (auto& [id, lecture] : own.lectures) {
+      if (lecture.booking.orders.empty()) lecture.booking.orders = find(id).value_or(BookedLecture{}).orders;
+    }
     const Bulletin next = merged(own, theirs);
     is_taken = next.revision != own.revision;
     if (!is_taken) return;
@@ -327,12 +376,7 @@ bool Catalogue::catch_up(const Bulletin& theirs) {
     for (const auto& [id, booking] : next.closed) {
       if (!own.closed.contains(id) || own.closed.at(id) != booking) news.push_back(booking);
     }
-    std::vector<BookedLecture> later;
-    std::ranges::copy_if(news, std::back_inserter(later), [this](const BookedLecture& booking) {
-      const sys_seconds own_change = find(booking.id).value_or(BookedLecture{}).changed_at;
-      return own_change == sys_seconds{} || own_change < booking.changed_at;
-    });
-    store(later);
+    take_newer(news);
     for (const BookedLecture& booking : news) {
       raise_state(booking.id, booking.state);
       // Only a removal makes way for another lecture of the same start.

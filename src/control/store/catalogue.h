@@ -35,8 +35,8 @@ class Catalogue {
 
   // They must be sound. All that are not refused are stored together.
   std::vector<BookingOutcome> book(sys_seconds now, const HeardHosts& hosts,
-                                   std::span<const BookedLecture> bookings,
-                                   const OmittedFields& omitted = {});
+                                   std::span<const BookedLecture> bookings, const OmittedFields& omitted = {},
+                                   Asker asker = Asker::kOrder);
   // Nothing if there is no such booking. No state is ever taken back.
   std::optional<BookedLecture> advance(LectureId id, BookedLecture::State state);
   [[nodiscard]] std::optional<BookedLecture> find(LectureId id);
@@ -73,6 +73,7 @@ class Catalogue {
   void change_bookings(const std::function<void()>& statements);
   void store(std::span<const BookedLecture> bookings);
   void publish_switches(sys_seconds now, const Bulletin& stored, std::span<const BookedLecture> changed);
+  void take_newer(std::span<const BookedLecture> copies);
   void note_stream(const std::string& name);
   void raise_state(LectureId id, BookedLecture::State state);
   bool replace_bulletin(std::uint64_t seen, const Bulletin& next);

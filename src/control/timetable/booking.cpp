@@ -5,7 +5,9 @@
 #include <algorithm>
 #include <charconv>
 #include <cmath>
+#include <sstream>
 #include <stdexcept>
+#include <utility>
 
 #include "control/timetable/times.h"
 #include "core/base/terms.h"
@@ -50,7 +52,54 @@ bool read_record(std::string text) {
   return false;
 }
 
+// In the order of Ordered.
+constexpr auto kOrderedFields = std::span(kBookingFields).subspan<2>();
+
+// False if it had that value.
+bool take(Ordered field, const BookedLecture& from, BookedLecture& to) {
+  const auto copy = [&](auto member) { return std::exchange(to.*member, from.*member) != from.*member; };
+  switch (field) {
+    case Ordered::kUntil:
+      return copy(&BookedLecture::until);
+    case Ordered::kTitle:
+      return copy(&BookedLecture::title);
+    case Ordered::kClassSize:
+      return copy(&BookedLecture::class_size);
+    case Ordered::kMaxMbps:
+      return copy(&BookedLecture::max_kbps);
+    case Ordered::kSite:
+      return copy(&BookedLecture::site);
+    case Ordered::kInput:
+      return copy(&BookedLecture::input);
+    case Ordered::kRecord:
+      return copy(&BookedLecture::record);
+    default:
+      return false;
+  }
+}
+
+Ordered field_named(std::string_view name) {
+  return static_cast<Ordered>(std::ranges::find(kOrderedFields, name) - kOrderedFields.begin());
+}
+
 }  // namespace
+
+std::string format_orders(const Orders& orders) {
+  std::string text;
+  for (const auto& [field, at] : orders) {
+    text += (text.empty() ? "" : " ") + std::to_string(raw(field)) + ' ' +
+            std::to_string(at.time_since_epoch().count());
+  }
+  return text;
+}
+
+Orders parse_orders(const std::string& text) {
+  Orders orders;
+  std::istringstream words(text);
+  for (std::uint32_t field = 0, at = 0; words >> field >> at;)
+    orders[static_cast<Ordered>(static_cast<std::uint8_t>(field))] = sys_seconds(seconds(at));
+  return orders;
+}
 
 void require_stream_name(std::string_view name) {
   const auto is_of_name = [](unsigned char c) { return isalnum(c) != 0 || c == '-' || c == '_' || c == '.'; };
@@ -92,14 +141,44 @@ OmittedFields fields_other_than(std::span<const std::string> stated) {
 }
 
 void keep_omitted(const OmittedFields& omitted, const BookedLecture& old, BookedLecture& changed) {
-  for (const std::string_view name : omitted) {
-    if (name == "title") changed.title = old.title;
-    if (name == "class_size") changed.class_size = old.class_size;
-    if (name == "max_mbps") changed.max_kbps = old.max_kbps;
-    if (name == "site") changed.site = old.site;
-    if (name == "input") changed.input = old.input;
-    if (name == "record") changed.record = old.record;
+  for (const std::string_view name : omitted) take(field_named(name), old, changed);
+}
+
+void note_orders(sys_seconds at, const OmittedFields& omitted, const BookedLecture& old,
+                 BookedLecture& changed) {
+  for (const std::string_view name : kOrderedFields) {
+    if (std::ranges::count(omitted, name) > 0 || (name == "until" && changed.until == old.until)) continue;
+    changed.orders[field_named(name)] = at;
   }
+}
+
+std::vector<std::string_view> keep_ordered(const BookedLecture& old, BookedLecture& changed) {
+  std::vector<std::string_view> kept;
+  for (const auto& [field, at] : old.orders) {
+    if (take(field, old, changed)) kept.push_back(kOrderedFields[raw(field)]);
+  }
+  return kept;
+}
+
+sys_seconds stamp_of_change(sys_seconds now, const BookedLecture& booking) {
+  sys_seconds stamp = std::max(now, booking.changed_at + 1s);
+  for (const auto& [field, at] : booking.orders) stamp = std::max(stamp, at + 1s);
+  return stamp;
+}
+
+BookedLecture reconciled(const BookedLecture& own, const BookedLecture& other) {
+  const bool is_other_later = other.changed_at > own.changed_at;
+  const BookedLecture& later = is_other_later ? other : own;
+  const BookedLecture& earlier = is_other_later ? own : other;
+  BookedLecture both = later;
+  for (const auto& [field, at] : earlier.orders) {
+    if (both.orders.contains(field) && both.orders.at(field) >= at) continue;
+    both.orders[field] = at;
+    take(field, earlier, both);
+  }
+  if (both != later) both.changed_at += 1s;
+  both.state = own.state;
+  return both;
 }
 
 LectureId lecture_id_at(std::string_view stream, sys_seconds start) {

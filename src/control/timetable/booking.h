@@ -3,6 +3,7 @@
 #include <array>
 #include <chrono>
 #include <functional>
+#include <map>
 #include <span>
 #include <string>
 #include <vector>
@@ -21,6 +22,24 @@ inline constexpr std::chrono::hours kLongestLecture{24};
 // A lecture lets students and its presenter in so long before its start.
 inline constexpr std::chrono::minutes kChangeOfLectures{15};
 
+// What an order can set. Their numbers are stored.
+enum class Ordered : std::uint8_t {
+  kUntil,
+  kTitle,
+  kClassSize,
+  kMaxMbps,
+  kSite,
+  kInput,
+  kRecord,
+  kEarlyStart,
+  kEarlyStartOfPage,  // which shows nothing but what a presenter's page sends
+};
+
+// When each was last ordered. No file changes those, and of two copies the later order holds.
+using Orders = std::map<Ordered, sys_seconds>;
+std::string format_orders(const Orders& orders);
+Orders parse_orders(const std::string& text);
+
 struct BookedLecture {
   enum class State : std::uint8_t { kPlanned, kEnded, kRemoved };
 
@@ -37,6 +56,7 @@ struct BookedLecture {
   std::string input;
   bool record = false;
   sys_seconds changed_at;  // later with each change, and perhaps zero before the first
+  Orders orders;
 
   friend bool operator==(const BookedLecture&, const BookedLecture&) = default;
 
@@ -57,6 +77,20 @@ void require_stream_name(std::string_view name);
 using OmittedFields = std::vector<std::string_view>;
 OmittedFields fields_other_than(std::span<const std::string> stated);
 void keep_omitted(const OmittedFields& omitted, const BookedLecture& old, BookedLecture& changed);
+
+// Who asks for a booking. A command and `POST /lectures` give orders.
+enum class Asker : std::uint8_t { kOrder, kFile };
+
+// Notes that the fields which are not omitted were ordered. Every request has to give `until`, so that counts
+// only where it is new.
+void note_orders(sys_seconds at, const OmittedFields& omitted, const BookedLecture& old,
+                 BookedLecture& changed);
+// Gives `changed` what orders have set in `old`, and names the fields in which it differed.
+std::vector<std::string_view> keep_ordered(const BookedLecture& old, BookedLecture& changed);
+// A time from `now` on that is later than all its changes and orders.
+sys_seconds stamp_of_change(sys_seconds now, const BookedLecture& booking);
+// Two copies of one booking as one: the later, with the later order for each field. Its state is `own`'s.
+BookedLecture reconciled(const BookedLecture& own, const BookedLecture& other);
 
 // The id that a lecture of the stream would get if it started then. So a later lecture has a higher id.
 LectureId lecture_id_at(std::string_view stream, sys_seconds start);

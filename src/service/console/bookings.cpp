@@ -88,6 +88,8 @@ bool add_timetable(const Sources& sources, const std::string& file, std::ostream
   for (const json& row : refused)
     lines += fmt::format("holdfast: {}: line {}: {}\n", file, row.value("line", 0), row.value("reason", ""));
   errors << lines;
+  for (const json& row : answer.value("overruled", json::array()))
+    out << fmt::format("In line {}, {}.\n", row.value("line", 0), row.value("reason", ""));
   for (const std::string& name : timetable_columns(text)) {
     if (name.empty() || std::ranges::count(kBookingFields, name) > 0) continue;
     out << "The column " << json(name).dump(-1, ' ', false, json::error_handler_t::replace)
@@ -96,6 +98,11 @@ bool add_timetable(const Sources& sources, const std::string& file, std::ostream
   out << fmt::format("{} booked, {} unchanged, {} refused\n", answer.value("booked", 0),
                      answer.value("unchanged", 0), refused.size());
   return refused.empty();
+}
+
+void give_order(const Sources& sources, const std::string& verb, const std::string& id, std::ostream& out) {
+  ControlClient control(load_settings(sources));
+  print_lecture(control.post(lecture_path(control, id) + '/' + verb), out);
 }
 
 void list_bookings(const Sources& sources, std::ostream& out) {

@@ -13,6 +13,8 @@ bool has_control(const Sources& sources);
 void add_booking(const Sources& sources, std::map<std::string, std::string> fields, std::ostream& out);
 // A row that is refused is named in `errors`, and the rest are still booked. False if there is one.
 bool add_timetable(const Sources& sources, const std::string& file, std::ostream& out, std::ostream& errors);
+// `id` may be a stream, for its open or next lecture.
+void give_order(const Sources& sources, const std::string& verb, const std::string& id, std::ostream& out);
 void list_bookings(const Sources& sources, std::ostream& out);
 // `verb` is "end" or "remove". False if a relay still carries the lecture after a few seconds.
 bool close_booking(const Sources& sources, const std::string& verb, const std::string& id, std::ostream& out);

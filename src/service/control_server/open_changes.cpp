@@ -89,8 +89,8 @@ HttpResponse await_hosts(const Board& board, const std::vector<BookedLecture>& b
 HttpResponse confirm_changes(const Board& board, Catalogue& catalogue, const HttpRequest& request,
                              HttpResponse stored, Instant deadline) try {
   const bool is_timetable = request.path() == "/timetable";
-  if (request.method != "POST" || stored.status != 200 || !(is_timetable || request.path() == "/lectures"))
-    return stored;
+  const bool is_order = request.path() == "/lectures" || request.path().ends_with("record");
+  if (request.method != "POST" || stored.status != 200 || !(is_timetable || is_order)) return stored;
   const sys_seconds now = board.view().now;
   const std::uint64_t revision = catalogue.revisions().bulletin;
   if (is_timetable) return await_hosts(board, catalogue.during(now, now + 1h), revision, stored, deadline);

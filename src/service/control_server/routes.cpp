@@ -58,6 +58,8 @@ class Exchange {
     if (route == "POST /bulletin") return catch_up();
     if (route == "POST /lectures") return book();
     if (route == "POST /timetable") return book_timetable();
+    if (route == "POST /lectures/*/record") return switch_recording(true);
+    if (route == "POST /lectures/*/no-record") return switch_recording(false);
     if (route == "POST /lectures/*/end") return close(BookedLecture::State::kEnded);
     if (route == "POST /lectures/*/remove") return close(BookedLecture::State::kRemoved);
     if (route == "POST /hosts/*/retire") return change([this] { return set_retired(true); });
@@ -149,11 +151,22 @@ class Exchange {
     const ordered_json body = parse_object(request_.body, kBookingFields);
     std::vector<std::string> stated;
     for (const auto& field : body.items()) stated.push_back(field.key());
+    return change([&] { return order(booking, stated); });
+  }
+
+  ordered_json order(const BookedLecture& booking, const std::vector<std::string>& stated) {
+    const BookingOutcome outcome =
+        catalogue_.book(now_, view_.hosts, {&booking, 1}, fields_other_than(stated)).front();
+    if (!outcome.refusal.empty()) throw ApiRefusal(409, outcome.refusal);
+    return describe_.lecture(outcome.booking);
+  }
+
+  HttpResponse switch_recording(bool is_on) {
     return change([&] {
-      const BookingOutcome outcome =
-          catalogue_.book(now_, view_.hosts, {&booking, 1}, fields_other_than(stated)).front();
-      if (!outcome.refusal.empty()) throw ApiRefusal(409, outcome.refusal);
-      return describe_.lecture(outcome.booking);
+      BookedLecture booking = find(subject_);
+      if (booking.is_over(now_)) throw ApiRefusal(409, "that lecture has ended");
+      booking.record = is_on;
+      return order(booking, {"record"});
     });
   }
 
@@ -165,15 +178,22 @@ class Exchange {
     std::vector<BookedLecture> bookings(rows.size());
     std::ranges::transform(rows, bookings.begin(), &TimetableRow::booking);
     return change([&]() -> ordered_json {
-      const std::vector<BookingOutcome> outcomes = catalogue_.book(now_, view_.hosts, bookings, omitted);
+      const std::vector<BookingOutcome> outcomes =
+          catalogue_.book(now_, view_.hosts, bookings, omitted, Asker::kFile);
+      ordered_json overruled = ordered_json::array();
       for (std::size_t at = 0; at < rows.size(); ++at) {
+        if (!outcomes[at].overruled.empty())
+          overruled.push_back({{"line", rows[at].line}, {"reason", outcomes[at].overruled}});
         if (!outcomes[at].refusal.empty()) refusals[rows[at].line] = outcomes[at].refusal;
       }
       ordered_json refused = ordered_json::array();
       for (const auto& [line, reason] : refusals) refused.push_back({{"line", line}, {"reason", reason}});
       const auto booked =
           static_cast<std::size_t>(std::ranges::count_if(outcomes, &BookingOutcome::is_change));
-      return {{"booked", booked}, {"unchanged", count - booked - refused.size()}, {"refused", refused}};
+      return {{"booked", booked},
+              {"unchanged", count - booked - refused.size()},
+              {"refused", refused},
+              {"overruled", overruled}};
     });
   }
 

@@ -114,5 +114,29 @@ TEST_F(StoredFormat, TheCatalogueAndAHostsBulletinOfRelease060OpenWhole) {
   EXPECT_EQ(open_bulletin(text.str(), keys), bulletin);
 }
 
+TEST_F(StoredFormat, TheCatalogueAndAHostsBulletinOfRelease070OpenWholeAndItsOrdersHold) {
+  samples = HOLDFAST_SOURCE_DIR "/tests/control/store/0.7.0";
+  Catalogue catalogue = open("catalogue.sqlite");
+  const std::vector<BookedLecture> law = catalogue.list({.stream = "law"});
+  ASSERT_EQ(law.size(), 2U);
+  EXPECT_EQ(law[0].title, "Zoë's torts");
+  EXPECT_EQ(catalogue.students().find_students("ZOË", 9).at(0).email, "zoe@example.edu");
+  EXPECT_EQ(catalogue.students().ids_behind({"zoë king"}).size(), 1U);
+  EXPECT_THAT(catalogue.students().attendance(law[0]), HasSubstr(R"("Zoë King",10,600,)"));
+  EXPECT_EQ(catalogue.revocations().in_force(0, 9).at(0).student, "s1025");
+
+  std::vector<std::string> keys(1);
+  std::ifstream(samples / "public_key") >> keys[0];
+  std::ostringstream text;
+  text << std::ifstream(samples / "relay-1.bulletin").rdbuf();
+  EXPECT_EQ(open_bulletin(text.str(), keys), catalogue.bulletin());
+
+  std::vector<BookedLecture> file = law;
+  for (BookedLecture& row : file) row.record = true;
+  file[0].until -= 30min;
+  catalogue.book(law[0].from + 1min, {}, file, {}, Asker::kFile);
+  EXPECT_EQ(catalogue.list({.stream = "law"}), law);
+}
+
 }  // namespace
 }  // namespace holdfast
