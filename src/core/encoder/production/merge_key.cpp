@@ -4,21 +4,40 @@
 #include "core/encoder/production/producer.h"
 
 namespace holdfast::inline core {
+namespace {
+
+// Two inputs may be so far out of step for good, and their lines must still merge.
+constexpr Duration kOutOfStep = 1s;
+
+}  // namespace
 
 bool Producer::is_merge_wanted(Instant now) const {
   return !needs_shared_key_ && !has_new_size_ && children_.requests(now, {}).merge;
 }
 
+// An input that the split had cut off comes back with its old picture.
+bool Producer::is_stale_beside_rival(Instant now, const Capture& capture) {
+  return std::ranges::any_of(children_.list(), [&](const auto& child) {
+    if (!child->is_heard(now) || child->progress()->run.term == term_) return false;
+    SenderStamp shown = child->progress()->newest_stamp;
+    source_.note_shown(newest_captured_at(*child), shown, /*is_standby=*/false);
+    shown.time -= kOutOfStep;
+    return source_.is_before(capture.stamp, shown);
+  });
+}
+
 // The frame after it pays for all that has changed since, so it is begun only when it need not wait.
 void Producer::start_merge_key(Instant now, const Capture& capture) {
   if (is_making_key() || mending_ != Mending::kNone || fence_.lacks_quorum(now) ||
-      now + std::min(key_takes_, kKeyLead) < fence_.likely_opens_at(now))
+      now + std::min(key_takes_, kKeyLead) < fence_.likely_opens_at(now) ||
+      is_stale_beside_rival(now, capture))
     return;
   keying_ = {.epoch = cache_.epoch(),
              .id = capture.id,
              .captured = source_time(capture.at),
              .codec = source_.format().codec,
-             .kind = FrameKind::kSharedKey};
+             .kind = FrameKind::kSharedKey,
+             .marks = {.stamp = capture.stamp}};
   key_begun_at_ = now;
   source_.encode_merge_key(now, capture.id);
 }

@@ -136,6 +136,12 @@ bool Producer::is_making_key() const {
   return keying_ || (encoding_ && is_key(encoding_->kind));
 }
 
+bool Producer::is_past(const Capture& capture) const {
+  return capture.at < source_.live_since() ||
+         source_time(capture.at) < inheritance_.sent_until + kSameCapture ||
+         source_.is_before(capture.stamp, inheritance_.shown);
+}
+
 // The oldest that can still be shown in time, or else the newest. Viewers have nothing else in hand just
 // after a takeover.
 std::optional<Capture> Producer::next_capture(Instant now) {
@@ -143,10 +149,8 @@ std::optional<Capture> Producer::next_capture(Instant now) {
   const Duration patience = is_taking_over ? playout_ * 5 / 4 : playout_ / 3;
   std::optional<Capture> newest;
   while (std::optional<Capture> capture = source_.take_capture(now)) {
-    const bool is_past = capture->at < source_.live_since() ||
-                         source_time(capture->at) < inheritance_.sent_until + kSameCapture;
     // Repeats would push out of viewers' slots the frame that the other encoder goes on from.
-    if (inputs_.is_withheld() || inputs_.may_be_outdone() || (!has_begun_ && is_past)) {
+    if (inputs_.is_withheld() || inputs_.may_be_outdone() || (!has_begun_ && is_past(*capture))) {
       newest.reset();
       continue;
     }
@@ -295,7 +299,8 @@ void Producer::start_frame(Instant now, const Capture& capture, const Plan& plan
                .reference = request.reference,
                .read_slot = request.read_slot,
                .refresh_slot = request.refresh_slot,
-               .reference_checksum = is_key(request.kind) ? 0 : slot_checksums_[request.read_slot]};
+               .reference_checksum = is_key(request.kind) ? 0 : slot_checksums_[request.read_slot],
+               .marks = {.stamp = capture.stamp}};
   source_.encode(now, request);
 }
 
@@ -316,7 +321,8 @@ void Producer::start_copy(Instant now, FrameKind kind) {
              .captured = spine.captured,
              .codec = spine.codec,
              .kind = kind,
-             .reference_checksum = slot_checksums_[slot_of(spine)]};
+             .reference_checksum = slot_checksums_[slot_of(spine)],
+             .marks = spine.marks};
   kind == FrameKind::kJoinKey ? planner_.on_join_key(spine.id) : planner_.on_checkpoint(spine.id);
   key_begun_at_ = now;
   source_.encode_join_key(now, spine.id);

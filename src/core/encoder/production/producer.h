@@ -62,6 +62,8 @@ class Producer {
   // takes a key.
   enum class Mending : std::uint8_t { kNone, kDue, kTried };
 
+  // It is too old to begin a run with.
+  [[nodiscard]] bool is_past(const Capture& capture) const;
   std::optional<Capture> next_capture(Instant now);
   void take_captures(Instant now);
   void begin_term(Instant now, Capture& capture);
@@ -86,6 +88,7 @@ class Producer {
   [[nodiscard]] bool is_join_key_outdated(Instant now) const;
   [[nodiscard]] bool is_merge_wanted(Instant now) const;
   [[nodiscard]] bool is_making_merge_key() const { return keying_ && keying_->kind == FrameKind::kSharedKey; }
+  bool is_stale_beside_rival(Instant now, const Capture& capture);
   void start_merge_key(Instant now, const Capture& capture);
   void release_merge_key(Instant now);
   void publish_merge_key(Instant now);
