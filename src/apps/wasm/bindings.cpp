@@ -240,6 +240,7 @@ FOR_HOST(tellStatus) void tell_status(double now) {
   tell("member", status.member);
   tell("hasSpare", status.has_spare);
   tell("starved", status.starved);
+  tell("paused", status.paused);
   tell("relay", raw(status.relay));
   tell("carrier", raw(status.carrier));
   tell("roundTripMs", to_ms(status.round_trip));

@@ -276,6 +276,7 @@ class Encoder::Core {
       if (inputs_.is_withheld()) stream_status.source = SourceState::kDisconnected;
       if (cache_.newest() == FrameId{}) stream_status.source = SourceState::kNotStarted;
     }
+    stream_status.paused = source_.is_paused();
     stream_status.live_since = producer_->live_since(now);
     stream_status.played = source_.played(now);
     stream_status.next_key_at = producer_->next_key_at(now);

@@ -67,7 +67,7 @@ LinkProfile viewer_link(Carrier carrier, const wire::Hello& hello, SourceTime no
 
 auto standing(const wire::Notice& notice) {
   return std::tuple(notice.keyed, notice.epoch, notice.source, notice.starved, notice.cut_off, notice.leave,
-                    notice.too_slow, notice.member, notice.no_key, notice.statement.stage,
+                    notice.too_slow, notice.member, notice.no_key, notice.paused, notice.statement.stage,
                     notice.statement.tenure, notice.statement.credit.proof);
 }
 
@@ -273,7 +273,8 @@ void Seat::notify(Instant now, bool is_idle) {
                       .keyed = attendee_.is_keyed(),
                       .member = attendee_.stage() == wire::Stage::kMember,
                       .no_key = feed_.lacks_key() || stream.is_stopped_by_fence(now),
-                      .batches = sender_.sends_batches()};
+                      .batches = sender_.sends_batches(),
+                      .paused = stream.stream_status.paused};
   const bool is_news = standing(notice) != standing(told_);
   if (!is_news && !is_idle && now < next_notice_at_) return;
   told_ = notice;

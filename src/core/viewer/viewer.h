@@ -45,6 +45,7 @@ struct ViewerStatus {
   bool member = false;
   bool has_spare = false;  // a second relay is ready to send it frames
   bool starved = false;    // its relay says that nothing reaches it from the encoder
+  bool paused = false;     // its relay says that the presenter has paused the lecture
   RelayId relay{};
   std::string contact;  // of that relay
   Carrier carrier{};

@@ -28,6 +28,7 @@ struct Notice {
   bool member = false;
   bool no_key = false;   // the viewer needs a key, and none can be made
   bool batches = false;  // frames come two at a time
+  bool paused = false;   // as in the stream status
   std::vector<Offer> offers;
   Audience audience;  // it comes with offers
 
@@ -48,6 +49,7 @@ struct Notice {
     offer_list(io, self.offers);
     io.tagged(20, self.audience);
     io.tagged(40, self.batches);
+    io.tagged(130, self.paused);
   }
 };
 

@@ -38,6 +38,7 @@ class Av1Source : public Source {
   // For an input that comes over a network: its sender could be reached at that time.
   void hear(Instant sent_at) { heard_until_ = sent_at; }
   void set_presented_since(Instant since) { presented_since_ = since; }
+  void set_paused(bool is_paused) { is_paused_ = is_paused; }
   void set_caller(SourceCaller caller) {
     const std::scoped_lock lock(caller_mutex_);
     caller_ = std::move(caller);
@@ -57,6 +58,7 @@ class Av1Source : public Source {
   // An encode that hangs counts as a lost input, so that a standby takes over.
   [[nodiscard]] SourceState state() const override;
   [[nodiscard]] bool is_still_image() const override { return is_still_image_; }
+  [[nodiscard]] bool is_paused() const override { return is_paused_; }
   [[nodiscard]] Instant live_since() const override { return capturer_.live_since(); }
   [[nodiscard]] Instant presented_since() const override { return presented_since_; }
   [[nodiscard]] std::optional<SourceCaller> caller() const override {
@@ -108,6 +110,7 @@ class Av1Source : public Source {
   std::atomic<PictureSize> coded_size_;
   std::atomic<bool> may_await_presenter_ = true;
   std::atomic<bool> is_still_image_ = false;
+  std::atomic<bool> is_paused_ = false;
   mutable std::mutex caller_mutex_;
   std::optional<SourceCaller> caller_;
 

@@ -55,6 +55,8 @@ class Demuxer {
   // One that serves JPEGs over HTTP, with no timestamps and no end.
   [[nodiscard]] bool is_web_camera() const;
   [[nodiscard]] bool is_page() const { return page_.has_value(); }
+  // Only a page can say so.
+  [[nodiscard]] bool is_paused() const { return page_ && page_->is_paused(); }
   [[nodiscard]] bool is_playlist() const { return segments_ != nullptr; }
   [[nodiscard]] bool is_live_playlist() const { return is_live_playlist_; }
   [[nodiscard]] bool lists_sound_apart() const { return sound_ != nullptr; }

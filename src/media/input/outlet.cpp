@@ -75,6 +75,10 @@ void Outlet::confirm_picture(Instant at) {
   if (is_on_air()) source_.confirm_picture(at);
 }
 
+void Outlet::set_paused(bool is_paused) {
+  if (is_on_air()) source_.set_paused(is_paused);
+}
+
 void Outlet::disconnect() {
   if (switch_->lose(output_)) source_.disconnect();
 }

@@ -53,6 +53,7 @@ class Outlet {
   void show(const SharedPicture& picture, Instant at, std::optional<Made> made = {});
   void play(AudioPacket packet, std::optional<Made> made = {});
   void confirm_picture(Instant at);
+  void set_paused(bool is_paused);
   void disconnect();
   void hear(Instant sent_at);
   void note_call(Instant at);

@@ -17,6 +17,7 @@ class PageInput {
   int read(ByteFeed& call, AVPacket& packet);
   // The decoder cannot go on from the pictures that it was given.
   void ask_for_key();
+  [[nodiscard]] bool is_paused() const { return joiner_.is_paused(); }
 
  private:
   std::uint32_t id_;

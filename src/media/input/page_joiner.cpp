@@ -12,6 +12,7 @@ void PageJoiner::put(ByteView message) {
 
 void PageJoiner::put_sound(const PagePiece& piece) {
   given_sound_ = piece.number;
+  is_paused_ = piece.is_paused;
   Packet& packet = given_picture_ == 0 ? early_sound_.emplace(Packet{}) : ready_.emplace_back();
   packet = {true, true, piece.stamp_ms, Bytes(piece.bytes.begin(), piece.bytes.end())};
 }

@@ -27,6 +27,8 @@ class PageJoiner {
   std::optional<Packet> take();
   // The number of the newest that it has given, or 0 while it needs a key.
   [[nodiscard]] std::uint32_t picture() const { return needs_key_ ? 0 : given_picture_; }
+  // As the newest sound says, whichever path brought it.
+  [[nodiscard]] bool is_paused() const { return is_paused_; }
   // It joins no more pictures until a later key. The sound goes on.
   void await_key() { needs_key_ = true; }
 
@@ -51,6 +53,7 @@ class PageJoiner {
   std::uint32_t given_sound_ = 0;
   std::uint32_t given_picture_ = 0;
   bool needs_key_ = true;
+  bool is_paused_ = false;
 };
 
 }  // namespace holdfast::inline media

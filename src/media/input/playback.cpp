@@ -148,6 +148,7 @@ tl::expected<void, std::string> Playback::read_to_end(const std::stop_token& sto
     notice_own_pause();
     if (wanted_.pictures && place_.kind == InputKind::kNetwork && !demuxer_->was_held())
       output_.hear(demuxer_->heard_until().value_or(monotonic_now() - latency_));
+    if (wanted_.pictures) output_.set_paused(demuxer_->is_paused());
     // Only sound can tell that a sender is back while its screen stands still.
     const bool is_back = std::exchange(is_silent_, false) && has_sound_ && pictures_.track;
     const int joints_before = joints();

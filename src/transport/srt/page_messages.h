@@ -14,6 +14,7 @@ struct PagePiece {
 
   bool is_sound = false;
   bool is_key = false;
+  bool is_paused = false;    // every packet of sound says whether the lecture is
   std::uint32_t number = 0;  // of its picture or its packet, from 1
   std::uint16_t index = 0;
   std::uint16_t count = 0;
@@ -21,7 +22,7 @@ struct PagePiece {
   ByteView bytes;
 
   static void fields(auto& io, auto& self) {
-    io.flags(self.is_sound, self.is_key);
+    io.flags(self.is_sound, self.is_key, self.is_paused);
     io.fixed(self.number);
     io.fixed(self.index);
     io.fixed(self.count);

@@ -71,6 +71,16 @@ TEST_F(PagesPieces, GiveOnlySoundFromAFailureUntilALaterKey) {
   EXPECT_EQ(taken(), "a 1 b c ");
 }
 
+TEST_F(PagesPieces, TellOfAPauseAsTheNewestSoundDoes) {
+  put({.is_sound = true, .is_paused = true, .number = 2}, '2');
+  put({.is_sound = true, .number = 1}, '1');
+  put({.is_key = true, .number = 1}, 'a');
+  EXPECT_TRUE(joiner.is_paused());
+  put({.is_sound = true, .number = 3}, '3');
+  put({.is_sound = true, .is_paused = true, .number = 2}, '2');
+  EXPECT_FALSE(joiner.is_paused());
+}
+
 TEST_F(PagesPieces, AreForgottenOldestFirstWhenTooManyWait) {
   put({.is_key = true, .number = 1}, 'a');
   for (std::uint32_t more = 0; more < PageJoiner::kMostWaitingPieces; ++more) put({.number = 3 + more}, 'x');
