@@ -16,12 +16,26 @@ constexpr Duration kLookPeriod = 1s;
 constexpr Duration kMemory = 5s;
 constexpr Duration kBookingPeriod = 10s;
 
-// Its title, and when it opens.
-std::optional<std::pair<std::string, std::chrono::sys_seconds>> read_booking(const std::string& text) try {
+template <typename Booking>
+std::optional<Booking> read_own_booking(const std::string& text) try {
   const auto json = nlohmann::json::parse(text);
+  const std::string stream = json.at("stream");
   const std::string title = json.at("title");
-  return std::pair(title.empty() ? json.at("stream").get<std::string>() : title,
-                   parse_time("from", json.at("from").get<std::string>()) - kChangeOfLectures);
+  return Booking{stream, title.empty() ? stream : title,
+                 parse_time("from", json.at("from").get<std::string>()),
+                 parse_time("until", json.at("until").get<std::string>())};
+} catch (const std::exception&) {
+  return std::nullopt;
+}
+
+// A stream has one lecture open at a time. `text` lists those that are booked just before this one.
+std::optional<sys_seconds> read_opening(const std::string& text, sys_seconds earliest) try {
+  const auto json = nlohmann::json::parse(text);
+  for (const auto& before : json.at("lectures")) {
+    if (before.at("state") == "ending" || before.at("state") == "ended") continue;
+    earliest = std::max(earliest, parse_time("until", before.at("until").get<std::string>()));
+  }
+  return earliest;
 } catch (const std::exception&) {
   return std::nullopt;
 }
@@ -39,9 +53,13 @@ std::string LectureDesk::describe(LectureId lecture) {
   watched.wanted_at = monotonic_now();
   const auto open = bulletin->lectures.find(lecture);
   if (open == bulletin->lectures.end()) {
+    if (!watched.booking) return json.dump();
+    json["title"] = watched.booking->title;
+    json["starts"] = watched.booking->from.time_since_epoch().count();
+    json["until"] = watched.booking->until.time_since_epoch().count();
     if (watched.opens && !bulletin->has_ended(lecture)) {
-      json["title"] = watched.title;
       json["opens"] = watched.opens->time_since_epoch().count();
+      if (watched.opens > watched.booking->from - kChangeOfLectures) json["follows"] = true;
     }
     return json.dump();
   }
@@ -121,11 +139,28 @@ void LectureDesk::ask_for_booking(HttpCalls& calls, LectureId lecture) {
   for (const std::string& control : settings_.control) {
     calls.start(port_at(control).call("/lectures/" + format_lecture_id(lecture)),
                 [this, lecture](const auto& reply) {
-                  const auto booking = read_booking(reply && reply->status == 200 ? reply->body : "");
+                  auto booking = read_own_booking<Booking>(reply && reply->status == 200 ? reply->body : "");
                   if (!booking) return;
                   const std::scoped_lock lock(mutex_);
-                  std::tie(watched_[lecture].title, watched_[lecture].opens) = *booking;
+                  Watched& watched = watched_[lecture];
+                  // Only now can it ask what comes before.
+                  if (!watched.booking) watched.next_look_at = watched.next_booking_look_at = kLongAgo;
+                  watched.booking = std::move(booking);
                 });
+  }
+}
+
+void LectureDesk::ask_when_it_opens(HttpCalls& calls, LectureId lecture, const Booking& booking) {
+  const sys_seconds earliest = booking.from - kChangeOfLectures;
+  const std::string path = "/lectures?stream=" + booking.stream + "&since=" + format_time(earliest) +
+                           "&before=" + format_time(booking.from);
+  for (const std::string& control : settings_.control) {
+    calls.start(port_at(control).call(path), [this, lecture, earliest](const auto& reply) {
+      const auto opens = read_opening(reply && reply->status == 200 ? reply->body : "", earliest);
+      if (!opens) return;
+      const std::scoped_lock lock(mutex_);
+      watched_[lecture].opens = opens;
+    });
   }
 }
 
@@ -157,6 +192,7 @@ void LectureDesk::run(const std::stop_token& stop) {
       if (now >= watched.next_booking_look_at && !reception_.bulletin()->lectures.contains(lecture)) {
         watched.next_booking_look_at = now + kBookingPeriod;
         ask_for_booking(calls, lecture);
+        if (watched.booking) ask_when_it_opens(calls, lecture, *watched.booking);
       }
       if (std::exchange(watched.is_to_end, false)) ask_control_to_end(calls, lecture);
     }

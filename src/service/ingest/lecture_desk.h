@@ -24,15 +24,21 @@ class LectureDesk {
   void try_to_end(LectureId lecture);
 
  private:
+  // As control says. The bulletin has only the lectures that are open.
+  struct Booking {
+    std::string stream;
+    std::string title;
+    sys_seconds from;
+    sys_seconds until;
+  };
   struct Watched {
     Instant wanted_at;
     Instant next_look_at = kLongAgo;
     Instant heard_at = kLongAgo;
     LectureSummary summary;  // the leader's
-    // The bulletin has only the lectures that are open.
     Instant next_booking_look_at = kLongAgo;
-    std::string title;
-    std::optional<std::chrono::sys_seconds> opens;
+    std::optional<Booking> booking;
+    std::optional<sys_seconds> opens;
     bool is_to_end = false;
     // When control last answered, and when a recorder last said that it keeps the lecture.
     Instant control_heard_at = monotonic_now();
@@ -42,6 +48,7 @@ class LectureDesk {
   void ask_encoders(HttpCalls& calls, LectureId lecture);
   void ask_whether_kept(HttpCalls& calls, LectureId lecture, Duration silence_of_control);
   void ask_for_booking(HttpCalls& calls, LectureId lecture);
+  void ask_when_it_opens(HttpCalls& calls, LectureId lecture, const Booking& booking);
   void ask_control_to_end(HttpCalls& calls, LectureId lecture);
   const AdminPort& port_at(const std::string& address);
   void run(const std::stop_token& stop);

@@ -54,11 +54,18 @@ bool has_waited_for(const HttpRequest& request, const CurrentLecture& lecture) {
 
 // Mail programs and learning platforms often escape a link's "#", and sometimes its "=" too.
 std::optional<HttpResponse> mend_link(std::string_view path) {
-  for (const std::string_view start : {"/%23ticket=", "/%23ticket%3D", "/%23ticket%3d"}) {
+  constexpr std::array<std::pair<std::string_view, std::string_view>, 5> kMends{{
+      {"/%23ticket=", "./#ticket="},
+      {"/%23ticket%3D", "./#ticket="},
+      {"/%23ticket%3d", "./#ticket="},
+      {"/present%23", "present#"},
+      {"/present/%23", "../present#"},
+  }};
+  for (const auto& [start, mended] : kMends) {
     if (!path.starts_with(start)) continue;
     return HttpResponse{.status = 302,
                         .headers = {{"Cache-Control", "no-store"},
-                                    {"Location", "./#ticket=" + std::string(path.substr(start.size()))}}};
+                                    {"Location", std::string(mended).append(path.substr(start.size()))}}};
   }
   return std::nullopt;
 }
