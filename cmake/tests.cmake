@@ -27,7 +27,7 @@ set(holdfast_times [[${PROJECT_SOURCE_DIR}/tests/times/${times}.txt]])
 include([[${PROJECT_SOURCE_DIR}/cmake/schedule.cmake]])
 ${code}
 ")
-  set_property(DIRECTORY APPEND PROPERTY TEST_INCLUDE_FILES ${script})
+  add_subdirectory(${PROJECT_SOURCE_DIR}/cmake/when_testing when_testing)
 endfunction()
 
 # Makes the current folder the GoogleTest program <folder>_test; the arguments are what it links.

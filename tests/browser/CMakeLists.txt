@@ -19,7 +19,8 @@ add_test(NAME browser.next_release
 set_tests_properties(browser.next_release PROPERTIES FIXTURES_SETUP next_release LABELS browser)
 set_property(TEST browser.upgrade APPEND PROPERTY FIXTURES_REQUIRED next_release)
 
-# Two of them time a class's gaps.
 get_directory_property(tests TESTS)
+set(timing_gaps browser.presenter browser.teaching_day)
+list(REMOVE_ITEM tests ${timing_gaps})
 holdfast_when_testing("holdfast_schedule(SECONDS 60 BOOKING 200 TESTS ${tests})
-holdfast_schedule(SECONDS 60 BOOKING 400 LEAST 400 TESTS browser.presenter browser.teaching_day)")
+holdfast_schedule(SECONDS 60 BOOKING 400 LEAST 400 TESTS ${timing_gaps})")
