@@ -22,6 +22,16 @@ struct SimFlags {
   SimulationOptions options;
 };
 
+void print_cards(const char* hosts, const std::vector<std::vector<CardSecond>>& cards) {
+  for (const std::vector<CardSecond>& seconds : cards) {
+    std::cout << hosts << " host offered, in Mbit/s:";
+    for (const CardSecond& each : seconds) std::cout << ' ' << each.offered_bytes / 125'000;
+    std::cout << "\n  and its longest queue, in ms:";
+    for (const CardSecond& each : seconds) std::cout << ' ' << each.longest_queue / 1ms;
+    std::cout << '\n';
+  }
+}
+
 void print_figures(const World& world, const SimulationFigures& figures, bool verbose) {
   const double duration_s = world.scenario().duration_s;
   std::cout << std::fixed << std::setprecision(1) << "Simulated " << duration_s << " s in "
@@ -32,6 +42,8 @@ void print_figures(const World& world, const SimulationFigures& figures, bool ve
   std::cout << std::setprecision(2) << "The root sent " << mbps(figures.root_sent_bytes)
             << " Mbit/s, received " << mbps(figures.root_received_bytes) << " Mbit/s, and used "
             << 100 * figures.root_busy_s / duration_s << "% of a core without system calls.\n";
+  print_cards("A relay's", figures.relay_cards);
+  print_cards("An encoders'", figures.encoder_cards);
 }
 
 int run(SimFlags& flags) {

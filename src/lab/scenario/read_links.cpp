@@ -56,6 +56,25 @@ EncoderLinkSpec read_encoder_link(const Field& field) {
   return {field["rtt_ms"].range(kMilliseconds), field["mbps"].range(kMbps), read_loss(field["loss"])};
 }
 
+HostsSpec read_hosts(const Field& field) {
+  field.allow({"queue_ms", "stalls", "squeezes"});
+  HostsSpec hosts{.queue_ms = field["queue_ms"].number(kMilliseconds)};
+  if (const auto stalls = field.find("stalls")) {
+    stalls->allow({"every_s", "ms"});
+    hosts.stall_every_s = (*stalls)["every_s"].number(kPeriodSeconds);
+    hosts.stall_ms = (*stalls)["ms"].range(kMilliseconds);
+  }
+  for (const Field& entry : field.optional_items("squeezes", kMaxListEntries)) {
+    entry.allow({"from_s", "to_s", "relay_mbps", "encoder_mbps"});
+    HostsSpec::Squeeze& squeeze = hosts.squeezes.emplace_back();
+    squeeze.from_s = entry["from_s"].number(kSeconds);
+    squeeze.to_s = entry["to_s"].number({squeeze.from_s, kSeconds.high});
+    if (const auto mbps = entry.find("relay_mbps")) squeeze.relay_mbps = mbps->number(kMbps);
+    if (const auto mbps = entry.find("encoder_mbps")) squeeze.encoder_mbps = mbps->number(kMbps);
+  }
+  return hosts;
+}
+
 LinkSpec read_link(const Field& field, std::string name) {
   field.allow({"covered", "rtt_ms", "jitter_ms", "down", "up", "reorder", "duplicate_pct", "mtu_bytes",
                "udp_blocked", "udp_mbps", "udp_queue_ms", "breaks"});

@@ -226,7 +226,8 @@ Scenario parse_scenario(std::string_view text) {
   if (text.size() > kMaxScenarioBytes) throw std::runtime_error("larger than 4 MiB");
   const Field top = Field::parse(text);
   top.allow({"name", "summary", "seeds", "duration_s", "encoders", "own_certificates", "stream",
-             "encoder_link", "sites", "links", "cohorts", "events", "checks", "lectures", "class_size"});
+             "encoder_link", "sites", "links", "cohorts", "events", "checks", "lectures", "class_size",
+             "hosts"});
   Scenario scenario;
   scenario.text = text;
   scenario.name = top["name"].text();
@@ -248,6 +249,7 @@ Scenario parse_scenario(std::string_view text) {
       scenario.lectures.push_back(read_lecture(lecture, scenario));
   }
   scenario.encoder_link = read_encoder_link(top["encoder_link"]);
+  if (const auto hosts = top.find("hosts")) scenario.hosts = read_hosts(*hosts);
   for (const std::string& name : top["links"].names())
     scenario.links.push_back(read_link(top["links"][name], name));
   for (const Field& cohort : top["cohorts"].items(0, kMaxCohorts)) {

@@ -68,6 +68,21 @@ struct SiteSpec {
   std::optional<UplinkSpec> uplink;
 };
 
+// What real hosts add to the world. None of it blocks anybody.
+struct HostsSpec {
+  // For a while the cards of the relays' hosts, or of the encoders', carry only so much each way.
+  struct Squeeze {
+    double from_s = 0;
+    double to_s = 0;
+    std::optional<double> relay_mbps;
+    std::optional<double> encoder_mbps;
+  };
+  double queue_ms = 0;
+  double stall_every_s = 0;  // on average; never if zero
+  Range stall_ms;
+  std::vector<Squeeze> squeezes;
+};
+
 struct LectureSpec {
   std::string name;
   std::uint32_t encoders = 1;
@@ -265,6 +280,7 @@ struct Scenario {
   std::uint32_t class_size = 0;       // if the operator states one
   std::vector<LectureSpec> lectures;  // none if the fields above describe the only one
   EncoderLinkSpec encoder_link;
+  std::optional<HostsSpec> hosts;
   std::vector<SiteSpec> sites;  // their relay ids never overlap, and may leave holes
   std::vector<LinkSpec> links;  // in the file's order
   std::vector<CohortSpec> cohorts;

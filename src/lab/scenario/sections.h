@@ -31,6 +31,7 @@ std::uint32_t read_lecture_of(const Field& owner, const Scenario& scenario);
 Effect read_effect(const Field& field);
 
 EncoderLinkSpec read_encoder_link(const Field& field);
+HostsSpec read_hosts(const Field& field);
 LinkSpec read_link(const Field& field, std::string name);
 // `scenario` already has its sites and cohorts.
 FaultSpec read_event(const Field& field, const Scenario& scenario);

@@ -86,6 +86,10 @@ void ServerStation::begin_life() {
 }
 
 void ServerStation::step() {
+  if (stalls_ && now() >= halted_until_) {
+    const TrueTime until = stalls_->stands_until(now());
+    if (until > now()) due_ = halted_until_ = until;
+  }
   const bool halted = now() < halted_until_;
   is_costed_ = processor_.is_modelled(now());
   if (is_costed_ && !halted) processor_.wake(now());

@@ -30,6 +30,10 @@ class ServerStation : public Station {
   [[nodiscard]] TrueTime next_due() const override { return std::min(inbox().next(), due_); }
   void apply(const Fault& fault);
   void share_uplink(std::shared_ptr<SiteUplink> uplink) { link_.share(std::move(uplink)); }
+  void run_on(Machine& machine) {
+    link_.run_on(machine);
+    stalls_.emplace(machine.stalls());
+  }
   [[nodiscard]] const ServerTraffic& traffic() const { return traffic_; }
   [[nodiscard]] Party self() const { return self_; }
 
@@ -80,6 +84,7 @@ class ServerStation : public Station {
   const Setting& setting_;
   Party self_;
   ServerLink link_;
+  std::optional<Machine::Stalls> stalls_;
   StampClock stamp_;
   OwnClock clock_;
   BulletinDisk disk_;

@@ -89,6 +89,8 @@ class Simulation final : Observer {
       figures.root_received_bytes += encoder->traffic().received_bytes;
       figures.root_busy_s += std::chrono::duration<double>(encoder->busy()).count();
     }
+    for (const auto& [first, machine] : machines_)
+      (first.is_encoder() ? figures.encoder_cards : figures.relay_cards).push_back(machine.seconds());
     return figures;
   }
 
@@ -122,9 +124,16 @@ class Simulation final : Observer {
     for (const Party party : world_.servers()) {
       if (!party.is_encoder()) continue;
       Shard*& shard = shards.at(party.slot());
-      if (shard == nullptr || party.lecture() % kLecturesPerShard == 0) shard = &network_.add_shard();
+      if (shard == nullptr || (party.lecture() % kLecturesPerShard == 0 && !world_.scenario().hosts))
+        shard = &network_.add_shard();
       encoders_[party] = place<EncoderStation>(*shard, {party}, {}, party);
+      put_on_machine(*encoders_[party], Party::encoder(party.slot()));
     }
+  }
+
+  void put_on_machine(ServerStation& station, Party first_server) {
+    if (world_.scenario().hosts)
+      station.run_on(machines_.try_emplace(first_server, world_, first_server).first->second);
   }
 
   void place_control() {
@@ -154,6 +163,7 @@ class Simulation final : Observer {
     } else {
       relays_.push_back(place<RelayStation>(*shard, {Party::relay(id)}, {}, id));
     }
+    put_on_machine(*relays_.back(), Party::relay(id));
     std::uint32_t in_shard = 0;
     for (const ViewerPlan* first : at_home) {
       if (in_shard >= kViewersPerShard) {
@@ -233,6 +243,7 @@ class Simulation final : Observer {
   const SimulationOptions& options_;
   Schedule schedule_;
   std::map<std::pair<const Shard*, std::uint32_t>, ViewerLog> logs_;
+  std::map<Party, Machine> machines_;  // by the first server of each
   Network network_;
   Setting setting_;
   boost::container::flat_map<Party, EncoderStation*> encoders_;

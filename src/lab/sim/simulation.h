@@ -4,7 +4,7 @@
 
 #include "core/relay/relay.h"
 #include "lab/check/report.h"
-#include "lab/world/world.h"
+#include "lab/world/machine.h"
 #include "service/records/record_store.h"
 
 namespace holdfast::inline lab {
@@ -38,6 +38,9 @@ struct SimulationFigures {
   std::uint64_t root_sent_bytes = 0;  // with IP and UDP headers
   std::uint64_t root_received_bytes = 0;
   double root_busy_s = 0;  // real time, with the synthetic codec and without system calls
+  // If the scenario has `hosts`, what each one's card met in each second.
+  std::vector<std::vector<CardSecond>> relay_cards;
+  std::vector<std::vector<CardSecond>> encoder_cards;
 };
 
 // Runs the production cores through `world` in simulated time.

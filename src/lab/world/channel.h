@@ -46,6 +46,7 @@ class Bottleneck {
     return TrueTime{static_cast<std::int64_t>(done_us) + 1};
   }
 
+  [[nodiscard]] TrueTime free_at() const { return TrueTime{static_cast<std::int64_t>(free_us_)}; }
   [[nodiscard]] Duration depth() const { return Duration{static_cast<std::int64_t>(depth_us_)}; }
 
  private:

@@ -39,7 +39,9 @@ bool ServerLink::is_beyond_uplink(Party other) const {
 }
 
 Arrivals ServerLink::send(TrueTime now, PacketShape packet, Party to) {
-  std::optional<TrueTime> leaves = out_.pass(now, packet.wire_bytes, faults_.rate(now, mbps_));
+  const double mbps = faults_.rate(now, mbps_);
+  std::optional<TrueTime> leaves = machine_ != nullptr ? machine_->send(now, packet.wire_bytes, mbps)
+                                                       : out_.pass(now, packet.wire_bytes, mbps);
   if (leaves && is_beyond_uplink(to)) {
     const Duration own_queue = *leaves - now;
     leaves = uplink_->out.pass(now, packet.wire_bytes, uplink_->mbps);
@@ -52,13 +54,15 @@ Arrivals ServerLink::send(TrueTime now, PacketShape packet, Party to) {
 
 Arrivals ServerLink::receive(TrueTime now, PacketShape packet, Party from) {
   std::optional<TrueTime> arrives = now;
-  if (self_.is_encoder()) {
+  if (is_beyond_uplink(from)) arrives = uplink_->in.pass(now, packet.wire_bytes, uplink_->mbps);
+  if (arrives && machine_ != nullptr) {
+    const Duration earlier_queue = *arrives - now;
+    arrives = machine_->receive(now, packet.wire_bytes, mbps_);
+    if (arrives) *arrives += earlier_queue;
+  } else if (self_.is_encoder()) {
     arrives = in_.pass(now, packet.wire_bytes, mbps_);
-    if (!arrives || in_loss_.loses(*arrives)) return {};
-  } else if (is_beyond_uplink(from)) {
-    arrives = uplink_->in.pass(now, packet.wire_bytes, uplink_->mbps);
-    if (!arrives) return {};
   }
+  if (!arrives || (self_.is_encoder() && in_loss_.loses(*arrives))) return {};
   return faults_.quiet(now) ? Arrivals(*arrives)
                             : faults_.filter(now, Direction::kIn, from, Arrivals(*arrives));
 }

@@ -2,6 +2,7 @@
 
 #include <memory>
 
+#include "lab/world/machine.h"
 #include "lab/world/viewer_link.h"
 
 namespace holdfast::inline lab {
@@ -24,6 +25,8 @@ class ServerLink {
   ServerLink(const World& world, Party server);
 
   void share(std::shared_ptr<SiteUplink> uplink) { uplink_ = std::move(uplink); }
+  // Its card then stands for this server's own link.
+  void run_on(Machine& machine) { machine_ = &machine; }
   // Takes every fault whose target is this server.
   void apply(const Fault& fault) { faults_.apply(fault); }
   // When the packet leaves for a server or a viewer. Toward a server this includes the core's loss.
@@ -40,6 +43,7 @@ class ServerLink {
   Bottleneck out_;
   Bottleneck in_;
   std::shared_ptr<SiteUplink> uplink_;
+  Machine* machine_ = nullptr;
   Loss out_loss_;
   Loss in_loss_;
   Random core_;

@@ -108,7 +108,7 @@ struct ViewerPlan {
 class World {
  public:
   // Independent random streams.
-  enum class Stream : std::uint8_t { kPlan, kLink, kEvents, kNode, kContent };
+  enum class Stream : std::uint8_t { kPlan, kLink, kEvents, kNode, kContent, kStalls };
 
   World(Scenario scenario, std::uint64_t seed);
 
