@@ -14,7 +14,9 @@ void SoundFeed::stand_by(Instant now) {
 
 void SoundFeed::lead(Instant now, SourceTime source_now) {
   take(now);
+  while (shown_ && !unsent_.empty() && source_.is_before(unsent_.front().stamp, shown_)) unsent_.pop_front();
   if (unsent_.empty()) return;
+  shown_ = {};
   for (; !unsent_.empty(); unsent_.pop_front()) {
     const AudioPacket& packet = unsent_.front();
     const Duration age = now - packet.at;

@@ -15,6 +15,8 @@ class SoundFeed {
       : source_(source), cache_(cache), children_(children), recorder_(recorder) {}
 
   void stand_by(Instant now);
+  // What its sender made before that picture has been sent by the last leader.
+  void begin_after(const SenderStamp& shown) { shown_ = shown; }
   void lead(Instant now, SourceTime source_now);
 
  private:
@@ -26,6 +28,7 @@ class SoundFeed {
   Children& children_;
   Recorder& recorder_;
   std::deque<AudioPacket> unsent_;
+  SenderStamp shown_;
   std::optional<Duration> shift_;  // chosen at the first packet that it sends as the leader
 };
 
