@@ -10,17 +10,13 @@
 #include <mutex>
 
 #include "transport/net/addresses.h"
+#include "transport/net/clock.h"
 
 namespace holdfast::inline service {
 namespace {
 
 constexpr std::size_t kMaxBodyBytes = std::size_t{16} << 20;
-
-std::size_t append(const char* data, std::size_t /*one*/, std::size_t size, std::string* body) {
-  if (body->size() + size > kMaxBodyBytes) return 0;
-  body->append(data, size);
-  return size;
-}
+constexpr std::size_t kBytesOfProgress = 8 << 10;
 
 // libcurl would parse the system's CAs for each call, which takes 60 ms, and far longer on many threads at
 // once. It would also go on trusting them beside `ca_file`.
@@ -48,14 +44,29 @@ WallTime to_wall_time(const ASN1_TIME* time) {
       std::clamp<time_t>(timegm(&parts), 0, std::chrono::system_clock::to_time_t(WallTime::max())));
 }
 
-struct HeaderWatch {
+struct ReplyWatch {
   CURL* curl;
   Reply* reply;
+  Duration timeout;
+  Instant began_at = monotonic_now();
+  std::size_t renewed_at_bytes = 0;
 };
 
+// A long answer over a thin link gets its time anew for as long as it keeps coming.
+std::size_t append(const char* data, std::size_t /*one*/, std::size_t size, ReplyWatch* watch) {
+  std::string& body = watch->reply->body;
+  if (body.size() + size > kMaxBodyBytes) return 0;
+  body.append(data, size);
+  if (body.size() >= watch->renewed_at_bytes + kBytesOfProgress) {
+    watch->renewed_at_bytes = body.size();
+    const Duration so_far = monotonic_now() - watch->began_at;
+    curl_easy_setopt(watch->curl, CURLOPT_TIMEOUT_MS, long{(so_far + watch->timeout) / 1ms});
+  }
+  return size;
+}
+
 // libcurl shows a connection's TLS only while the call lasts.
-std::size_t note_certificate(const char* /*line*/, std::size_t /*one*/, std::size_t size,
-                             HeaderWatch* watch) {
+std::size_t note_certificate(const char* /*line*/, std::size_t /*one*/, std::size_t size, ReplyWatch* watch) {
   const curl_tlssessioninfo* tls = nullptr;
   curl_easy_getinfo(watch->curl, CURLINFO_TLS_SSL_PTR, &tls);
   if (watch->reply->certificate || tls == nullptr || tls->internals == nullptr) return size;
@@ -87,10 +98,10 @@ class Transfer {
   Lines route_;
   Reply reply_;
   std::array<char, CURL_ERROR_SIZE> cause_{};
-  HeaderWatch watch_;
+  ReplyWatch watch_;
 };
 
-Transfer::Transfer(CURL* curl, Call call) : call_(std::move(call)), watch_{curl, &reply_} {
+Transfer::Transfer(CURL* curl, Call call) : call_(std::move(call)), watch_{curl, &reply_, call_.timeout} {
   for (const std::string& line : call_.headers)
     headers_.reset(curl_slist_append(headers_.release(), line.c_str()));
   if (call_.address)
@@ -102,7 +113,7 @@ Transfer::Transfer(CURL* curl, Call call) : call_(std::move(call)), watch_{curl,
   curl_easy_setopt(curl, CURLOPT_HTTPHEADER, headers_.get());
   curl_easy_setopt(curl, CURLOPT_ERRORBUFFER, cause_.data());
   curl_easy_setopt(curl, CURLOPT_WRITEFUNCTION, &append);
-  curl_easy_setopt(curl, CURLOPT_WRITEDATA, &reply_.body);
+  curl_easy_setopt(curl, CURLOPT_WRITEDATA, &watch_);
   curl_easy_setopt(curl, CURLOPT_HEADERFUNCTION, &note_certificate);
   curl_easy_setopt(curl, CURLOPT_HEADERDATA, &watch_);
   curl_easy_setopt(curl, CURLOPT_CONNECT_TO, route_.get());

@@ -22,9 +22,9 @@ struct Call {
   std::vector<std::string> headers;  // whole lines
   bool post = false;
   std::string body;
-  std::string ca_file;  // if empty, the system's CAs are trusted
-  std::string key_pin;  // if set, the server must have that key, and nothing else about it is checked
-  Duration timeout = 5s;
+  std::string ca_file;    // if empty, the system's CAs are trusted
+  std::string key_pin;    // if set, the server must have that key, and nothing else about it is checked
+  Duration timeout = 5s;  // for the answer, or for each 8 KiB of a long one
   std::optional<Address> address;  // dialled in place of the URL's host, whose name is still verified
 };
 

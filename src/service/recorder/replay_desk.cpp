@@ -98,7 +98,7 @@ HttpResponse respond_with(const std::filesystem::path& path, const char* type, c
   const bool is_fixed =
       std::string_view(type).starts_with("video") || std::string_view(type).starts_with("image");
   HttpResponse response{
-      .status = request.header("if-none-match") == tag ? 304 : 200,
+      .status = request.already_has(tag) ? 304 : 200,
       .content_type = type,
       .headers = {{"Cache-Control", is_fixed ? "private, max-age=3600" : "private, no-cache"},
                   {"ETag", tag}}};

@@ -19,13 +19,15 @@ class Door {
   void stop(const std::function<void()>& first);
 
  private:
-  bool make_room();
+  bool make_room(const Address& newcomer);
+  std::optional<ConnectionId> choose_loser(const Address& newcomer);
   void forget(ConnectionId id);
 
   HttpCommons& commons_;
   InputBudgets input_;
-  SessionThread<HttpSession> thread_;
+  SessionThread<RequestSession> thread_;
   Downloads downloads_;
+  std::map<Address, std::size_t> connections_of_;  // by host
 };
 
 }  // namespace holdfast::inline transport

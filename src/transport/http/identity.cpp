@@ -1,5 +1,6 @@
 #include "transport/http/identity.h"
 
+#include <array>
 #include <boost/asio/ssl/context.hpp>
 #include <stdexcept>
 
@@ -45,6 +46,15 @@ HttpsIdentity make_https_identity(const Certificate& certificate) {
   if (SSL_CTX_check_private_key(handle) != 1)
     throw std::runtime_error("the private key is not the certificate's");
   return {context, handle};
+}
+
+void carry_sessions_over(const HttpsIdentity& former, const HttpsIdentity& next) {
+  if (!former || !next || former == next ||
+      X509_cmp(SSL_CTX_get0_certificate(former.get()), SSL_CTX_get0_certificate(next.get())) != 0)
+    return;
+  std::array<std::uint8_t, 80> keys{};  // a name, and two keys of 32 bytes
+  if (SSL_CTX_get_tlsext_ticket_keys(former.get(), keys.data(), keys.size()) == 1)
+    SSL_CTX_set_tlsext_ticket_keys(next.get(), keys.data(), keys.size());
 }
 
 }  // namespace holdfast::inline transport

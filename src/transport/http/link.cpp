@@ -1,5 +1,8 @@
 #include "transport/http/link.h"
 
+#include <linux/sockios.h>
+#include <sys/ioctl.h>
+
 #include <algorithm>
 #include <array>
 #include <utility>
@@ -83,6 +86,12 @@ void HttpLink::write(std::string_view bytes) {
 void HttpLink::write_urgent(std::string_view bytes) {
   urgent_.append(bytes);
   wake_writer();
+}
+
+HttpLink::Delivery HttpLink::delivery() {
+  int held = 0;
+  if (ioctl(descriptor(), SIOCOUTQ, &held) != 0) return {};
+  return {socket_.sent_bytes() - held, held > 0};
 }
 
 void HttpLink::when_drained(std::function<void()> then) {

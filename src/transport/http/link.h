@@ -52,6 +52,13 @@ class HttpLink : public std::enable_shared_from_this<HttpLink> {
   void write_urgent(std::string_view bytes);
   [[nodiscard]] std::size_t backlog() const { return outbox_bytes_ + urgent_.size() + writing_.size(); }
   [[nodiscard]] std::size_t urgent_backlog() const { return urgent_.size(); }
+  [[nodiscard]] bool is_open() { return socket_.plain().is_open(); }
+  [[nodiscard]] bool is_writing() const { return writer_awake_; }
+  struct Delivery {
+    std::uint64_t acknowledged = 0;  // bytes so far
+    bool awaits_peer = false;        // the kernel holds more
+  };
+  [[nodiscard]] Delivery delivery();
   // Calls `then` once the outbox is empty or the link has failed. Replaces an earlier call.
   void when_drained(std::function<void()> then);
   // Reads fail with message_size once they have taken this many more bytes.

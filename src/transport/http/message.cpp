@@ -46,6 +46,18 @@ std::string_view HttpRequest::credential(std::string_view scheme) const {
   return has_scheme ? value.substr(start) : std::string_view();
 }
 
+// A tag may hold commas, and a proxy that compresses puts W/ before it. Only its quotes count.
+bool HttpRequest::already_has(std::string_view etag) const {
+  const std::string_view tags = header("if-none-match");
+  for (std::size_t open = tags.find('"'); open != std::string_view::npos;) {
+    const std::size_t close = tags.find('"', open + 1);
+    if (close == std::string_view::npos) return false;
+    if (tags.substr(open, close + 1 - open) == etag) return true;
+    open = tags.find('"', close + 1);
+  }
+  return tags == "*";
+}
+
 bool HttpRequest::accepts_gzip() const {
   boost::beast::http::ext_list codings(header("accept-encoding"));
   const auto gzip = codings.find("gzip");

@@ -27,6 +27,8 @@ struct HttpRequest {
   // What follows `scheme`, in any case, in the Authorization header. Empty if it has another.
   [[nodiscard]] std::string_view credential(std::string_view scheme) const;
   [[nodiscard]] bool accepts_gzip() const;
+  // Whether If-None-Match names that tag, which has its quotes (RFC 9110, section 13.1.2).
+  [[nodiscard]] bool already_has(std::string_view etag) const;
 };
 
 struct HttpResponse {

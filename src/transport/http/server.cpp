@@ -15,6 +15,9 @@
 #include "transport/http/link.h"
 #include "transport/http/websocket_thread.h"
 #include "transport/net/clock.h"
+#include "transport/net/file_limit.h"
+#include "transport/net/host_limits.h"
+#include "transport/net/socket_buffers.h"
 
 namespace holdfast::inline transport {
 namespace {
@@ -24,6 +27,8 @@ using asio::ip::tcp;
 
 constexpr int kUnsentLowWaterBytes = 16 << 10;
 constexpr auto kAcceptErrorGap = 100ms;
+// The kernel cuts it to net.core.somaxconn. The C library's own maximum is only that setting's default.
+constexpr int kListenQueue = 65535;
 
 tcp::endpoint to_endpoint(const Address& address) {
   const asio::ip::address_v6 ip(address.ip);
@@ -42,6 +47,9 @@ class HttpServer::Core {
                    WebSocketThread& thread = thread_of(upgrade.id);
                    thread.take_over(std::move(upgrade));
                  }} {
+    // Half of the files are left for the rest of the process, and a download from disk holds one more.
+    std::size_t& cap = commons_.config.max_connections;
+    cap = std::min(cap, raise_file_limit() / (commons_.config.websockets != nullptr ? 2 : 3));
     // No thread starts until it listens, since that may fail.
     asio::io_context unrun;
     tcp::acceptor listening = listen(unrun);
@@ -82,8 +90,10 @@ class HttpServer::Core {
   void limit_downloads(double mbps) { commons_.downloads.mbps = mbps; }
 
   void set_identity(HttpsIdentity identity) {
-    asio::post(doors_.front().io(),
-               [this, identity = std::move(identity)] { commons_.config.identity = identity; });
+    asio::post(doors_.front().io(), [this, identity = std::move(identity)] {
+      carry_sessions_over(commons_.config.identity, identity);
+      commons_.config.identity = identity;
+    });
   }
 
   void flush(std::size_t sender) {
@@ -102,7 +112,7 @@ class HttpServer::Core {
     setsockopt(acceptor.native_handle(), IPPROTO_TCP, TCP_NOTSENT_LOWAT, &kUnsentLowWaterBytes, sizeof(int));
     has_bbr_ = setsockopt(acceptor.native_handle(), IPPROTO_TCP, TCP_CONGESTION, "bbr", 3) == 0;
     HttpLink::Error error;
-    if (acceptor.bind(endpoint, error) || acceptor.listen(tcp::acceptor::max_listen_connections, error)) {
+    if (acceptor.bind(endpoint, error) || acceptor.listen(kListenQueue, error)) {
       throw std::system_error(error.value(), std::generic_category(),
                               "cannot listen on TCP " + endpoint.address().to_string() + " port " +
                                   std::to_string(endpoint.port()));
@@ -115,28 +125,30 @@ class HttpServer::Core {
   // kernel, where it has no time limit.
   void accept() {
     Door& door = doors_[accepted_ % doors_.size()];
-    acceptor_->async_accept(door.io().get_executor(),
-                            [this, &door](HttpLink::Error error, HttpLink::Socket socket) {
-                              if (!acceptor_->is_open()) return;
-                              if (!error) {
-                                door.admit(ConnectionId{kWebSocketIdBit | ++accepted_},
-                                           TlsSocket(std::move(socket), commons_.config.identity));
-                                return accept();
-                              }
-                              accept_timer_->expires_after(kAcceptErrorGap);
-                              accept_timer_->async_wait([this](HttpLink::Error /*cancelled*/) { accept(); });
-                            });
+    acceptor_->async_accept(
+        door.io().get_executor(), [this, &door](HttpLink::Error error, HttpLink::Socket socket) {
+          if (!acceptor_->is_open()) return;
+          note_reached(HostLimit::kListenQueue, overflows_.take(acceptor_->native_handle()));
+          if (error == asio::error::no_descriptors) note_reached(HostLimit::kFiles);
+          if (!error) {
+            door.admit(ConnectionId{kWebSocketIdBit | ++accepted_},
+                       TlsSocket(std::move(socket), commons_.config.identity));
+            return accept();
+          }
+          accept_timer_->expires_after(kAcceptErrorGap);
+          accept_timer_->async_wait([this](HttpLink::Error /*cancelled*/) { accept(); });
+        });
   }
 
   HttpCommons commons_;
   bool has_bbr_ = false;
   std::deque<WebSocketThread> streams_;
   std::deque<Door> doors_;
-  // These three, and the identity, belong to the first door's thread.
+  // These four, and the identity, belong to the first door's thread.
   std::optional<tcp::acceptor> acceptor_;
   std::optional<asio::steady_timer> accept_timer_;
   std::uint64_t accepted_ = 0;
-  clockid_t cpu_clock_{};
+  ArrivalDrops overflows_;
 };
 
 HttpServer::HttpServer(HttpServerConfig config) : core_(std::make_unique<Core>(std::move(config))) {}

@@ -31,14 +31,16 @@ struct HttpServerConfig {
   Address listen;
   HttpHandler handler;
   WebSocketListener* websockets = nullptr;
-  HttpsIdentity identity;             // plain HTTP without it
-  bool also_plain = false;            // a client that does not begin with TLS is answered without it
-  std::size_t max_connections = 256;  // at the cap, the oldest that is not a WebSocket makes room
-  std::size_t senders = 1;            // threads that send on WebSockets
-  std::size_t doors = 1;              // threads for handshakes, requests and files
+  HttpsIdentity identity;   // plain HTTP without it
+  bool also_plain = false;  // a client that does not begin with TLS is answered without it
+  // Fewer if the process may not open so many files. At the cap, the oldest idle one makes room.
+  std::size_t max_connections = 256;
+  std::size_t senders = 1;  // threads that send on WebSockets
+  std::size_t doors = 1;    // threads for handshakes, requests and files
   // Whether a request with these headers may have a body of up to 8 MiB, and not only of 16 KiB. Optional.
   std::function<bool(const HttpRequest&)> may_send_much;
   int messages_per_second = 1000;  // that are read from one WebSocket
+  int stalled_seconds = 60;        // a client that takes no byte of its answer for so long is dropped
 };
 
 // HTTP/1.1 on threads of its own, and WebSockets on one more for each sender. No method waits for those,

@@ -27,7 +27,8 @@ using Request = http::request<http::string_body>;
 constexpr std::uint32_t kMaxHeaderBytes = 16 << 10;
 constexpr std::size_t kMaxBodyBytes = 16 << 10;
 constexpr std::size_t kMaxTrustedBodyBytes = 8 << 20;
-constexpr int kResponseSeconds = 60;
+// A long body that comes at least so fast may take as long as it needs.
+constexpr std::size_t kLeastBodyBytesASecond = 1 << 10;
 constexpr std::chrono::milliseconds kAskAgainAfter{10};
 
 // A target may begin with a scheme and a host, as it does for a proxy (RFC 9112, section 3.2.2).
@@ -46,7 +47,8 @@ HttpRequest to_request(const Request& parsed) {
   for (const auto& field : parsed) {
     std::string name(field.name_string());
     std::ranges::transform(name, name.begin(), [](unsigned char letter) { return std::tolower(letter); });
-    request.headers.emplace(std::move(name), field.value());
+    const auto [place, is_first] = request.headers.emplace(name, field.value());
+    if (!is_first && name == "if-none-match") place->second.append(",").append(field.value());
   }
   return request;
 }
@@ -88,7 +90,7 @@ std::string serialize_head(const HttpResponse& response, bool keep_alive) {
   return std::move(text).str();
 }
 
-class Session final : public HttpSession, public std::enable_shared_from_this<Session> {
+class Session final : public RequestSession, public std::enable_shared_from_this<Session> {
  public:
   Session(ConnectionId id, std::shared_ptr<HttpLink> link, HttpCommons& commons, std::function<void()> on_end)
       : id_(id), link_(std::move(link)), commons_(commons), on_end_(std::move(on_end)) {}
@@ -102,14 +104,41 @@ class Session final : public HttpSession, public std::enable_shared_from_this<Se
   void abort() override { link_->close(); }
 
   void tick() override {
-    if (--seconds_left_ < 0) {
-      abort();
+    if (is_answering()) {
+      // While the kernel holds nothing, the answer waits for the limit on downloads, and not for its client.
+      const auto [acknowledged, awaits_peer] = link_->delivery();
+      const bool has_moved = std::exchange(acknowledged_, acknowledged) != acknowledged;
+      stalled_seconds_ = has_moved || !awaits_peer ? 0 : stalled_seconds_ + 1;
+      if (stalled_seconds_ >= commons_.config.stalled_seconds) abort();
+      return;
     }
+    if (parser_ && may_be_long_ &&
+        parser_->get().body().size() >= body_bytes_ + kLeastBodyBytesASecond * kRequestSeconds) {
+      body_bytes_ = parser_->get().body().size();
+      seconds_left_ = kRequestSeconds;
+    }
+    if (--seconds_left_ < 0) abort();
   }
 
+  std::optional<int> stalled_seconds() override {
+    return is_answering() ? std::optional(stalled_seconds_) : std::nullopt;
+  }
+
+  [[nodiscard]] Address host() const override { return host_; }
+
  private:
+  // An answer is not over when the kernel has taken it, since a slow reader may need minutes for that much.
+  bool is_answering() {
+    if (is_answering_ && !link_->is_writing() && !link_->delivery().awaits_peer) {
+      is_answering_ = false;
+      stalled_seconds_ = 0;
+    }
+    return is_answering_;
+  }
+
   void read_request() {
     seconds_left_ = kRequestSeconds;
+    body_bytes_ = 0;
     parser_.emplace();
     parser_->header_limit(kMaxHeaderBytes);
     may_be_long_ = commons_.config.may_send_much != nullptr;
@@ -175,7 +204,7 @@ class Session final : public HttpSession, public std::enable_shared_from_this<Se
   }
 
   void respond(const HttpResponse& response, bool keep_alive, bool with_body) {
-    seconds_left_ = kResponseSeconds;
+    seconds_left_ = kRequestSeconds;
     forget_request();
     if (response.later) {
       const auto pause = std::make_shared<boost::asio::steady_timer>(link_->get_executor(), kAskAgainAfter);
@@ -185,6 +214,7 @@ class Session final : public HttpSession, public std::enable_shared_from_this<Se
           });
       return;
     }
+    is_answering_ = true;
     link_->write(serialize_head(response, keep_alive));
     if (with_body && may_have_body(response)) {
       link_->write(response.body);
@@ -196,7 +226,7 @@ class Session final : public HttpSession, public std::enable_shared_from_this<Se
 
   void send_rest(std::size_t size, const std::function<std::string_view()>& read, bool keep_alive) {
     link_->when_drained([self = shared_from_this(), size, read, keep_alive] {
-      const std::string_view piece = size > 0 ? read().substr(0, size) : "";
+      const std::string_view piece = size > 0 && self->link_->is_open() ? read().substr(0, size) : "";
       if (piece.empty()) return keep_alive && size == 0 ? self->read_request() : self->end();
       self->link_->write_file(piece);
       self->send_rest(size - piece.size(), read, keep_alive);
@@ -234,18 +264,23 @@ class Session final : public HttpSession, public std::enable_shared_from_this<Se
 
   ConnectionId id_;
   std::shared_ptr<HttpLink> link_;
+  Address host_{.ip = link_->peer().ip};
   HttpCommons& commons_;
   bool may_be_long_ = false;  // the body of the request that is being read
   std::function<void()> on_end_;
   beast::flat_buffer buffer_{kMaxHeaderBytes + kMaxBodyBytes};
   std::optional<http::request_parser<http::string_body>> parser_;
   int seconds_left_ = kRequestSeconds;
+  std::size_t body_bytes_ = 0;  // when that was last renewed
+  bool is_answering_ = false;
+  std::uint64_t acknowledged_ = 0;
+  int stalled_seconds_ = 0;
 };
 
 }  // namespace
 
-std::shared_ptr<HttpSession> HttpSession::start(ConnectionId id, std::shared_ptr<HttpLink> link,
-                                                HttpCommons& commons, std::function<void()> on_end) {
+std::shared_ptr<RequestSession> RequestSession::start(ConnectionId id, std::shared_ptr<HttpLink> link,
+                                                      HttpCommons& commons, std::function<void()> on_end) {
   auto session = std::make_shared<Session>(id, std::move(link), commons, std::move(on_end));
   session->begin();
   return session;

@@ -15,7 +15,7 @@ namespace holdfast::inline transport {
 
 class HttpLink;
 
-// How long a peer has for its request, and for taking the last of what it is sent.
+// How long a peer has for its request, and for closing. Neither runs while an answer is on its way.
 inline constexpr int kRequestSeconds = 10;
 inline constexpr int kClosingSeconds = 2;
 
@@ -36,18 +36,26 @@ struct HttpCommons {
   std::atomic<std::size_t> websockets = 0;
 };
 
-// One accepted connection, until it ends or is handed over as a WebSocket.
+// One accepted connection.
 class HttpSession {
  public:
   virtual ~HttpSession() = default;
 
-  // `on_end` is called once, and never from within a method of the session.
-  static std::shared_ptr<HttpSession> start(ConnectionId id, std::shared_ptr<HttpLink> link,
-                                            HttpCommons& commons, std::function<void()> on_end);
-
   virtual void abort() = 0;
   // Once a second: enforces timeouts.
   virtual void tick() = 0;
+};
+
+// Such a connection until it ends, or is handed over as a WebSocket.
+class RequestSession : public HttpSession {
+ public:
+  // `on_end` is called once, and never from within a method of the session.
+  static std::shared_ptr<RequestSession> start(ConnectionId id, std::shared_ptr<HttpLink> link,
+                                               HttpCommons& commons, std::function<void()> on_end);
+
+  // For how many seconds its client has taken nothing of an answer. Nothing if no answer is on its way.
+  virtual std::optional<int> stalled_seconds() = 0;
+  [[nodiscard]] virtual Address host() const = 0;
 };
 
 }  // namespace holdfast::inline transport

@@ -47,7 +47,9 @@ TlsSocket::Outcome TlsSocket::call_tls(Call call) {
   if (!socket_.is_open()) return {.error = asio::error::operation_aborted};
   ERR_clear_error();
   std::size_t bytes = 0;
-  switch (SSL_get_error(tls_.get(), call(bytes))) {
+  const int error = SSL_get_error(tls_.get(), call(bytes));
+  sent_bytes_ = BIO_number_written(SSL_get_wbio(tls_.get()));
+  switch (error) {
     case SSL_ERROR_NONE:
       return {.bytes = bytes};
     case SSL_ERROR_WANT_READ:
@@ -143,6 +145,7 @@ TlsSocket::Outcome TlsSocket::write(std::string_view bytes) {
   }
   boost::system::error_code error;
   const std::size_t sent = socket_.write_some(asio::buffer(bytes), error);
+  sent_bytes_ += sent;
   return plain_outcome(sent, error, Plain::wait_write);
 }
 

@@ -50,6 +50,8 @@ class TlsSocket {
   [[nodiscard]] Address peer() const;
   // As they came, before TLS. Zero without it.
   [[nodiscard]] std::size_t received_bytes() const;
+  // That the kernel has taken, after TLS.
+  [[nodiscard]] std::uint64_t sent_bytes() const { return sent_bytes_; }
   [[nodiscard]] bool awaits_hello() const;
   // About how much the peer makes TLS hold, beyond what an idle connection needs.
   [[nodiscard]] std::size_t held_bytes() const;
@@ -65,6 +67,7 @@ class TlsSocket {
   std::unique_ptr<ssl_st, void (*)(ssl_st*)> tls_;  // made for the handshake
   std::size_t handshake_bytes_ = 0;
   std::size_t used_bytes_ = 0;  // received_bytes() when a call last came to its end
+  std::uint64_t sent_bytes_ = 0;
   bool is_established_ = false;
 };
 

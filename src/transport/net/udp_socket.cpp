@@ -15,12 +15,13 @@
 
 #include "transport/net/addresses.h"
 #include "transport/net/descriptor.h"
+#include "transport/net/host_limits.h"
 #include "transport/net/socket_address.h"
+#include "transport/net/socket_buffers.h"
 
 namespace holdfast::inline transport {
 namespace {
 
-constexpr int kKernelBufferBytes = 4 << 20;
 constexpr std::size_t kMaxSegments = 48;  // within the 64 kB of one UDP packet
 // Larger packets go alone, since the kernel will not fragment a segment.
 constexpr std::size_t kMaxSegmentBytes = 1232;
@@ -30,7 +31,11 @@ constexpr std::size_t kReceiveBatch = 64;
 constexpr std::size_t kReceiveBatchesPerCall = 32;
 // Holds anything that the kernel coalesces. The odd size keeps the buffers out of each other's cache sets.
 constexpr std::size_t kReceiveBufferBytes = (64 << 10) + 192;
-constexpr std::size_t kMaxRememberedPeers = 65536;
+constexpr std::size_t kMaxRecentPeers = 65536;
+// A firewall refuses a batch now and then, and a tunnel those of one peer. A card refuses them all.
+constexpr int kMostRefusedBatches = 16;
+// Then so many packets go alone, before the next batch is tried.
+constexpr int kPacketsBetweenTries = 1024;
 
 using Ip = decltype(Address::ip);
 
@@ -47,8 +52,8 @@ static_assert(std::has_unique_object_representations_v<Address>);
 struct Envelope {
   SocketAddress peer;
   iovec bytes;
-  alignas(
-      cmsghdr) std::array<std::uint8_t, CMSG_SPACE(sizeof(int)) + CMSG_SPACE(sizeof(in6_pktinfo))> control;
+  alignas(cmsghdr)
+      std::array<std::uint8_t, 2 * CMSG_SPACE(sizeof(int)) + CMSG_SPACE(sizeof(in6_pktinfo))> control;
 
   msghdr header() {
     return {.msg_name = &peer,
@@ -99,8 +104,8 @@ class UdpSocket::State {
       : family_(is_ipv4(local) ? AF_INET : AF_INET6),
         socket_(check_system(socket(family_, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0),
                              "cannot open a UDP socket for " + format_address(local))) {
-    set_option(SOL_SOCKET, SO_RCVBUF, kKernelBufferBytes);
-    set_option(SOL_SOCKET, SO_SNDBUF, kKernelBufferBytes);
+    enlarge_buffers(socket_.get());
+    try_option(SOL_SOCKET, SO_RXQ_OVFL, 1);
     try_option(SOL_UDP, UDP_GRO, 1);
     // A kernel that does not know of segments would ignore their size, and send a run as one packet.
     segmenting_ = try_option(SOL_UDP, UDP_SEGMENT, 0);
@@ -146,6 +151,7 @@ class UdpSocket::State {
       ++counters_.unsent_packets;
       return;
     }
+    if (packets_to_go_alone_ > 0) --packets_to_go_alone_;
     if (!extends_last_run(to, size)) {
       if (runs_.size() == kMaxQueuedRuns || queue_.size() >= kMaxQueuedBytes) flush();
       runs_.push_back({.to = to, .start = queue_.size(), .segment_bytes = size});
@@ -170,18 +176,18 @@ class UdpSocket::State {
   }
 
   void forget_silent_peers() {
-    boost::unordered::erase_if(reached_at_,
-                               [](auto& entry) { return !std::exchange(entry.second.is_recent, false); });
+    earlier_peers_.swap(recent_peers_);
+    recent_peers_.clear();
   }
 
   [[nodiscard]] std::optional<Address> reached_at(const Address& peer) const {
-    const auto found = reached_at_.find(peer);
-    return found == reached_at_.end() ? std::nullopt : std::optional(Address{.ip = found->second.ip});
+    const Ip* own = own_address_for(peer);
+    return own == nullptr ? std::nullopt : std::optional(Address{.ip = *own});
   }
 
   void set_reached_at(const Address& peer, const Address& own) {
-    if (reached_at_.size() >= kMaxRememberedPeers) reached_at_.clear();
-    reached_at_[peer] = {own.ip};
+    if (recent_peers_.size() >= kMaxRecentPeers) forget_silent_peers();
+    recent_peers_[peer] = own.ip;
   }
 
   [[nodiscard]] int descriptor() const { return socket_.get(); }
@@ -198,10 +204,15 @@ class UdpSocket::State {
     std::size_t segments = 0;
   };
 
-  struct OwnAddress {
-    Ip ip{};
-    bool is_recent = true;
-  };
+  using OwnAddresses = boost::unordered_flat_map<Address, Ip, AddressHash>;
+
+  [[nodiscard]] const Ip* own_address_for(const Address& peer) const {
+    for (const OwnAddresses* peers : {&recent_peers_, &earlier_peers_}) {
+      if (peers->empty()) continue;
+      if (const auto found = peers->find(peer); found != peers->end()) return &found->second;
+    }
+    return nullptr;
+  }
 
   void set_option(int level, int name, int value) const {
     check_system(try_option(level, name, value) ? 0 : -1, "setsockopt");
@@ -220,6 +231,10 @@ class UdpSocket::State {
         segment_bytes = control_value<int>(control);
         continue;
       }
+      if (control->cmsg_level == SOL_SOCKET) {
+        count_drops(control_value<std::uint32_t>(control));
+        continue;
+      }
       SocketAddress local{};
       if (control->cmsg_level == SOL_IP) {
         local.v4 = {.sin_family = AF_INET, .sin_addr = control_value<in_pktinfo>(control).ipi_spec_dst};
@@ -229,6 +244,15 @@ class UdpSocket::State {
       set_reached_at(from, from_socket_address(local.any));
     }
     return segment_bytes;
+  }
+
+  // Each packet tells how many the socket had dropped when it came. That count wraps.
+  void count_drops(std::uint32_t so_far) {
+    const auto more =
+        static_cast<std::int32_t>(so_far - static_cast<std::uint32_t>(counters_.unread_packets));
+    if (more <= 0) return;
+    counters_.unread_packets += more;
+    note_reached(HostLimit::kReceiveBuffer, more);
   }
 
   void deliver(const Receiver& receiver, const Address& from, ByteView bytes, std::size_t segment_bytes) {
@@ -242,7 +266,7 @@ class UdpSocket::State {
   }
 
   [[nodiscard]] bool extends_last_run(const Address& to, std::size_t size) const {
-    if (runs_.empty() || !segmenting_) return false;
+    if (runs_.empty() || !segmenting_ || packets_to_go_alone_ > 0) return false;
     const Run& run = runs_.back();
     return run.to == to && size > 0 && size <= run.segment_bytes && run.segment_bytes <= kMaxSegmentBytes &&
            run.segments < kMaxSegments && run.bytes == run.segments * run.segment_bytes;
@@ -256,8 +280,8 @@ class UdpSocket::State {
     if (run.segments > 1) {
       add_control(header, SOL_UDP, UDP_SEGMENT, static_cast<std::uint16_t>(run.segment_bytes));
     }
-    if (const auto reached = reached_at_.find(run.to); reached != reached_at_.end()) {
-      const SocketAddress source = to_socket_address({.ip = reached->second.ip}, family_);
+    if (const Ip* own = own_address_for(run.to)) {
+      const SocketAddress source = to_socket_address({.ip = *own}, family_);
       if (family_ == AF_INET) {
         add_control(header, SOL_IP, IP_PKTINFO, in_pktinfo{.ipi_spec_dst = source.v4.sin_addr});
       } else {
@@ -268,6 +292,7 @@ class UdpSocket::State {
   }
 
   void count_sent(const Run& run) {
+    if (run.segments > 1) refused_in_a_row_ = 0;
     ++counters_.sent_batches;
     counters_.sent_packets += run.segments;
     counters_.sent_bytes += run.bytes;
@@ -287,13 +312,20 @@ class UdpSocket::State {
         return give_up_on({.to = run.to, .segments = run.segments - (at / run.segment_bytes)});
       }
       count_sent(packet);
-      segmenting_ = false;
     }
+    refused_in_a_row_ = std::min(refused_in_a_row_ + 1, kMostRefusedBatches);
+    if (refused_in_a_row_ < kMostRefusedBatches) return;
+    packets_to_go_alone_ = kPacketsBetweenTries;
+    note_reached(HostLimit::kBatches);
   }
 
   void give_up_on(const Run& run) {
     // So the kernel answers for a source address that this host no longer has, in IPv4 and in IPv6.
-    if (errno == ENETUNREACH || errno == EINVAL) reached_at_.erase(run.to);
+    if (errno == ENETUNREACH || errno == EINVAL) {
+      recent_peers_.erase(run.to);
+      earlier_peers_.erase(run.to);
+    }
+    if (errno == EAGAIN || errno == ENOBUFS) note_reached(HostLimit::kSendBuffer, run.segments);
     counters_.unsent_packets += run.segments;
   }
 
@@ -301,10 +333,13 @@ class UdpSocket::State {
   Descriptor socket_;
   Address local_;
   bool segmenting_ = false;
+  int refused_in_a_row_ = 0;  // batches whose packets then went alone
+  int packets_to_go_alone_ = 0;
   Bytes queue_;
   std::vector<Run> runs_;
   // On a wildcard, the address of ours that each peer wrote to, which is the only one that it will listen to.
-  boost::unordered_flat_map<Address, OwnAddress, AddressHash> reached_at_;
+  OwnAddresses recent_peers_;
+  OwnAddresses earlier_peers_;  // that wrote before the last sweep
   UdpCounters counters_;
 };
 

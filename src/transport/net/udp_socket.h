@@ -18,6 +18,7 @@ struct UdpCounters {
   std::uint64_t unsent_packets = 0;  // that the kernel would not take
   std::uint64_t received_packets = 0;
   std::uint64_t received_bytes = 0;
+  std::uint64_t unread_packets = 0;  // that the kernel dropped on arrival
 };
 
 // A non-blocking UDP socket that sends and receives in batches. It belongs to one thread. It is small enough
@@ -46,7 +47,7 @@ class UdpSocket {
   // What the kernel will not take is dropped and counted.
   void flush();
   // A wildcard writes to each peer from the address that the peer last wrote to. This ends that for peers
-  // that have been silent since the last call.
+  // that have been silent since the last call. It also happens once 65,536 peers have written since then.
   void forget_silent_peers();
   // That address, with no port, for a sibling that is to answer the peer.
   [[nodiscard]] std::optional<Address> reached_at(const Address& peer) const;

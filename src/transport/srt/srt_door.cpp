@@ -10,6 +10,8 @@
 #include <system_error>
 
 #include "transport/net/clock.h"
+#include "transport/net/host_limits.h"
+#include "transport/net/socket_buffers.h"
 #include "transport/srt/srt_socket.h"
 
 namespace holdfast::inline transport {
@@ -63,6 +65,7 @@ SrtDoor::SrtDoor(const Address& place, std::uint16_t libsrts_port, ServedCalls f
       setsockopt(inner_.get(), IPPROTO_IP, IP_PKTINFO, &yes, sizeof yes) != 0) {
     throw std::system_error(errno, std::generic_category(), "loopback");
   }
+  enlarge_buffers(inner_.get());
   thread_ = std::jthread([this](const std::stop_token& stop) { run(stop); });
 }
 
@@ -156,6 +159,8 @@ void SrtDoor::forget_visits(Instant now, Instant asked_before) {
 
 void SrtDoor::run(const std::stop_token& stop) {
   Instant swept_at = monotonic_now();
+  Instant counted_at = swept_at;
+  ArrivalDrops inner_drops;
   // The last round passes on libsrt's goodbyes.
   for (bool is_last = false; !is_last;) {
     is_last = stop.stop_requested();
@@ -166,6 +171,9 @@ void SrtDoor::run(const std::stop_token& stop) {
     const std::scoped_lock lock(mutex_);
     outer_.receive([&](const Address& from, ByteView packet) { pass_in(now, from, packet); });
     pass_out(now);
+    if (now - counted_at < 1s) continue;
+    counted_at = now;
+    note_reached(HostLimit::kReceiveBuffer, inner_drops.take(inner_.get()));
     if (now - swept_at < kMemory) continue;
     swept_at = now;
     forget_visits(now, now - kMemory);

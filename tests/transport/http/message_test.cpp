@@ -41,5 +41,15 @@ TEST(HttpRequest, ACredentialsSchemeMayHaveAnyCase) {
   for (const char* wrong : {"", "Bearer", "Bearer ", "BeareraB", "Basic aB"}) EXPECT_EQ(token(wrong), "");
 }
 
+TEST(HttpRequest, KnowsItsTagWhenThatIsWeakOrInAList) {
+  const auto has = [](const char* value) {
+    return HttpRequest{.headers = {{"if-none-match", value}}}.already_has(R"("a1")");
+  };
+  for (const char* right : {R"("a1")", R"(W/"a1")", R"("x,y", W/"a1" , "z")", "*"})
+    EXPECT_TRUE(has(right)) << right;
+  for (const char* wrong : {"", "a1", R"("a1)", R"("a12")", R"("x"a1"y")", R"("*")"})
+    EXPECT_FALSE(has(wrong)) << wrong;
+}
+
 }  // namespace
 }  // namespace holdfast

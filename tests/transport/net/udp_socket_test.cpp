@@ -12,6 +12,8 @@
 #include "old_kernel.h"
 #include "transport/net/addresses.h"
 #include "transport/net/clock.h"
+#include "transport/net/host_limits.h"
+#include "transport/net/socket_buffers.h"
 
 namespace holdfast {
 namespace {
@@ -74,6 +76,87 @@ TEST(UdpSocket, LosesNothingWhenSegmentsAreRefused) {
   ASSERT_EQ(setsockopt(sender.descriptor(), SOL_SOCKET, SO_NO_CHECK, &yes, sizeof yes), 0);
   expect_a_run_to_arrive(sender);
   expect_a_run_to_arrive(sender);
+}
+
+// How many crossings of the kernel each of so many runs of ten takes, on average.
+double crossings_of_a_run(UdpSocket& socket, int runs) {
+  const std::uint64_t before = socket.counters().sent_batches;
+  for (int run = 0; run < runs; ++run) {
+    for (int i = 0; i < 10; ++i) socket.send(socket.local_address(), Bytes(100));
+    socket.flush();
+  }
+  return static_cast<double>(socket.counters().sent_batches - before) / runs;
+}
+
+void refuse_batches(const UdpSocket& socket, int does) {
+  ASSERT_EQ(setsockopt(socket.descriptor(), SOL_SOCKET, SO_NO_CHECK, &does, sizeof does), 0);
+}
+
+TEST(UdpSocket, OneRefusedBatchCostsNoOther) {
+  UdpSocket socket(loopback_address(0));
+  refuse_batches(socket, 1);
+  EXPECT_EQ(crossings_of_a_run(socket, 1), 10);
+  refuse_batches(socket, 0);
+  EXPECT_EQ(crossings_of_a_run(socket, 1), 1);
+}
+
+TEST(UdpSocket, BatchesComeBackAfterALongRefusal) {
+  UdpSocket socket(loopback_address(0));
+  const std::uint64_t before = times_reached(HostLimit::kBatches);
+  refuse_batches(socket, 1);
+  EXPECT_EQ(crossings_of_a_run(socket, 1000), 10);
+  EXPECT_THAT(times_reached(HostLimit::kBatches) - before, testing::AllOf(testing::Gt(0), testing::Lt(20)));
+  refuse_batches(socket, 0);
+  crossings_of_a_run(socket, 200);
+  EXPECT_EQ(crossings_of_a_run(socket, 10), 1);
+}
+
+TEST(UdpSocket, CountsWhatItDropsOnArrival) {
+  UdpSocket sender(loopback_address(0));
+  UdpSocket receiver(parse_address("0.0.0.0:0").value());
+  const int small = 4096;
+  ASSERT_EQ(setsockopt(receiver.descriptor(), SOL_SOCKET, SO_RCVBUF, &small, sizeof small), 0);
+  const std::uint64_t before = times_reached(HostLimit::kReceiveBuffer);
+  for (const int packets : {100, 1}) {
+    for (int i = 0; i < packets; ++i) {
+      sender.send(loopback_address(receiver.local_address().port), Bytes(1000));
+      sender.flush();
+    }
+    receive(receiver, 1);
+  }
+  EXPECT_GT(receiver.counters().unread_packets, 50U);
+  EXPECT_EQ(receiver.counters().unread_packets + receiver.counters().received_packets, 101U);
+  EXPECT_EQ(times_reached(HostLimit::kReceiveBuffer) - before, receiver.counters().unread_packets);
+}
+
+TEST(UdpSocket, SendsThatTheCardsQueueDropsAreCounted) {
+  std::thread([] {
+    if (unshare(CLONE_NEWNET) != 0) GTEST_SKIP() << "a network namespace needs root";
+    // NOLINTNEXTLINE(cert-env33-c): a fixed command
+    ASSERT_EQ(std::system("ip link set lo up && tc qdisc add dev lo root pfifo limit 0"), 0);
+    for (const char* local : {"127.0.0.1:0", "[::1]:0"}) {
+      UdpSocket socket(parse_address(local).value());
+      const std::uint64_t before = dropped_udp_sends();
+      crossings_of_a_run(socket, 7);
+      EXPECT_EQ(dropped_udp_sends() - before, 7U) << local;
+    }
+  }).join();
+}
+
+TEST(UdpSocket, AFloodOfStrangersDoesNotMakeItForgetAPeerThatKeepsWriting) {
+  UdpSocket server(parse_address("0.0.0.0:0").value());
+  const Address peer = parse_address("192.0.2.1:5").value();
+  const Address own = parse_address("127.0.0.2:0").value();
+  const auto stranger = [](std::uint32_t number) {
+    return Address{.ip = {static_cast<std::uint8_t>(number >> 16)},
+                   .port = static_cast<std::uint16_t>(number)};
+  };
+  for (std::uint32_t number = 0; number < 300'000; ++number) {
+    if (number % 50'000 == 0) server.set_reached_at(peer, own);
+    server.set_reached_at(stranger(number), own);
+    ASSERT_TRUE(server.reached_at(peer)) << number;
+  }
+  EXPECT_FALSE(server.reached_at(stranger(0)));
 }
 
 TEST(UdpSocket, WorksOnAKernelWithNoFastPaths) {
