@@ -116,15 +116,17 @@ class Viewer::Core {
       announce(now);
     }
     links_.poll(now);
-    expected_at_ = std::min({playout_.deadline(now), links_.deadline(), key_due});
+    quiet_until_ = std::min(links_.deadline(), key_due);
     for (Link& link : links_.all()) {
       if (link.state != Link::State::kSeated) continue;
       if (feedback_due(link) <= now) send_feedback(now, link);
-      expected_at_ = std::min(expected_at_, feedback_due(link));
+      quiet_until_ = std::min(quiet_until_, feedback_due(link));
     }
+    expected_at_ = std::min(playout_.deadline(now), quiet_until_);
     return expected_at_;
   }
 
+  [[nodiscard]] Instant quiet_until() const { return quiet_until_; }
   Playout& playout() { return playout_; }
   Links& links() { return links_; }
 
@@ -149,6 +151,7 @@ class Viewer::Core {
       // A leader with no source also has its relays say so, to send viewers where the other encoder may be.
       const wire::Notice& notice = link->seat.notice;
       status.starved = notice.cut_off || (notice.starved && notice.source == SourceState::kLive);
+      status.paused = notice.paused;
       status.relay = link->seat.notice.relay;
       status.contact = link->contact;
       status.carrier = link->carrier;
@@ -364,6 +367,7 @@ class Viewer::Core {
   Links links_;
   std::optional<HeldKey> held_key_;
   Instant expected_at_;
+  Instant quiet_until_ = kLongAgo;
   std::uint32_t told_withdrawals_ = 0;
   std::uint64_t received_bytes_ = 0;
   bool is_ended_ = false;
@@ -392,6 +396,10 @@ void Viewer::on_decoder_lost(Instant /*now*/) {
 
 Instant Viewer::poll(Instant now) {
   return core_->poll(now);
+}
+
+Instant Viewer::quiet_until() const {
+  return core_->quiet_until();
 }
 
 void Viewer::set_visible(bool visible) {

@@ -75,6 +75,8 @@ class Viewer {
   void on_decoder_lost(Instant now);
   // Does all that is due, and returns when to call it again if no input comes first.
   Instant poll(Instant now);
+  // After poll(). Until then it only shows and plays what it has, unless input comes or that fails.
+  [[nodiscard]] Instant quiet_until() const;
 
   // A hidden viewer goes on confirming and decoding what later frames need, and displays nothing.
   void set_visible(bool visible);
