@@ -48,7 +48,10 @@ void Audience::judge(const Subject& subject) {
   }
   judge_end(watch, findings_);
   count(watch, entitled);
-  turnout_.links[subject.described == nullptr ? "undescribed" : subject.note()->link].add(watch, pace, owing);
+  const bool is_modelled =
+      subject.described != nullptr && std::ranges::any_of(subject.described->lives, &LifeNote::modelled);
+  Turnout::ByLink& links = is_modelled ? turnout_.modelled : turnout_.in_real_time;
+  links[subject.described == nullptr ? "undescribed" : subject.note()->link].add(watch, pace, owing);
 }
 
 // Checks 11 and 12 excuse nothing that a server does.

@@ -90,6 +90,11 @@ struct ViewerCounts {
   std::uint64_t unrecorded = 0;  // known only from the relays' records, and in no other figure
 };
 
+struct RealTimeFigures {
+  Figures all;
+  std::map<std::string, Figures> links;
+};
+
 struct Report {
   bool is_described = false;  // by a lab's notes. Without them the timing promises cannot be judged.
   std::string scenario;
@@ -120,7 +125,8 @@ struct Report {
   Spread common_age_ms;
   Figures all;
   std::map<std::string, Figures> links;
-  std::map<std::string, Figures> lectures;  // none if the run had only one, and did not name it
+  std::map<std::string, Figures> lectures;   // none if the run had only one, and did not name it
+  std::optional<RealTimeFigures> real_time;  // of those who were not in modelled time, if any were
 
   [[nodiscard]] std::uint64_t violations(Check check) const {
     return verdicts.at(static_cast<std::size_t>(check)).violations;

@@ -76,6 +76,10 @@ Json to_json(const std::map<std::string, Figures>& groups) {
   return object;
 }
 
+Json to_json(const RealTimeFigures& figures) {
+  return {{"all", to_json(figures.all)}, {"links", to_json(figures.links)}};
+}
+
 Json to_json(const Report& report) {
   Json violations;
   Json judged;
@@ -130,6 +134,7 @@ Json to_json(const Report& report) {
           {"handshakes", report.handshakes == 0 ? Json(nullptr) : Json(report.handshakes)},
           {"all", to_json(report.all)},
           {"links", to_json(report.links)},
+          {"real_time", report.real_time ? to_json(*report.real_time) : Json(nullptr)},
           {"lectures", to_json(report.lectures)}};
 }
 

@@ -57,7 +57,8 @@ std::string tuning_row(const Figures& row) {
 
 void print_table(const Report& report, std::ostream& out, std::string_view groups, std::string_view columns,
                  std::string (*row)(const Figures&)) {
-  std::size_t width = 4;
+  const std::string_view real_time = "real time";
+  std::size_t width = report.real_time ? real_time.size() : 4;
   for (const auto& [name, figures] : report.links) {
     width = std::max(width, name.size());
   }
@@ -66,6 +67,7 @@ void print_table(const Report& report, std::ostream& out, std::string_view group
     fmt::print(out, "{:{}} {}\n", name, width, row(figures));
   }
   fmt::print(out, "{:{}} {}\n", "all", width, row(report.all));
+  if (report.real_time) fmt::print(out, "{:{}} {}\n", real_time, width, row(report.real_time->all));
 }
 
 void print_worst(std::ostream& out, std::string_view title, const std::vector<WorstCase>& cases,

@@ -1,10 +1,26 @@
 #include "lab/check/turnout.h"
 
 namespace holdfast::inline lab::check {
+namespace {
+
+void add_to(Turnout::ByLink& links, const Turnout::ByLink& more) {
+  for (const auto& [link, tally] : more) links[link].merge(tally);
+}
+
+Figures sum_of(const Turnout::ByLink& links, const Turnout::ByLink& more = {}) {
+  Tally all;
+  for (const auto* each : {&links, &more}) {
+    for (const auto& [link, tally] : *each) all.merge(tally);
+  }
+  return all.figures();
+}
+
+}  // namespace
 
 void Turnout::merge(const Turnout& other) {
   occupancy.merge(other.occupancy);
-  for (const auto& [link, tally] : other.links) links[link].merge(tally);
+  add_to(in_real_time, other.in_real_time);
+  add_to(modelled, other.modelled);
   for (const auto count :
        {&ViewerCounts::asked, &ViewerCounts::admitted, &ViewerCounts::refused, &ViewerCounts::unrecorded}) {
     counts.*count += other.counts.*count;
@@ -13,9 +29,7 @@ void Turnout::merge(const Turnout& other) {
 }
 
 Figures Turnout::figures() const {
-  Tally all;
-  for (const auto& [link, tally] : links) all.merge(tally);
-  return all.figures();
+  return sum_of(in_real_time, modelled);
 }
 
 void Turnout::conclude(const World& world, Findings& findings, Report& report) const {
@@ -33,7 +47,13 @@ void Turnout::conclude(const World& world, Findings& findings, Report& report) c
                    "{} viewers were being served, not {}", served[index], floor.count);
     }
   }
+  ByLink links = in_real_time;
+  add_to(links, modelled);
   for (const auto& [link, tally] : links) report.links[link] = tally.figures();
+  if (!modelled.empty()) {
+    report.real_time = {.all = sum_of(in_real_time)};
+    for (const auto& [link, tally] : in_real_time) report.real_time->links[link] = tally.figures();
+  }
   report.viewers = counts;
   report.all = figures();
 }

@@ -10,6 +10,8 @@ namespace holdfast::inline lab::check {
 
 // What is summed over all the viewers of a run, whatever their lectures.
 struct Turnout {
+  using ByLink = std::map<std::string, Tally>;
+
   explicit Turnout(const World& world)
       : served(world.is_described() ? world.start->min_admitted.size() : 0) {}
 
@@ -18,7 +20,8 @@ struct Turnout {
   // Once all are in: judges `max_viewers`, `min_admitted` and required refusals.
   void conclude(const World& world, Findings& findings, Report& report) const;
 
-  std::map<std::string, Tally> links;
+  ByLink in_real_time;  // or in a simulation
+  ByLink modelled;
   Occupancy occupancy;
   ViewerCounts counts;
   std::vector<std::uint32_t> served;  // at each time in min_admitted

@@ -82,6 +82,7 @@ struct LifeNote {
   ViewerNumber number = 0;
   ViewerId viewer{};
   TrueTime born{};
+  bool modelled = false;  // a swarm ran it in modelled time
 };
 
 enum class FaultKind : std::uint8_t {

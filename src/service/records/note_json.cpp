@@ -24,7 +24,7 @@ static_assert(kNoteNames.size() == std::variant_size_v<LabNote>);
 constexpr std::array kOptionalFields{
     "direction"sv,         "peer_servers"sv, "peer_viewers"sv, "peer_all_viewers"sv, "mbps"sv,
     "refusals_optional"sv, "links"sv,        "masked"sv,       "encoders"sv,         "retry_us"sv,
-    "peer_encoders"sv,     "lecture"sv,      "share"sv,        "rejoin_us"sv};
+    "peer_encoders"sv,     "lecture"sv,      "share"sv,        "modelled"sv,         "rejoin_us"sv};
 
 constexpr auto names(FaultKind /*tag*/) {
   return std::array{"break"sv,  "outage"sv, "rate"sv,   "group_rate"sv,    "bloat"sv,
@@ -96,6 +96,7 @@ void fields(LifeNote& note, auto field) {
   field("number", note.number);
   field("viewer", note.viewer);
   field("born_us", note.born);
+  field("modelled", note.modelled);
 }
 void fields(FaultNote& note, auto field) {
   field("kind", note.kind);
