@@ -103,6 +103,8 @@ struct HostReport {
   std::vector<LectureId> unwritten;     // by a recorder: no picture has reached its disk for kUnwrittenAfter
   std::uint32_t lone_recordings = 0;    // of a recorder: those that no other has whole, but for retired ones
   bool has_handed_over = false;         // a recorder is retired, and others have all that it has
+  // Of a recorder, if it knows. It is zero while its disk takes no writes, for whatever cause.
+  std::optional<std::uint64_t> free_bytes;
   // Of the certificate that an ingest host or a recorder serves, if it has one.
   std::chrono::sys_seconds certificate_starts;
   std::chrono::sys_seconds certificate_expires;

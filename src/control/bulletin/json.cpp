@@ -69,6 +69,7 @@ void fields(auto io, Is<HostReport> auto& self) {
   io("unwritten", self.unwritten);
   io("lone_recordings", self.lone_recordings);
   io("handed_over", self.has_handed_over);
+  io("free_bytes", self.free_bytes);
   io("certificate_starts", self.certificate_starts);
   io("certificate_expires", self.certificate_expires);
   io("version", self.version);
@@ -176,6 +177,8 @@ json encode(const Value& value) {
     return value.id;
   } else if constexpr (Is<Value, Revocations>) {
     return format_revocations(value);
+  } else if constexpr (requires { value.has_value(); }) {
+    return value ? encode(*value) : json();
   } else if constexpr (std::is_scalar_v<Value> || Is<Value, std::string>) {
     return value;
   } else if constexpr (requires { typename Value::mapped_type; }) {
@@ -219,6 +222,8 @@ void decode(const json& from, Value& value) {
     decode(from, value.id);
   } else if constexpr (Is<Value, Revocations>) {
     value = parsed(parse_revocations);
+  } else if constexpr (requires { value.has_value(); }) {
+    decode(from, value.emplace());
   } else if constexpr (Is<Value, bool> || Is<Value, double> || Is<Value, std::string>) {
     from.get_to(value);
   } else if constexpr (std::is_scalar_v<Value>) {

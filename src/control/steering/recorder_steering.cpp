@@ -1,43 +1,105 @@
 #include "control/steering/recorder_steering.h"
 
 #include <algorithm>
+#include <bit>
 
 namespace holdfast::inline control {
 namespace {
 
-constexpr std::size_t kCopies = 2;
+constexpr std::ptrdiff_t kCopies = 2;
 // A fault that every recorder gets must not put each lecture on all of them.
-constexpr std::size_t kMostCopies = 4;
+constexpr std::ptrdiff_t kMostCopies = 4;
+// A relief has by then fetched what came before it.
+constexpr Duration kReliefTakes = 1min;
+// Disks that last longer than this are equal, and the CPU counts.
+constexpr Duration kAmpleRoom = 4h;
 
-using Recorders = std::map<std::uint32_t, const HeardHost*>;
+// What a recorder can do for one lecture, from the worst to the best.
+enum class Fitness : std::uint8_t { kWritesNothing, kNearlyFull, kFaulty, kWell };
 
-void name_recorders(const HeardHosts& hosts, const Recorders& living,
-                    std::map<std::uint32_t, std::size_t>& loads, std::vector<std::uint32_t>& named) {
-  std::vector<HostOffer> well;
-  std::vector<const HeardHost*> others;
-  for (const auto& [number, host] : living) {
-    if (std::ranges::count(named, number) == 0) {
-      others.push_back(host);
-    } else if (host->fault().empty()) {
-      well.push_back(host->report.offer);
-    }
+struct Candidate {
+  const HeardHost* host = nullptr;
+  std::size_t lectures = 0;
+  double kbps = 0;  // of those, at their caps
+
+  [[nodiscard]] const HostOffer& offer() const { return host->report.offer; }
+
+  // Until its disk is full, with that lecture among its own.
+  [[nodiscard]] Duration room(const OpenLecture& lecture) const {
+    const std::optional<std::uint64_t> bytes = host->report.free_bytes;
+    if (!bytes) return host->report.fault.empty() ? kAmpleRoom : 0s;
+    const double added =
+        std::ranges::count(lecture.recorders, offer().id.number) > 0 ? 0 : lecture.plan.max_kbps;
+    const double seconds = static_cast<double>(*bytes) / 125 / std::max(kbps + added, 1.0);
+    return from_seconds(std::min(seconds, to_seconds(kAmpleRoom)));
   }
-  const auto drawbacks = [&](const HeardHost* host) {
-    const HostOffer& offer = host->report.offer;
-    return std::tuple(!host->fault().empty(), !well.empty() && well[0].address.ip == offer.address.ip,
-                      !well.empty() && well[0].site == offer.site, loads[offer.id.number]);
+
+  [[nodiscard]] Fitness fitness(const OpenLecture& lecture) const {
+    if (room(lecture) < 1s || host->unrecorded.contains(lecture.booking.id)) return Fitness::kWritesNothing;
+    if (room(lecture) < kReliefTakes) return Fitness::kNearlyFull;
+    return host->fault().empty() ? Fitness::kWell : Fitness::kFaulty;
+  }
+};
+using Candidates = std::map<std::uint32_t, Candidate>;
+
+std::vector<const Candidate*> named_for(const OpenLecture& lecture, const Candidates& living, Fitness least) {
+  std::vector<const Candidate*> named;
+  for (const std::uint32_t number : lecture.recorders) {
+    if (living.contains(number) && living.at(number).fitness(lecture) >= least)
+      named.push_back(&living.at(number));
+  }
+  return named;
+}
+
+// Null if it has two that are as fit as any other.
+Candidate* next_recorder(const OpenLecture& lecture, Candidates& living) {
+  const std::vector<const Candidate*> well = named_for(lecture, living, Fitness::kWell);
+  const auto merits = [&](const Candidate& each) {
+    // Room counts in doublings, so that disks which are about as full share the lectures.
+    return std::tuple(each.fitness(lecture),
+                      well.empty() || well[0]->offer().address.ip != each.offer().address.ip,
+                      well.empty() || well[0]->offer().site != each.offer().site,
+                      std::bit_width(static_cast<std::uint64_t>(each.room(lecture) / 1s)), ~each.lectures);
   };
-  while (well.size() < kCopies && !others.empty()) {
-    const HeardHost* best = std::ranges::min(others, {}, drawbacks);
-    if (living.size() - others.size() >= (best->fault().empty() ? kMostCopies : kCopies)) break;
-    std::erase(others, best);
-    named.push_back(best->report.offer.id.number);
-    ++loads[named.back()];
-    well.push_back(best->report.offer);
+  Candidate* best = nullptr;
+  for (auto& [number, each] : living) {
+    if (std::ranges::count(lecture.recorders, number) == 0 &&
+        (best == nullptr || merits(each) > merits(*best)))
+      best = &each;
   }
-  std::erase_if(named, [&](std::uint32_t number) {
+  const bool is_needed = best != nullptr &&
+                         std::ssize(named_for(lecture, living, best->fitness(lecture))) < kCopies &&
+                         std::ssize(named_for(lecture, living, Fitness::kFaulty)) < kMostCopies;
+  return is_needed ? best : nullptr;
+}
+
+// Each costs the relays three streams. The notes still name one that goes, so it completes its copy later.
+void dismiss_surplus(OpenLecture& lecture, const Candidates& living) {
+  std::vector<const Candidate*> kept = named_for(lecture, living, Fitness::kWell);
+  std::erase_if(kept, [&](const Candidate* each) {
+    return std::ranges::count(each->host->report.carried, lecture.booking.id) == 0;
+  });
+  std::vector<const Candidate*> named = named_for(lecture, living, Fitness::kWritesNothing);
+  if (std::ssize(kept) < kCopies || std::ssize(named) <= kMostCopies) return;
+  std::ranges::stable_sort(named, std::greater(), [&](const Candidate* each) {
+    return std::pair(std::ranges::count(kept, each), each->fitness(lecture));
+  });
+  for (const Candidate* each : std::span(named).subspan(kMostCopies))
+    std::erase(lecture.recorders, each->offer().id.number);
+}
+
+void name_recorders(const HeardHosts& hosts, Candidates& living, OpenLecture& lecture) {
+  while (Candidate* next = next_recorder(lecture, living)) {
+    lecture.recorders.push_back(next->offer().id.number);
+    ++next->lectures;
+    next->kbps += lecture.plan.max_kbps;
+  }
+  dismiss_surplus(lecture, living);
+  // A retired one may be the only one with room.
+  if (named_for(lecture, living, Fitness::kNearlyFull).empty()) return;
+  std::erase_if(lecture.recorders, [&](std::uint32_t number) {
     const auto host = hosts.find({HostKind::kRecorder, number});
-    return !well.empty() && (host == hosts.end() || host->second.is_retired);
+    return host == hosts.end() || host->second.is_retired;
   });
 }
 
@@ -54,18 +116,21 @@ bool keeps(const HeardHost& recorder, const OpenLecture& lecture) {
 }  // namespace
 
 void steer_recorders(const HeardHosts& hosts, std::map<LectureId, OpenLecture>& lectures) {
-  Recorders living;
+  Candidates living;
   for (const auto& [id, host] : hosts) {
-    if (id.kind == HostKind::kRecorder && !host.is_lost() && !host.is_retired) living[id.number] = &host;
+    if (id.kind == HostKind::kRecorder && !host.is_lost() && !host.is_retired) living[id.number] = {&host};
   }
-  std::map<std::uint32_t, std::size_t> loads;
   for (const auto& [id, lecture] : lectures) {
-    for (const std::uint32_t recorder : lecture.recorders) ++loads[recorder];
+    for (const std::uint32_t number : lecture.recorders) {
+      if (!living.contains(number)) continue;
+      ++living[number].lectures;
+      living[number].kbps += lecture.plan.max_kbps;
+    }
   }
   for (auto& each : lectures) {
     OpenLecture& lecture = each.second;
     if (lecture.booking.record) {
-      name_recorders(hosts, living, loads, lecture.recorders);
+      name_recorders(hosts, living, lecture);
     } else {
       lecture.recorders.clear();
     }

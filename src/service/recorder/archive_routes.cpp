@@ -58,6 +58,8 @@ HttpResponse answer_for_archives(Library& library, const std::string& fleet_secr
   if (!same_secret(request.header("x-holdfast-command"), archive_proof(fleet_secret)))
     return answer(403, "This needs the recorder's fleet.secret.");
   if (request.path() == "/archives") return list(library, request);
+  if (request.path() == "/archives/room")
+    return answer(200, std::to_string(std::filesystem::space(library.folder()).available));
   const LectureId id{parse_hex_id(request.query("lecture")).value_or(0)};
   // It keeps a deletion for those that have the recording, and are down.
   const bool is_for_others = !request.query("elsewhere").empty() && id != LectureId{} && news.has_ended(id);

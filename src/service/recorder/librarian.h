@@ -31,7 +31,7 @@ class Librarian {
   struct Report {
     std::string fault;
     std::size_t recordings = 0;
-    std::uint64_t free_bytes = 0;
+    std::optional<std::uint64_t> free_bytes;
   };
 
   // `program` is holdfast-encoder.

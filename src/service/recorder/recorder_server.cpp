@@ -257,11 +257,14 @@ void RecorderServer::follow_bulletin(bool is_start) {
         relays.push_back(bulletin.hosts.at(host_of(reserve)).offer.address);
     }
     std::erase(relays, Address{});
+    const bool is_new_relief = !tapes_.contains(id) && lecture.recorders.size() > 2;
     Tape& tape = tape_of({id,
                           lecture.booking.stream,
                           lecture.booking.title,
                           {lecture.recorders.begin(), lecture.recorders.end()}});
     tape.tap.set_relays(std::move(relays));
+    // What no disk took waits at the relays of the recorders before it.
+    if (is_new_relief) tape.tap.call_round(now);
     if (!is_named) tape.closes_at = now + kLongestLinger;
   }
   publish_news();
@@ -397,7 +400,7 @@ void RecorderServer::publish_figures(std::size_t fed, std::size_t unfed) {
               certificate_starts_.time_since_epoch().count()),
        figure("recorder_certificate_expiry_timestamp_seconds", "When that expires",
               certificate_expires_.time_since_epoch().count()),
-       figure("recorder_free_bytes", "What is left on its disk", shelves_.free_bytes),
+       figure("recorder_free_bytes", "What is left on its disk", shelves_.free_bytes.value_or(0)),
        figure("recorder_recordings", "Recordings that it keeps", shelves_.recordings),
        figure("recorder_lone_recordings", "Those of them that no other recorder has whole", lone_recordings_),
        figure("recorder_dropped_entries_total", "Frames, packets and captions that its disk did not take",
@@ -431,6 +434,7 @@ void RecorderServer::keep_house(Instant now) {
       .fault = shelves_.fault.empty() ? reading_fault_ : shelves_.fault,
       .lone_recordings = lone_recordings_,
       .has_handed_over = !handed_over_with_.empty() && handed_over_with_ == news_->get().retired,
+      .free_bytes = shelves_.free_bytes,
       .certificate_starts = certificate_starts_,
       .certificate_expires = certificate_expires_};
   std::size_t unfed = 0;
@@ -452,6 +456,7 @@ void RecorderServer::keep_house(Instant now) {
     dropped_ += std::exchange(tape.dropped, 0);
     if (!fault.empty()) {
       report.fault = std::move(fault);
+      report.free_bytes = 0;
     } else if (std::exchange(tape.has_hole, false)) {
       tape.tap.mend();
     }

@@ -12,6 +12,8 @@ constexpr std::size_t kOldRecordingsInATurn = 20'000;
 constexpr Duration kSettling = 8s;
 // A restart or a short repair must not have a whole library copied to a third recorder.
 constexpr Duration kPatience = 10min;
+// For its copy that seeks, and the lectures that are on.
+constexpr std::uint64_t kRoomLeft = 10'000'000'000;
 
 // Nothing is lost with this recorder's disk. If this one `is_leaving`, students and the operator must not
 // notice that either.
@@ -81,7 +83,8 @@ void SecondCopies::review(Instant now, bool is_retired, std::span<const Holdings
   if (is_settled && !free.empty() &&
       (!awaited_since || now >= std::max(*awaited_since, lack.named_at) + kPatience)) {
     const Holdings* chosen = std::ranges::min(free, {}, [&](const Holdings* other) {
-      return std::pair(other->shares_host, Random(raw(id) ^ Random(other->recorder).next()).next());
+      return std::tuple(other->free_bytes < note.bytes, other->free_bytes < note.bytes + kRoomLeft,
+                        other->shares_host, Random(raw(id) ^ Random(other->recorder).next()).next());
     });
     log_event(LogLevel::kInfo, "second copy asked for",
               {{"lecture", format_lecture_id(id)}, {"recorder", chosen->recorder}});

@@ -23,7 +23,8 @@ struct Holdings {
   bool is_retired = false;
   bool shares_host = false;  // with this recorder
   bool answers = false;
-  Instant gained_at = kLongAgo;  // when it was last seen to fetch an old recording
+  std::uint64_t free_bytes = UINT64_MAX;  // release 0.7.0 does not tell
+  Instant gained_at = kLongAgo;           // when it was last seen to fetch an old recording
   std::map<LectureId, Held> ended;
   // This recorder's digest, when that one was found to have all its entries. Ended ones that are equal are
   // not listed.

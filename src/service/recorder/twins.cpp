@@ -112,6 +112,9 @@ void Twins::visit(Twin& twin, bool is_retired, const std::function<RecorderNews(
   for (const RecordingNote& theirs :
        read_pages([&](const std::string& query) { return list(twin, "recent=1&" + query); }))
     take(theirs, /*is_lively=*/true);
+  const auto room =
+      client_.fetch(twin.port.call("/archives/room", archive_proof(settings_.server.fleet_secret)));
+  if (room && room->status == 200) twin.holdings.free_bytes = std::strtoull(room->body.c_str(), nullptr, 10);
   sweep(twin, take);
   if (failure) std::rethrow_exception(failure);
 }

@@ -49,6 +49,17 @@ TEST_F(TwoRecorders, JoinThePartsThatTheyHaveThoughNoNoteNamesThem) {
   EXPECT_THAT(note().recorders, testing::Contains(3));
 }
 
+TEST_F(OneLibrary, AsksForASecondCopyWhereThereIsRoom) {
+  record();
+  std::vector<Holdings> others;
+  for (std::uint32_t number = 2; number < 20; ++number)
+    others.push_back({.recorder = number, .answers = true, .free_bytes = number == 7 ? 1'000'000U : 0U});
+  std::vector<const Holdings*> all;
+  std::ranges::transform(others, std::back_inserter(all), [](const Holdings& each) { return &each; });
+  SecondCopies(library, 1).review(monotonic_now(), /*is_retired=*/true, all);
+  EXPECT_THAT(note().recorders, testing::ElementsAre(1, 7));
+}
+
 TEST_F(TwoRecorders, ShareTheAgeOfARecordingThatHasExpiredAtOne) {
   record();
   record(twin, {frame_at(1)});
