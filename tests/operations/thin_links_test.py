@@ -122,23 +122,19 @@ class ThinLinksTest(ProcessTest):
 
 
 class StandbysLinkTest(ProcessTest):
-    """Each of three relays needs a copy of about 2 Mbit/s."""
+    """Each relay needs a copy of about 2 Mbit/s."""
 
-    def setUp(self):
-        super().setUp()
+    def start_fleet(self, relays):
         self.ports = {1: free_port(), 2: free_port()}
         self.admin = free_port()
         self.config = self.folder / "fleet.toml"
         self.config.write_text(f"""
             fleet.encoder = ["127.0.0.1:{self.ports[1]}", "127.0.0.1:{self.ports[2]}"]
-            [relays.0]
-            [relays.1]
-            [relays.2]
-        """)
+        """ + "".join(f"[relays.{number}]\n" for number in range(relays)))
         self.encoder(1, self.admin)
-        for number in range(3):
+        for number in range(relays):
             self.start(HOLDFAST, "relay", "--config", self.config, "--id", number, "--listen", "127.0.0.1:0")
-        until("the leader", lambda: self.status()["fleet"]["relays"] == 3)
+        until("the leader", lambda: self.status()["fleet"]["relays"] == relays)
 
     def encoder(self, number, admin_port):
         self.start(HOLDFAST, "encoder", "--config", self.config, "--id", number, "--listen",
@@ -158,8 +154,8 @@ class StandbysLinkTest(ProcessTest):
             tc qdisc add dev lo parent 1:2 tbf {shaper} latency 100ms
             tc filter add dev lo parent 1: protocol ip u32 match ip sport {self.ports[2]} 0xffff {match} flowid 1:2""")
 
-    def test_a_thin_one_with_a_large_bucket_until_it_is_mended(self):
-        self.hold_standby("rate 2mbit burst 128k")
+    def expect_unready_until_mended(self, shaper):
+        self.hold_standby(shaper)
         until("the stream", lambda: sum(mbps or 0 for mbps in self.status()["history"]["mbps"]) > 10)
         self.encoder(2, 0)
         until("the fault", lambda: "its own link has not been seen" in self.status()["findings"][1]["text"])
@@ -169,7 +165,16 @@ class StandbysLinkTest(ProcessTest):
         self.run_to_end("tc", "qdisc", "del", "dev", "lo", "parent", "1:2")
         until("a ready standby", self.is_ready)
 
+    def test_a_thin_one_with_a_large_bucket_until_it_is_mended(self):
+        self.start_fleet(relays=3)
+        self.expect_unready_until_mended("rate 2mbit burst 128k")
+
+    def test_a_thin_one_that_a_single_relay_judges(self):
+        self.start_fleet(relays=1)
+        self.expect_unready_until_mended("rate 1mbit burst 128k")
+
     def test_a_narrow_way_to_the_other_encoder(self):
+        self.start_fleet(relays=3)
         self.hold_standby("rate 1mbit burst 4k", f"match ip dport {self.ports[1]} 0xffff")
         self.encoder(2, 0)
         time.sleep(10)

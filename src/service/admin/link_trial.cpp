@@ -107,8 +107,7 @@ void LinkProver::plan_train(const wire::HeartbeatStamp& own) {
   const double room = trial_->asks_for_room ? length * kDatagramKbits / to_seconds(kTrainSpacing) : 0;
   trial_->datagram = {.train = own,
                       .length = static_cast<std::uint8_t>(length),
-                      .needed_kbps = static_cast<std::uint32_t>(kbps + room),
-                      .filler = std::string(wire::LinkTrial::kFillerBytes, '\0')};
+                      .needed_kbps = static_cast<std::uint32_t>(kbps + room)};
   trial_->spread = {};
   if (!trial_->is_spread || trial_->asks_for_room) return;
   trial_->spread =
@@ -123,6 +122,8 @@ std::optional<Duration> LinkProver::send_train(Duration uptime, ServerPort& port
     const Duration due = datagram.train.uptime + trial_->spread * std::int64_t(sent) / std::int64_t(count);
     if (due > uptime) return due;
     datagram.judge = static_cast<std::uint8_t>(sent % judges);
+    // Datagrams of one size cross the kernel as one, and a shaper would let all of them through in no time.
+    datagram.filler.resize(wire::LinkTrial::kFillerBytes - (count - 1 - sent) / judges);
     send_message(port, trial_->judges[datagram.judge], SessionId{}, datagram);
   }
   return std::nullopt;
