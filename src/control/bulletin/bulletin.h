@@ -5,6 +5,7 @@
 #include "control/bulletin/host_report.h"
 #include "control/bulletin/revocations.h"
 #include "control/timetable/booking.h"
+#include "core/base/take.h"
 #include "core/wire/lecture_plan.h"
 
 namespace holdfast::inline control {
@@ -33,11 +34,21 @@ struct OpenLecture {
   bool is_unrecorded = false;          // it asks to be recorded, and none of its recorders keeps it
   std::uint64_t input_changed_at = 0;  // a revision
   std::uint64_t made_longer_at = 0;    // likewise
+  std::uint64_t switching_since = 0;   // likewise, until both encoders have its recording's last switch
+  Take take{};                         // while it is recorded
 
   friend bool operator==(const OpenLecture&, const OpenLecture&) = default;
 
   // Until it is, no host does anything for it.
   [[nodiscard]] bool is_placed() const { return !plan.relays.empty() && !plan.encoders.empty(); }
+  // It is recorded, or may still be.
+  [[nodiscard]] bool is_lit() const { return booking.record || switching_since != 0; }
+  // In a pause it is a number between the takes. A booking's stamp rises with each change, and through a
+  // restore.
+  [[nodiscard]] Take current_take() const {
+    const auto stamp = static_cast<std::uint32_t>(booking.changed_at.time_since_epoch().count());
+    return booking.record && take != Take{} ? take : Take{stamp + raw(Take::kLowest)};
+  }
 };
 
 // A time for which a lecture's recording was turned off.

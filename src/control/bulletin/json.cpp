@@ -127,6 +127,8 @@ void fields(auto io, Is<OpenLecture> auto& self) {
   io("unrecorded", self.is_unrecorded);
   io("input_changed_at", self.input_changed_at);
   io("made_longer_at", self.made_longer_at);
+  io("switching_since", self.switching_since);
+  io("take", self.take);
 }
 
 void fields(auto io, Is<RecordingPause> auto& self) {

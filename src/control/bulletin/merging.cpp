@@ -48,7 +48,9 @@ void take_lectures(Bulletin& next, const Bulletin& other) {
     if (open == next.lectures.end() || !are_of_one_stream(open->first, id)) {
       next.lectures[id] = lecture;
     } else if (open->first == id) {
+      const Take take = std::max(open->second.take, lecture.take);
       take_later_hosts(open->second, lecture);
+      if (open->second.take != Take{}) open->second.take = take;
       open->second.booking = reconciled(open->second.booking, lecture.booking);
     } else {
       next.end(next.made_at, id);

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 #include <bit>
+#include <optional>
 
 namespace holdfast::inline core {
 namespace {
@@ -19,8 +20,10 @@ constexpr std::uint8_t kTrailingBit = 0x80;
 // After a first byte with code 3: one frame with padding, and that padding's size.
 constexpr std::uint8_t kOpusCode = 3;
 constexpr std::array<std::uint8_t, 2> kPaddedOpus{0x41, 5};
-// Opus 1.5 reads padding as extensions. This begins one for experiments, which takes the rest.
-constexpr std::uint8_t kOpusExtension = 121 << 1;
+// Opus 1.5 reads padding as extensions. These begin one for experiments, which takes the rest.
+constexpr std::uint8_t kAgeExtension = 121 << 1;
+constexpr std::uint8_t kTakeExtension = 122 << 1;
+constexpr Figures kOffTheRecord{0, 0, 0xff, 0xff};
 
 Figures write_figures(Instant captured, const Made& made) {
   const auto steps = [](Duration age) {
@@ -30,9 +33,13 @@ Figures write_figures(Instant captured, const Made& made) {
       Steps{steps(captured - made.latest), steps(captured - made.earliest + kStep - 1us)});
 }
 
-Age read_figures(ByteView bytes) {
+Figures figures_at(ByteView bytes) {
   Figures figures{};
   std::ranges::copy(bytes.first(figures.size()), figures.begin());
+  return figures;
+}
+
+Age read_age(const Figures& figures) {
   const auto [least, most] = std::bit_cast<Steps>(figures);
   return {least * kStep, most == kMostSteps ? kAnyAge : most * kStep};
 }
@@ -49,6 +56,25 @@ std::size_t place_of_mark(ByteView av1) {
   return at;
 }
 
+std::optional<Figures> figures_of_sound(ByteView opus, std::uint8_t extension) {
+  const bool is_marked = opus.size() > kSoundMarkBytes && (opus[0] & kOpusCode) == kOpusCode &&
+                         std::ranges::equal(opus.subspan(1, kPaddedOpus.size()), kPaddedOpus) &&
+                         opus.last(sizeof(Figures) + 1)[0] == extension;
+  return is_marked ? std::optional(figures_at(opus.last(sizeof(Figures)))) : std::nullopt;
+}
+
+void put_in_sound(Bytes& opus, std::uint8_t extension, const Figures& figures) {
+  if (opus.empty()) return;
+  if (figures_of_sound(opus, kAgeExtension)) {
+    opus.resize(opus.size() - 1 - sizeof(Figures));
+  } else {
+    opus[0] |= kOpusCode;
+    opus.insert(opus.begin() + 1, kPaddedOpus.begin(), kPaddedOpus.end());
+  }
+  opus.push_back(extension);
+  std::ranges::copy(figures, std::back_inserter(opus));
+}
+
 }  // namespace
 
 void mark_picture(Bytes& av1, Instant captured, const Made& made) {
@@ -60,11 +86,8 @@ void mark_picture(Bytes& av1, Instant captured, const Made& made) {
 }
 
 void mark_sound(Bytes& opus, Instant captured, const Made& made) {
-  if (opus.empty() || captured - made.earliest <= kUnmarkedAge) return;
-  opus[0] |= kOpusCode;
-  opus.insert(opus.begin() + 1, kPaddedOpus.begin(), kPaddedOpus.end());
-  opus.push_back(kOpusExtension);
-  std::ranges::copy(write_figures(captured, made), std::back_inserter(opus));
+  if (captured - made.earliest > kUnmarkedAge)
+    put_in_sound(opus, kAgeExtension, write_figures(captured, made));
 }
 
 Age age_of_picture(ByteView av1) {
@@ -72,14 +95,21 @@ Age age_of_picture(ByteView av1) {
   constexpr std::size_t kLast = kPaddingObu.size() + sizeof(Figures);
   const bool is_marked = obu.size() > kLast && obu[kLast] == kTrailingBit &&
                          std::ranges::equal(obu.first(kPaddingObu.size()), kPaddingObu);
-  return is_marked ? read_figures(obu.subspan(kPaddingObu.size())) : Age{};
+  return is_marked ? read_age(figures_at(obu.subspan(kPaddingObu.size()))) : Age{};
 }
 
 Age age_of_sound(ByteView opus) {
-  const bool is_marked = opus.size() > kSoundMarkBytes && (opus[0] & kOpusCode) == kOpusCode &&
-                         std::ranges::equal(opus.subspan(1, kPaddedOpus.size()), kPaddedOpus) &&
-                         opus.last(sizeof(Figures) + 1)[0] == kOpusExtension;
-  return is_marked ? read_figures(opus.last(sizeof(Figures))) : Age{};
+  return read_age(figures_of_sound(opus, kAgeExtension).value_or(Figures{}));
+}
+
+void seal_sound(Bytes& opus, Take take) {
+  take == Take::kOffTheRecord ? put_in_sound(opus, kAgeExtension, kOffTheRecord)
+                              : put_in_sound(opus, kTakeExtension, std::bit_cast<Figures>(take));
+}
+
+Take take_of_sound(ByteView opus) {
+  if (figures_of_sound(opus, kAgeExtension) == kOffTheRecord) return Take::kOffTheRecord;
+  return std::bit_cast<Take>(figures_of_sound(opus, kTakeExtension).value_or(Figures{}));
 }
 
 }  // namespace holdfast::inline core

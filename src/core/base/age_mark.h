@@ -1,7 +1,7 @@
 #pragma once
 
 #include "core/base/bytes.h"
-#include "core/base/time.h"
+#include "core/base/take.h"
 
 // A frame or a packet of sound that came late says so in its codec's padding. Decoders ignore that, and it
 // stays with the bytes through every relay, cache and archive.
@@ -28,5 +28,9 @@ void mark_picture(Bytes& av1, Instant captured, const Made& made);
 void mark_sound(Bytes& opus, Instant captured, const Made& made);
 Age age_of_picture(ByteView av1);
 Age age_of_sound(ByteView opus);
+
+// The take stands in the place of the age. To release 0.7.0, sound that is off the record is of any age.
+void seal_sound(Bytes& opus, Take take);
+Take take_of_sound(ByteView opus);
 
 }  // namespace holdfast::inline core

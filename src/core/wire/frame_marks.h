@@ -2,6 +2,7 @@
 
 #include "core/base/bytes.h"
 #include "core/base/sender_stamp.h"
+#include "core/base/take.h"
 
 namespace holdfast::inline core {
 
@@ -10,8 +11,14 @@ namespace holdfast::inline core {
 // All its fields are tagged, and together take at most 125 bytes.
 struct FrameMarks {
   SenderStamp stamp;
+  Take take{};
+  TakeSpan span;  // only on the spine
 
-  static void fields(auto& io, auto& self) { io.tagged(140, self.stamp); }
+  static void fields(auto& io, auto& self) {
+    io.tagged(140, self.stamp);
+    io.tagged(110, self.take);
+    io.tagged(111, self.span);
+  }
 };
 
 // They replace any that the payload has. Marks that are all zero take no room.
