@@ -34,6 +34,7 @@ class HallsTest(HallRig):
         self.assertIsNone(presenter.poll())
         self.holdfast("lecture", "end", physics)
         self.assertNotEqual(presenter.wait(), 0)
+        self.holdfast("lecture", "start", until("its turn", lambda: self.states(maths) and maths))
         self.until_pair(maths)
         self.assertIsNone(early.poll())
 

@@ -48,6 +48,7 @@ class PoolTest(PoolRig):
         self.holdfast("lecture", "end", physics)
         self.assertNotEqual(presenter.wait(), 0)
         self.assertNotEqual(self.present(presenter.args[-1]).wait(), 0)
+        self.holdfast("lecture", "start", until("its turn", lambda: self.states(maths) and maths))
         self.until_pair(maths)
         self.assertIsNone(early.poll())
         self.watch(maths, maths_ticket)

@@ -49,8 +49,10 @@ std::function<int()> declare_lecture(CLI::App& app) {
   const auto order = std::make_shared<BookingOrder>();
   const CLI::App* add = declare_add(app, *order);
   const CLI::App* list = app.add_subcommand("list", "Show the timetable, or with none the stream's lecture");
-  const CLI::App* start =
-      app.add_subcommand("start", "Begin the next lecture with a source that has never stopped");
+  CLI::App* start = app.add_subcommand(
+      "start",
+      "Begin an open lecture before its hour, or a hall's next with a source that has never stopped");
+  start->add_option("id", *id, "On a campus: which one, or its stream");
   app.add_subcommand("end", "End a lecture for every student, and for good")
       ->add_option("id", *id, "Which one; else the one that has begun");
   CLI::App* remove =
@@ -75,8 +77,8 @@ std::function<int()> declare_lecture(CLI::App& app) {
     } else if (list->parsed()) {
       asks_control ? list_bookings(sources(), std::cout) : list_lectures(sources(), *admin, std::cout);
     } else if (start->parsed()) {
-      if (asks_control) throw std::invalid_argument("on a campus, `holdfast lecture add` books a lecture");
-      start_lecture(sources(), *admin, std::cout);
+      asks_control ? give_order(sources(), "start", *id, std::cout)
+                   : start_lecture(sources(), *admin, std::cout);
     } else {
       return asks_control ? close_booking(sources(), "end", *id, std::cout)
                           : end_lecture(sources(), *admin, *id, std::cout);

@@ -228,6 +228,14 @@ std::optional<BookedLecture> Catalogue::advance(LectureId id, BookedLecture::Sta
   return find(id);
 }
 
+BookedLecture Catalogue::start_early(sys_seconds now, BookedLecture booking, Ordered order) {
+  if (now >= booking.from || booking.orders.contains(order)) return booking;
+  booking.changed_at = stamp_of_change(now, booking);
+  booking.orders[order] = now;
+  change_bookings([&] { store({&booking, 1}); });
+  return booking;
+}
+
 std::optional<BookedLecture> Catalogue::find(LectureId id) {
   const std::vector<BookedLecture> found = select("id = $1", {format_lecture_id(id)});
   return found.empty() ? std::nullopt : std::optional(found.front());

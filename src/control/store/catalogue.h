@@ -39,6 +39,8 @@ class Catalogue {
                                    Asker asker = Asker::kOrder);
   // Nothing if there is no such booking. No state is ever taken back.
   std::optional<BookedLecture> advance(LectureId id, BookedLecture::State state);
+  // `order` is one of the two early starts.
+  BookedLecture start_early(sys_seconds now, BookedLecture booking, Ordered order);
   [[nodiscard]] std::optional<BookedLecture> find(LectureId id);
   [[nodiscard]] bool has_stream(const std::string& name);
   // None that is removed.

@@ -84,6 +84,14 @@ Ordered field_named(std::string_view name) {
 
 }  // namespace
 
+sys_seconds BookedLecture::shown_from() const {
+  sys_seconds start = from;
+  for (const Ordered early : {Ordered::kEarlyStart, Ordered::kEarlyStartOfPage}) {
+    if (orders.contains(early)) start = std::min(start, orders.at(early));
+  }
+  return start;
+}
+
 std::string format_orders(const Orders& orders) {
   std::string text;
   for (const auto& [field, at] : orders) {

@@ -60,6 +60,13 @@ struct BookedLecture {
 
   friend bool operator==(const BookedLecture&, const BookedLecture&) = default;
 
+  // Nothing of it is shown or recorded before then.
+  [[nodiscard]] sys_seconds shown_from() const;
+  // Its presenter has begun early on the page, and the hall may still have the last class.
+  [[nodiscard]] bool takes_only_a_page(sys_seconds now) const {
+    return now < from && orders.contains(Ordered::kEarlyStartOfPage) &&
+           !orders.contains(Ordered::kEarlyStart);
+  }
   [[nodiscard]] bool is_over(sys_seconds now) const { return state != State::kPlanned || now >= until; }
 };
 

@@ -53,10 +53,11 @@ AgentServer::AgentServer(AgentSettings settings, ServerClock& clock, const std::
 void AgentServer::keep_posts(Instant now) {
   const Bulletin& bulletin = control_.bulletin();
   started_at_ = std::min(started_at_, now);
-  sys_seconds wall = control_.best_time(now);
+  CampusTime wall =
+      control_.campus_time(now).value_or(std::chrono::floor<Duration>(std::chrono::system_clock::now()));
   // Its own clock may be ahead, and would then put a room on the air before its hour.
   if (!control_.campus_time(now) && now - started_at_ < kLongestWaitForTheTime)
-    wall = std::min(wall, bulletin.made_at);
+    wall = std::min<CampusTime>(wall, bulletin.made_at);
   std::set<std::string> planned;
   for (const auto& [id, lecture] : bulletin.lectures) {
     for (std::uint32_t slot = 0; slot < lecture.agents.size(); ++slot) {

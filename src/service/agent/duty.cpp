@@ -27,6 +27,7 @@ std::string write_duty(const Duty& duty) {
                       {"slot", duty.slot},
                       {"bulletin", write_bulletin(duty.bulletin)}};
   if (duty.playout_ms) json["playout_ms"] = *duty.playout_ms;
+  if (duty.campus_origin) json["campus_origin_ms"] = duty.campus_origin->time_since_epoch() / 1ms;
   return json.dump();
 }
 
@@ -45,6 +46,11 @@ Duty read_duty(std::string_view json) try {
   duty.threads = count("threads");
   duty.slot = count("slot");
   if (read.contains("playout_ms")) duty.playout_ms = count("playout_ms");
+  if (read.contains("campus_origin_ms")) {
+    constexpr std::int64_t kFarthest = std::int64_t{1} << 44;
+    duty.campus_origin =
+        CampusTime(std::clamp(read.at("campus_origin_ms").get<std::int64_t>(), -kFarthest, kFarthest) * 1ms);
+  }
   duty.bulletin = read_bulletin(read.at("bulletin").get<std::string>());
   if (duty.bulletin.lectures.size() != 1 || duty.slot > 1 || duty.lecture().plan.encoders.size() != 2 ||
       duty.lecture().replaced.size() != 2)

@@ -8,6 +8,8 @@
 // listens, so the agent's successor can call it too. That may be of the next release.
 namespace holdfast::inline service {
 
+using CampusTime = std::chrono::sys_time<Duration>;
+
 // All that the encoder needs. It reads no config file, and has no secret on its command line.
 struct Duty {
   ServerSettings server;
@@ -16,6 +18,8 @@ struct Duty {
   std::optional<std::uint32_t> playout_ms;
   std::uint32_t slot = 0;
   Bulletin bulletin;  // with only its lecture, and that one's relays
+  // The campus's time when this machine's monotonic clock began. An agent of release 0.7.0 does not say.
+  std::optional<CampusTime> campus_origin;
 
   [[nodiscard]] const OpenLecture& lecture() const { return bulletin.lectures.begin()->second; }
 };

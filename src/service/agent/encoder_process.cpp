@@ -89,7 +89,9 @@ std::unique_ptr<EncoderProcess> EncoderProcess::adopt(EventLoop& loop, const std
 }
 
 void EncoderProcess::tell(const Duty& duty) {
-  if (line_.send(bytes_of(write_duty(duty)))) told_plan_ = duty.lecture().plan;
+  if (!line_.send(bytes_of(write_duty(duty)))) return;
+  told_plan_ = duty.lecture().plan;
+  told_origin_ = duty.campus_origin.value_or(CampusTime{});
 }
 
 void EncoderProcess::signal(int number) const {

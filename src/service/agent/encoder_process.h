@@ -38,7 +38,9 @@ class EncoderProcess {
   [[nodiscard]] bool has_ended() const { return has_ended_; }
   [[nodiscard]] const std::optional<Pulse>& pulse() const { return pulse_; }
   [[nodiscard]] const std::string& last_words() const { return last_words_; }
-  [[nodiscard]] const LecturePlan& told_plan() const { return told_plan_; }
+  [[nodiscard]] bool was_told(const LecturePlan& plan, CampusTime origin) const {
+    return told_plan_ == plan && abs(told_origin_ - origin) < 100ms;
+  }
 
   void tell(const Duty& duty);
   // The encoder is told from this what is revoked, for its relays that cannot reach control.
@@ -61,6 +63,7 @@ class EncoderProcess {
   std::optional<Pulse> pulse_;
   std::string last_words_;
   LecturePlan told_plan_;
+  CampusTime told_origin_;
   Duration silence_{};
 };
 

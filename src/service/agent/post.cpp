@@ -38,14 +38,15 @@ void Post::adopt() {
   log(LogLevel::kInfo, "encoder adopted");
 }
 
-void Post::keep(Instant now, sys_seconds wall, const Bulletin& bulletin, LectureId lecture,
+void Post::keep(Instant now, CampusTime time, const Bulletin& bulletin, LectureId lecture,
                 std::uint32_t slot) {
   const OpenLecture& open = bulletin.lectures.at(lecture);
   const EncoderSlot& place = open.plan.encoders.at(slot);
   planned_ = EncoderReport{.lecture = lecture, .slot = slot, .generation = place.generation};
   planned_->port = place.address.port;
   needless_for_ = {};
-  if (wall >= open.booking.from) has_hour_come_ = true;
+  const sys_seconds wall = std::chrono::floor<std::chrono::seconds>(time);
+  if (wall >= open.booking.shown_from()) has_hour_come_ = true;
   if (process_ && process_->has_ended() && process_->last_words() == LastWords::kHasNewSettings) {
     log(LogLevel::kInfo, "encoder stopped for new settings");
     process_.reset();
@@ -60,9 +61,10 @@ void Post::keep(Instant now, sys_seconds wall, const Bulletin& bulletin, Lecture
   if (!process_ && now >= next_start_at_ && is_due(wall, open.booking, place.address)) start(now);
   if (!process_) return;
   if (now - started_at_ > kSteadyAfter) failures_ = 0;
-  if (process_->told_plan() != open.plan) {
+  if (const CampusTime origin = time - now.time_since_epoch(); !process_->was_told(open.plan, origin)) {
     const AgentSettings& own = host_.settings;
-    process_->tell({own.server, own.site, own.threads, own.playout_ms, slot, excerpt_for(open, bulletin)});
+    process_->tell(
+        {own.server, own.site, own.threads, own.playout_ms, slot, excerpt_for(open, bulletin), origin});
   }
   kill_if_hung();
 }
@@ -74,7 +76,7 @@ bool Post::is_due(sys_seconds wall, const BookedLecture& booking, const Address&
     close_doorbell();
     is_wanted_ = false;
   }
-  if (wall >= booking.from - (awaits_presenter ? kHeadStart : 0min) && wall < booking.until)
+  if (wall >= booking.shown_from() - (awaits_presenter ? kHeadStart : 0min) && wall < booking.until)
     is_wanted_ = true;
   if (is_wanted_ || doorbell_ || !awaits_presenter) return is_wanted_;
   try {

@@ -37,7 +37,7 @@ class Post {
   // Takes the encoder over that an earlier agent left running, if it did.
   void adopt();
   // Call one of these two each round, by whether the bulletin has this post.
-  void keep(Instant now, sys_seconds wall, const Bulletin& bulletin, LectureId lecture, std::uint32_t slot);
+  void keep(Instant now, CampusTime time, const Bulletin& bulletin, LectureId lecture, std::uint32_t slot);
   // True once nothing is left of it.
   bool wind_up(const Bulletin& bulletin);
   void stop();

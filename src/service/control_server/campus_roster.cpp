@@ -107,6 +107,8 @@ void add_calls(std::map<LectureId, RosterLecture>& lectures, const CampusView& v
   for (const auto& [id, host] : view.hosts) {
     if (id.kind != HostKind::kIngest) continue;
     for (const LectureId lecture : host.report.carried) {
+      const auto open = view.bulletin->lectures.find(lecture);
+      if (open != view.bulletin->lectures.end() && view.now < open->second.booking.shown_from()) continue;
       if (const auto found = lectures.find(lecture); found != lectures.end())
         (host.is_lost() ? found->second.lost_ingest : found->second.called_ingest) = id.number;
     }

@@ -88,10 +88,14 @@ ControlApi::~ControlApi() = default;
 bool ControlApi::may_post(const HttpRequest& request) const {
   const std::string_view shown = request.header("x-holdfast-command");
   if (is_from_host(request)) return same_secret(shown, host_proof(settings_.server.fleet_secret));
-  // An ingest host ends a lecture for its presenter's page.
+  // An ingest host gives these orders for a presenter's page. A relay must not be able to show a room early.
   const std::string id = lecture_in(request);
-  if (request.target == std::string(kLectures) + id + "/end" &&
-      same_secret(shown, lecture_proof(settings_.server.fleet_secret, "end", id)))
+  const auto proves = [&](const std::string& order, const std::string& secret) {
+    return request.target == std::string(kLectures) + id + '/' + order &&
+           same_secret(shown, lecture_proof(secret, order, id));
+  };
+  const std::string secret = settings_.server.presenters_secret();
+  if (proves("end", settings_.server.fleet_secret) || proves("start", secret) || proves("start-page", secret))
     return true;
   return settings_.token.empty() || same_secret(shown, settings_.token);
 }

@@ -58,6 +58,8 @@ class Exchange {
     if (route == "POST /bulletin") return catch_up();
     if (route == "POST /lectures") return book();
     if (route == "POST /timetable") return book_timetable();
+    if (route == "POST /lectures/*/start") return start(Ordered::kEarlyStart);
+    if (route == "POST /lectures/*/start-page") return start(Ordered::kEarlyStartOfPage);
     if (route == "POST /lectures/*/record") return switch_recording(true);
     if (route == "POST /lectures/*/no-record") return switch_recording(false);
     if (route == "POST /lectures/*/end") return close(BookedLecture::State::kEnded);
@@ -159,6 +161,17 @@ class Exchange {
         catalogue_.book(now_, view_.hosts, {&booking, 1}, fields_other_than(stated)).front();
     if (!outcome.refusal.empty()) throw ApiRefusal(409, outcome.refusal);
     return describe_.lecture(outcome.booking);
+  }
+
+  HttpResponse start(Ordered order) {
+    return change([&] {
+      const BookedLecture booking = find(subject_);
+      if (booking.is_over(now_) || !catalogue_.bulletin().lectures.contains(booking.id))
+        throw ApiRefusal(409, "that lecture is not open");
+      if (order == Ordered::kEarlyStartOfPage && !booking.input.empty())
+        throw ApiRefusal(409, "that lecture is booked with an input of its own");
+      return describe_.lecture(catalogue_.start_early(now_, booking, order));
+    });
   }
 
   HttpResponse switch_recording(bool is_on) {

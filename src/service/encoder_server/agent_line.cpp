@@ -12,6 +12,15 @@ namespace {
 
 constexpr Duration kLongestAlone = 1min;
 constexpr Duration kAnswerLasts = 1s;
+// What a caller made just before the start is still on its way, and so may the end of a call be.
+constexpr Duration kOnItsWay = 1s;
+
+Instant start_of(const Duty& duty) {
+  const BookedLecture& booking = duty.lecture().booking;
+  const CampusTime own = std::chrono::floor<Duration>(std::chrono::system_clock::now());
+  const CampusTime origin = duty.campus_origin.value_or(own - monotonic_now().time_since_epoch());
+  return Instant(booking.shown_from() - origin) + (booking.input.empty() ? kOnItsWay : 0s);
+}
 
 int accept_agent() {
   return check_system(accept4(STDIN_FILENO, nullptr, nullptr, SOCK_CLOEXEC), "cannot answer the agent");
@@ -78,6 +87,7 @@ AgentLine::~AgentLine() {
 void AgentLine::run(EncoderServer& server) {
   needed_at_ = current_at_ = monotonic_now();
   server.follow(duty_.lecture().plan, duty_.slot);
+  server.begin_at(start_of(duty_));
   server.loop().watch(STDIN_FILENO, [&] { answer(server); });
   watch(server);
   server.run([&] { beat(server); });
@@ -108,7 +118,11 @@ void AgentLine::hear(EncoderServer& server) try {
     return server.stop();
   }
   if (duty.bulletin.revision < duty_.bulletin.revision) return;
+  // An early start counts from when it is heard, since by then the ingest hosts have heard it too.
+  if (duty.lecture().booking.shown_from() < duty_.lecture().booking.shown_from())
+    heard_start_at_ = monotonic_now();
   duty_ = std::move(duty);
+  server.begin_at(std::max(start_of(duty_), heard_start_at_ + kOnItsWay));
   server.follow(duty_.lecture().plan, duty_.slot);
 } catch (const std::invalid_argument& error) {
   log_event(LogLevel::kError, "duty not read",

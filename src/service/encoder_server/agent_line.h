@@ -33,6 +33,7 @@ class AgentLine {
   std::optional<DutyLine> agent_;
   Duty duty_;
   Instant current_at_ = kLongAgo;  // when an agent that hears control last had no more revocations
+  Instant heard_start_at_ = kLongAgo;
   Instant needed_at_ = kLongAgo;
 };
 

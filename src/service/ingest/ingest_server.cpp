@@ -142,6 +142,7 @@ void IngestServer::run() {
       house_at = now + kHousekeepingPeriod;
     }
     fleet_.flush();
+    reception_.set_time(control_.best_time(now));
     control_.report({.offer = offer_,
                      .carried = reception_.lectures_with_a_call(),
                      .certificate_starts = reported_time(certificate_.starts),

@@ -66,7 +66,9 @@ std::string LectureDesk::describe(LectureId lecture) {
   const BookedLecture& booking = open->second.booking;
   json["state"] = booking.input.empty() ? "open" : "own-input";
   json["title"] = booking.title.empty() ? booking.stream : booking.title;
+  json["starts"] = booking.from.time_since_epoch().count();
   json["until"] = booking.until.time_since_epoch().count();
+  if (reception_.time() < booking.shown_from()) json["held"] = true;
   const bool is_kept = watched.control_heard_at > watched.wanted_at - kMemory
                            ? !open->second.is_unrecorded && !open->second.recorders.empty()
                            : watched.kept_at > watched.wanted_at - kMemory;
@@ -83,11 +85,11 @@ std::string LectureDesk::describe(LectureId lecture) {
   return json.dump(-1, ' ', false, nlohmann::ordered_json::error_handler_t::replace);
 }
 
-void LectureDesk::try_to_end(LectureId lecture) {
+void LectureDesk::pass_on(LectureId lecture, const std::string& order) {
   const std::scoped_lock lock(mutex_);
   Watched& watched = watched_[lecture];
   watched.wanted_at = monotonic_now();
-  watched.is_to_end = true;
+  watched.orders.insert(order);
 }
 
 const AdminPort& LectureDesk::port_at(const std::string& address) {
@@ -164,16 +166,18 @@ void LectureDesk::ask_when_it_opens(HttpCalls& calls, LectureId lecture, const B
   }
 }
 
-void LectureDesk::ask_control_to_end(HttpCalls& calls, LectureId lecture) {
+void LectureDesk::give_order(HttpCalls& calls, LectureId lecture, const std::string& order) {
   const std::string id = format_lecture_id(lecture);
-  const std::string proof = lecture_proof(settings_.fleet_secret, "end", id);
+  const std::string proof =
+      lecture_proof(order == "end" ? settings_.fleet_secret : settings_.presenters_secret(), order, id);
+  const std::string path = "/lectures/" + id + '/' + order;
+  const std::string verb = order == "end" ? "end" : "start";
+  const std::string failure = "cannot " + verb + " the lecture at ";
   for (const std::string& control : settings_.control) {
-    calls.start(port_at(control).call("/lectures/" + id + "/end", proof),
-                [lecture, control](const auto& reply) {
-                  if (reply && reply->status / 100 == 2) return log_call(lecture, "has ended the lecture");
-                  log_call(lecture, "cannot end the lecture at " + control + ": " +
-                                        (reply ? first_line_of(*reply) : reply.error()));
-                });
+    calls.start(port_at(control).call(path, proof), [lecture, control, verb, failure](const auto& reply) {
+      if (reply && reply->status / 100 == 2) return log_call(lecture, "has " + verb + "ed the lecture");
+      log_call(lecture, failure + control + ": " + (reply ? first_line_of(*reply) : reply.error()));
+    });
   }
 }
 
@@ -185,6 +189,7 @@ void LectureDesk::run(const std::stop_token& stop) {
     const std::scoped_lock lock(mutex_);
     std::erase_if(watched_, [&](const auto& each) { return each.second.wanted_at < now - kMemory; });
     for (auto& [lecture, watched] : watched_) {
+      for (const std::string& order : std::exchange(watched.orders, {})) give_order(calls, lecture, order);
       if (now < watched.next_look_at) continue;
       watched.next_look_at = now + kLookPeriod;
       ask_encoders(calls, lecture);
@@ -194,7 +199,6 @@ void LectureDesk::run(const std::stop_token& stop) {
         ask_for_booking(calls, lecture);
         if (watched.booking) ask_when_it_opens(calls, lecture, *watched.booking);
       }
-      if (std::exchange(watched.is_to_end, false)) ask_control_to_end(calls, lecture);
     }
   }
 }

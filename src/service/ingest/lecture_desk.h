@@ -20,8 +20,8 @@ class LectureDesk {
 
   // As JSON. It knows of the class only from a moment after the first call.
   std::string describe(LectureId lecture);
-  // The bulletin shows whether it did.
-  void try_to_end(LectureId lecture);
+  // `order` is "end", "start" or "start-page". The bulletin shows whether control has taken it.
+  void pass_on(LectureId lecture, const std::string& order);
 
  private:
   // As control says. The bulletin has only the lectures that are open.
@@ -39,7 +39,7 @@ class LectureDesk {
     Instant next_booking_look_at = kLongAgo;
     std::optional<Booking> booking;
     std::optional<sys_seconds> opens;
-    bool is_to_end = false;
+    std::set<std::string> orders;  // yet to be passed on
     // When control last answered, and when a recorder last said that it keeps the lecture.
     Instant control_heard_at = monotonic_now();
     Instant kept_at = kLongAgo;
@@ -49,7 +49,7 @@ class LectureDesk {
   void ask_whether_kept(HttpCalls& calls, LectureId lecture, Duration silence_of_control);
   void ask_for_booking(HttpCalls& calls, LectureId lecture);
   void ask_when_it_opens(HttpCalls& calls, LectureId lecture, const Booking& booking);
-  void ask_control_to_end(HttpCalls& calls, LectureId lecture);
+  void give_order(HttpCalls& calls, LectureId lecture, const std::string& order);
   const AdminPort& port_at(const std::string& address);
   void run(const std::stop_token& stop);
 

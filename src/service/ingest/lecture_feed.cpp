@@ -91,6 +91,7 @@ LectureFeed::LectureFeed(Reception& reception, LectureId lecture, const Address&
     : reception_(reception),
       lecture_(lecture),
       key_(reception.key_of(lecture)),
+      is_page_(kind.is_page()),
       copies_({presenter, std::bind_front(log_call, lecture), reception.copier_, kind, &reception.places_,
                format_lecture_id(lecture) + '/', latency_ms * 1ms}) {
   const std::scoped_lock lock(reception_.mutex_);
@@ -111,6 +112,10 @@ std::optional<Reception::Refusal> LectureFeed::pass_on(ByteView bytes) {
     next_look_at_ = now + kLookPeriod;
     const std::shared_ptr<const Bulletin> bulletin = reception_.bulletin();
     refusal_ = copies_.is_turned_away() ? kHasPresenter : refusal_by(*bulletin, lecture_);
+    const auto open = bulletin->lectures.find(lecture_);
+    if (!is_page_ && open != bulletin->lectures.end() &&
+        open->second.booking.takes_only_a_page(reception_.time()))
+      refusal_ = kHasPresenter;
     // The machine of a program that has frozen keeps its call up for good.
     if (!refusal_ && copies_.has_lapsed()) refusal_ = reception_.screen(lecture_);
     aim(*bulletin);

@@ -30,6 +30,9 @@ class Reception {
       : copier_(std::move(copier)), presenters_secret_(std::move(presenters_secret)) {}
 
   void follow(std::shared_ptr<const Bulletin> bulletin);
+  // The campus's.
+  void set_time(sys_seconds time) { time_ = time; }
+  [[nodiscard]] sys_seconds time() const { return time_; }
   [[nodiscard]] std::shared_ptr<const Bulletin> bulletin() const;
   // What its presenter must show.
   [[nodiscard]] std::string key_of(LectureId lecture) const;
@@ -52,6 +55,7 @@ class Reception {
   std::multiset<LectureId> calls_;
   std::multiset<LectureId> lapsed_;  // of those
   CallPlaces places_;
+  std::atomic<sys_seconds> time_;
 };
 
 // The stream of one caller who has shown a lecture's key. It goes to that lecture's encoders wherever they
@@ -85,6 +89,7 @@ class LectureFeed {
   Reception& reception_;
   LectureId lecture_;
   std::string key_;
+  bool is_page_;
   bool has_lapsed_ = false;
   CallCopies copies_;
   std::optional<Reception::Refusal> refusal_;

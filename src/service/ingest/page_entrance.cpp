@@ -66,9 +66,10 @@ HttpResponse PageEntrance::answer(const HttpRequest& request) {
   const LectureId lecture = presenter->lecture;
   const std::string route = request.method + ' ' + std::string(request.path());
   if (route == "GET /lecture") return to_any_page(200, desk_.describe(lecture), "application/json");
-  if (route != "POST /end") return to_any_page(404, "no such page");
+  if (route != "POST /end" && route != "POST /start") return to_any_page(404, "no such page");
   if (!reception_.bulletin()->lectures.contains(lecture)) return to_any_page(409, "that lecture is not open");
-  desk_.try_to_end(lecture);
+  const char* start = request.query("by") == "page" ? "start-page" : "start";
+  desk_.pass_on(lecture, route == "POST /end" ? "end" : start);
   return to_any_page(202, "the control service is asked");
 }
 

@@ -164,7 +164,8 @@ void ServedStream::on_detached(LectureId lecture) {
 void ServedStream::on_datagram(const Address& from, ByteView datagram) {
   due_at_ = kLongAgo;
   const auto [message, is_foreign] = keeper_.sort(from, datagram);
-  if (!is_between_lectures()) router_->desk().set_hour(CaptionDesk::Hour::kInLecture);
+  if (!settings_.server.is_of_campus() && !is_between_lectures())
+    router_->desk().set_hour(CaptionDesk::Hour::kInLecture);
   if (Carriage::is_call(message)) return on_viewer_opened(now());
   if (carriage_ && end_vote_.on_message(from, message, keeper_)) return;
   if (message.empty() || heartbeats_->on_datagram(monotonic_now(), from, message) || is_foreign ||

@@ -101,7 +101,15 @@ void ServedStreams::follow_bulletin() {
     stream.follow(lecture, bulletin);
     if (ends_.contains(id)) stream.take_end(ends_.at(id));
   }
+  note_starts();
   connect_lines();
+}
+
+void ServedStreams::note_starts() {
+  const sys_seconds now = control_->best_time(monotonic_now());
+  for (const auto& [id, lecture] : control_->bulletin().lectures) {
+    if (ServedStream* stream = find(id)) stream->set_begun(now >= lecture.booking.shown_from());
+  }
 }
 
 // The door answers for the relays' own ends as for control's.
@@ -264,6 +272,7 @@ void ServedStreams::keep_house(Instant now, HostReport report, bool has_lapsed_c
   shut_out_revoked();
   if (!control_) return;
   if (const auto origin = control_->campus_time({})) front_->verifier().go_by_campus_time(*origin);
+  note_starts();
   take_attendance(now);
   keep_seats_for_later(report.offer);
   front_->set_contacts({contact_});

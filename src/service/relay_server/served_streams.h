@@ -39,6 +39,7 @@ class ServedStreams {
   void follow_own_name();
   void follow_bulletin();
   void connect_lines();
+  void note_starts();
   void recall_ends();
   void keep_ends();
   void shut_out_revoked();
