@@ -255,9 +255,11 @@ class Encoder::Core {
 
   [[nodiscard]] wire::StreamStatus stream_status(Instant now) {
     const Load fleet = children_.load(now);
-    wire::StreamStatus stream_status{.max_kbps = static_cast<std::uint32_t>(config_.max_mbps * 1000),
-                                     .fleet = fleet,
-                                     .recent_audience = recent_audience_.update(now, fleet)};
+    wire::StreamStatus stream_status{
+        .max_kbps = static_cast<std::uint32_t>(config_.max_mbps * 1000),
+        .guaranteed_kbps = to_kbps(rate_of(config_, source_.format()).guaranteed_mbps),
+        .fleet = fleet,
+        .recent_audience = recent_audience_.update(now, fleet)};
     if (standby_) return stream_status;
     stream_status.run = run();
     stream_status.standing = audience_of(now, children_, run());

@@ -20,7 +20,9 @@ struct EncoderConfig {
   std::uint64_t seed = 0;  // must differ at each start: the epoch and the sessions are drawn from it
   std::string stream = "lecture";
   double max_mbps = kDefaultMaxMbps;  // captures are skipped to stay under it
-  std::uint32_t index = 0;            // 0 or 1. Of two that start together, 0 leads.
+  // Of a dense lecture. It is ignored unless the source can keep to it.
+  double guaranteed_mbps = 0;
+  std::uint32_t index = 0;       // 0 or 1. Of two that start together, 0 leads.
   std::uint32_t generation = 0;  // of its slot. The fleet refuses a lower one once this has taken the slot.
   std::optional<Address> replaces;  // the host of the generation before, which may still be running
   Address namesake;                 // where its own name led when it started, which is mostly to itself

@@ -347,6 +347,21 @@ Load Children::load(Instant now) const {
   return sum;
 }
 
+// A spare reports to its own parent, unless no leader hears it.
+FrameId Children::carried() const {
+  FrameId least{UINT64_MAX};
+  for (const auto& child : children_) {
+    const std::optional<wire::Report>& report = child->report();
+    if (child->is_counted()) {
+      least = std::min(least, report && report->epoch == cache_.epoch() ? report->carried : FrameId{});
+    } else if (child->attach().role == wire::ChildRole::kSpare && child->progress() &&
+               child->progress()->cut_off) {
+      return {};
+    }
+  }
+  return least;
+}
+
 wire::Requests Children::requests(Instant now, wire::Requests own) const {
   for (const auto& child : children_) {
     const wire::Requests its = child->requests(now);

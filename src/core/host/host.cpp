@@ -17,7 +17,6 @@
 namespace holdfast::inline core {
 namespace {
 
-constexpr Duration kSharingPeriod = 250ms;
 constexpr Duration kRetryAfter = 3s;
 constexpr Duration kLastHandover = 5s;
 // A trunk forks its seed by lower numbers.
@@ -161,7 +160,7 @@ Host::Host(HostConfig config, HostDriver& driver)
   if (!config_.relay.ledger) config_.relay.ledger = std::make_shared<Ledger>();
   if (!config_.relay.link_gauge)
     config_.relay.link_gauge = std::make_shared<LinkGauge>(config_.relay.egress_mbps);
-  config_.relay.link = LinkShare::whole_link(config_.relay.egress_mbps);
+  config_.relay.link = std::make_shared<HostLink>(config_.relay.egress_mbps);
 }
 
 Host::~Host() = default;
@@ -240,6 +239,7 @@ RelayConfig Host::config_for(const LecturePlan& plan) {
   config.stream = plan.stream;
   config.lecture = plan.id;
   config.planned_kbps = plan.max_kbps;
+  config.planned_guaranteed_kbps = plan.guaranteed_kbps;
   config.encoders = encoders_of(plan);
   for (const auto& [address, generation] : plan.encoders) config.appointed.push_back({generation, address});
   // An encoder that moved during the stream's last lecture stays moved, unless each lecture gets its own.
@@ -261,7 +261,6 @@ void Host::attach(Instant now, Lecture& lecture) {
   Relay& relay = lecture.attachment->relay();
   relay.set_cpu_budget(cpu_budget_);
   relay.set_reachable(is_reachable_);
-  if (shares_link()) next_sharing_at_ = now;
   config_.dispatcher->set_carried(lecture.plan.id, true);
   driver_.on_attached(lecture.plan.id, relay);
 }
@@ -390,7 +389,6 @@ std::vector<wire::Offer> Host::carriers_of(LectureId id) {
 
 Instant Host::poll(Instant now) {
   if (now > next_poll_at_) config_.relay.link_gauge->on_late(now - next_poll_at_);
-  if (now >= next_sharing_at_) share_link(now);
   if (now >= next_sweep_at_) {
     next_sweep_at_ = now + 1s;
     config_.dispatcher->sweep(now);
@@ -405,8 +403,8 @@ Instant Host::poll(Instant now) {
   woken_.clear();
   usher_.poll(now);
   if (now >= drain_.deadline()) drain_.look(now, status(now).drained);
-  const Instant due = std::min(
-      {turns_.empty() ? kNever : turns_.top().first, next_sharing_at_, usher_.deadline(), drain_.deadline()});
+  const Instant due =
+      std::min({turns_.empty() ? kNever : turns_.top().first, usher_.deadline(), drain_.deadline()});
   next_poll_at_ = std::max(due, now);
   return due;
 }
@@ -425,19 +423,6 @@ void Host::run(Instant now, LectureId id) {
   detach(now, lecture);
   if (lecture.ends_at == kNever) apply_plan(now, lecture);
   forget_if_over(id);
-}
-
-void Host::share_link(Instant now) {
-  next_sharing_at_ = shares_link() ? now + kSharingPeriod : kNever;
-  double needed = 0;
-  wake_all([&](Relay& relay, const LecturePlan& /*plan*/) { needed += relay.link_need(); });
-  double own_part = 0;
-  wake_all([&](Relay& relay, const LecturePlan& /*plan*/) {
-    relay.set_link_part(now, relay.link_need() / needed);
-    own_part += relay.link_need() / needed * relay.own_link_share();
-  });
-  if (budgets_.size() > 1 && own_part > 0)
-    LinkShare::resize(*config_.relay.link, now, config_.relay.egress_mbps * own_part);
 }
 
 void Host::set_listed_relays(std::vector<Address> relays) {

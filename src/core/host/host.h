@@ -105,8 +105,6 @@ class Host {
   Relay& wake(Attachment& attachment);
   void wake_all(const std::function<void(Relay&, const LecturePlan&)>& change);
   void run(Instant now, LectureId id);
-  [[nodiscard]] bool shares_link() const { return turns_.size() * budgets_.size() > 1; }
-  void share_link(Instant now);
   wire::Refusal refusal_for(LectureId id);
 
   HostConfig config_;
@@ -124,7 +122,6 @@ class Host {
   std::vector<LectureId> woken_;
   std::map<LectureId, Lecture> lectures_;  // so those of one stream are neighbours, oldest first
   Instant next_poll_at_ = kNever;
-  Instant next_sharing_at_ = kNever;
   Instant next_sweep_at_ = kLongAgo;
   RelayStatus detached_;  // the totals of lectures that it no longer carries
 };

@@ -48,12 +48,7 @@ class Worker::Lecture final : public RelayHost {
   Worker& worker_;
 };
 
-Worker::Worker(WorkerIndex index, double egress_mbps, WorkerDriver& driver)
-    : index_(index),
-      egress_mbps_(egress_mbps),
-      driver_(driver),
-      usher_(driver),
-      link_(LinkShare::whole_link(egress_mbps)) {}
+Worker::Worker(WorkerIndex index, WorkerDriver& driver) : index_(index), driver_(driver), usher_(driver) {}
 
 Worker::~Worker() = default;
 
@@ -76,7 +71,6 @@ void Worker::on_host_message(Instant now, ToWorker message) {
 }
 
 void Worker::open(Lecture& lecture, RelayConfig config) {
-  config.link = link_;
   lecture.recorder = driver_.open_recorder(lecture.id);
   lecture.section = std::make_unique<RemoteSection>(
       index_, std::move(config), lecture, *lecture.recorder,
@@ -136,14 +130,11 @@ void Worker::on_viewer_closed(Instant now, ConnectionId connection) {
 
 Instant Worker::poll(Instant now) {
   Instant due = kNever;
-  double part = 0;
   for (const auto& [id, lecture] : lectures_) {
     if (!lecture->is_open) continue;
     if (now >= lecture->due) lecture->due = lecture->section->poll(now);
     due = std::min(due, lecture->due);
-    part += lecture->section->link_part();
   }
-  if (part > 0) LinkShare::resize(*link_, now, egress_mbps_ * std::min(part, 1.0));
   usher_.poll(now);
   if (usher_.deadline() == kNever) refusals_.clear();
   return std::min(due, usher_.deadline());

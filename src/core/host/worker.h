@@ -25,7 +25,7 @@ class WorkerDriver : public RelayHost {
 class Worker {
  public:
   // `index` is from 1.
-  Worker(WorkerIndex index, double egress_mbps, WorkerDriver& driver);
+  Worker(WorkerIndex index, WorkerDriver& driver);
   ~Worker();
 
   void on_host_message(Instant now, ToWorker message);
@@ -53,10 +53,8 @@ class Worker {
   void close(Instant now, Lecture& lecture, const wire::Refusal& refusal);
 
   WorkerIndex index_;
-  double egress_mbps_;
   WorkerDriver& driver_;
   Usher usher_;
-  std::shared_ptr<TokenBucket> link_;  // its sections' parts together
   std::uint8_t deepest_level_ = kDeepestLevel;
   std::uint64_t sent_bytes_ = 0;
   boost::unordered_flat_map<ConnectionId, Connection> connections_;

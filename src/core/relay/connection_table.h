@@ -33,6 +33,7 @@ struct ViewerConnection {
   SeatPass pass;                   // the first genuine one that it showed, or that of its seat
   bool had_watched = false;        // it had that pass before it had the seat
   Instant queued_for = kNever;
+  bool is_in_key_line = false;
   std::optional<Seat> seat;
 };
 

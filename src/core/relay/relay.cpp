@@ -59,21 +59,8 @@ void Relay::set_booked_seats(std::uint32_t here, std::uint32_t in_fleet) {
   trunk_->config().booked_in_fleet = in_fleet;
 }
 
-void Relay::set_link_part(Instant now, double part) {
-  trunk_->sections().set_link_part(now, part);
-}
-
-double Relay::own_link_share() const {
-  return trunk_->sections().own_share();
-}
-
 ThreadLoad Relay::own_load() const {
   return trunk_->sections().own().thread_load();
-}
-
-double Relay::link_need() const {
-  const std::size_t streams = 1 + trunk_->sections().seated() + trunk_->tree().children().list().size();
-  return static_cast<double>(streams) * trunk_->admission().stream_cap_mbps();
 }
 
 void Relay::set_voters(const wire::VoterRound& planned) {

@@ -20,9 +20,9 @@ namespace holdfast::inline core {
 
 struct LastFrames;
 
+class HostLink;
 class Ledger;
 class LinkGauge;
-class TokenBucket;
 class VoteNote;
 class WorkerPort;
 struct ToTrunk;
@@ -56,10 +56,11 @@ struct RelayConfig {
   // shares them out.
   std::shared_ptr<Ledger> ledger;
   std::shared_ptr<LinkGauge> link_gauge;
-  std::shared_ptr<TokenBucket> link;  // from LinkShare::whole_link()
+  std::shared_ptr<HostLink> link;
   std::uint32_t booked_seats = 0;     // no other lecture's newcomer takes them
   std::uint32_t booked_in_fleet = 0;  // of which those are this relay's even part
   std::uint32_t planned_kbps = 0;     // the stream's cap, if a plan gives it
+  std::uint32_t planned_guaranteed_kbps = 0;
   std::uint32_t most_seats = UINT32_MAX;
   VoteNote* vote_note = nullptr;
 };
@@ -91,6 +92,12 @@ struct ThreadLoad {
                     : std::lerp(stream_cap_mbps, lecture.stream_cap_mbps, 1.0 * lecture.seated / seated);
     has_sound = has_sound || lecture.has_sound;
   }
+};
+
+// The keys that viewers wait for, in a dense lecture.
+struct KeyQueue {
+  std::uint32_t keys = 0;
+  Instant waited_at = kLongAgo;  // when one last found no room on the link
 };
 
 struct RelayStatus {
@@ -155,11 +162,6 @@ class Relay {
   void set_booked_seats(std::uint32_t here, std::uint32_t in_fleet);
   void set_recording(RecordingState state);
   void set_voters(const wire::VoterRound& planned);
-  // What it is sure of, from 0 to 1, while other lectures want the link too. The parts follow link_need().
-  void set_link_part(Instant now, double part);
-  [[nodiscard]] double link_need() const;
-  // Of its part, what this thread's section has.
-  [[nodiscard]] double own_link_share() const;
   [[nodiscard]] ThreadLoad own_load() const;
   // After their names have been resolved again.
   void set_encoders(const std::vector<Address>& named);

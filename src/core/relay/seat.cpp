@@ -38,6 +38,9 @@ constexpr Duration kLongestTellingRoundTrip = 200ms;
 constexpr double kBytesPerKbit = 1000.0 / 8;
 // With what its frames earn, this comes to the seat of a lossy viewer.
 constexpr double kExtraToCap = 0.35;
+// All that goes round a message, down to IPv6.
+constexpr std::uint64_t kQuicEnvelopeBytes = 80;
+constexpr std::uint64_t kTcpEnvelopeBytes = 98;
 
 // A viewer turns to its spare also when its own link is full, and then more frames only lengthen the queue.
 std::size_t first_window(const wire::Hello& hello, SourceTime now) {
@@ -188,10 +191,19 @@ void Seat::serve(Instant now) {
   send_sound(now);
 }
 
-Instant Seat::deadline() const {
+bool Seat::key_yields() const {
+  return context_.stream.stream_status.rate().is_dense() && sender_.owes_only_key();
+}
+
+void Seat::serve_all_but_key(Instant now) {
+  notify(now, now >= sender_.pause_ends_at());
+  send_sound(now);
+}
+
+Instant Seat::notice_due() const {
   // A notice with no news waits for a batch.
   const bool notice_waits = sender_.sends_batches() && next_notice_at_ > news_until_ + kNewsInterval;
-  return std::min({notice_waits ? kNever : next_notice_at_, sender_.pause_ends_at(), sender_.deadline()});
+  return std::min(notice_waits ? kNever : next_notice_at_, sender_.pause_ends_at());
 }
 
 bool Seat::needs_head_start() const {
@@ -310,7 +322,8 @@ void Seat::on_burst(const CutFrame& frame, std::size_t bytes, bool is_repair) {
 
 void Seat::send(ByteView head, ByteView body) {
   context_.sent_bytes += head.size() + body.size();
-  ++context_.sent_messages;
+  context_.uncharged_bytes +=
+      head.size() + body.size() + (carrier_ == Carrier::kWebSocket ? kTcpEnvelopeBytes : kQuicEnvelopeBytes);
   context_.host.send_to_viewer(connection_, head, body);
 }
 

@@ -22,7 +22,7 @@ struct SeatContext {
   Membership* membership = nullptr;
   Duration round = host.round_length();
   std::uint64_t sent_bytes = 0;
-  std::uint64_t sent_messages = 0;
+  std::uint64_t uncharged_bytes = 0;  // on the wire, since the link was last charged
   std::uint64_t repair_bytes = 0;
   std::uint32_t freezes = 0;
   KeyPace::Crowd paced_keys;
@@ -48,7 +48,12 @@ class Seat final : private PieceSink {
   void on_turn(Duration waited) { sender_.set_own_queue(waited); }
   // Sends a notice and a burst, if they are due.
   void serve(Instant now);
-  [[nodiscard]] Instant deadline() const;
+  [[nodiscard]] Instant deadline() const { return std::min(notice_due(), sender_.deadline()); }
+  // All that it owes is a key, which may have only the room that frames leave on the relay's link.
+  [[nodiscard]] bool key_yields() const;
+  // These two stand in for serve() and deadline() while that key waits.
+  void serve_all_but_key(Instant now);
+  [[nodiscard]] Instant notice_due() const;
   // Its viewer would see it if its answers or its turn waited for the driver's next round.
   [[nodiscard]] bool is_pressed() const {
     return feed_.is_held_by_gate() || sender_.is_slowed_by(context_.round);

@@ -53,9 +53,18 @@ void Section::add_load(Load& load) const {
   }
 }
 
+KeyQueue Section::key_queue() const {
+  if (!context_.stream.stream_status.rate().is_dense()) return {};
+  const auto awaits_key = [](const Seat* seat) {
+    return seat->feed().sends_key() || seat->feed().wants_new_key();
+  };
+  return {static_cast<std::uint32_t>(std::ranges::count_if(seats(), awaits_key)),
+          viewers_.turns().key_waited_at()};
+}
+
 ThreadLoad Section::thread_load() const {
   return {.seated = static_cast<std::uint32_t>(seats().size()),
-          .stream_cap_mbps = context_.stream.stream_status.max_kbps / 1000.0,
+          .stream_cap_mbps = context_.stream.stream_status.rate().counted_mbps(),
           .has_sound = !context_.stream.cache.sound().by_arrival().empty()};
 }
 

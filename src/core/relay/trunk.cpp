@@ -88,6 +88,7 @@ void Trunk::review(Instant now) {
   sections_.add_link_samples(sample);
   admission_.measure_link(now, sample);
   box_office_.review(now);
+  sections_.set_link_part(now, admission_.link_part());
   stream_.deepest_level = std::min(admission_.deepest_level(), own_deepest_level_);
   uplink.set_subtree(tree_.children().load(now).relays + 1);
   if (!uplink.is_attached()) return;
@@ -108,6 +109,7 @@ void Trunk::send_report(Instant now) {
   if (stream_.is_carrying_members && (!tally.cited.empty() || sections_.has_members()))
     report.holdings.frames.clear();
   box_office_.fill_in(now, report);
+  report.carried = std::min(admission_.carried(now), children.carried());
   last_report_at_ = now;
   tree_.uplink().send_report(now, std::move(report), sections_.own().view(),
                              tally.cited.size() + sections_.citations(), [&] {
@@ -139,6 +141,7 @@ void Trunk::on_new_epoch() {
 
 void Trunk::on_frame(const SharedFrame& frame) {
   has_new_frame_ = true;
+  admission_.on_frame(stream_.heard_at, *frame);
   sections_.on_frame(frame);
 }
 
@@ -147,7 +150,7 @@ RelayStatus Trunk::status(Instant now) const {
                      .source = stream_.stream_status.source,
                      .common_age = stream_.common_age(now),
                      .fleet = stream_.stream_status.fleet,
-                     .stream_cap_mbps = stream_.stream_status.max_kbps / 1000.0,
+                     .stream_cap_mbps = stream_.stream_status.rate().counted_mbps(),
                      .stream_bytes = stream_.received_bytes};
   tree_.describe(now, status);
   sections_.describe(now, status);

@@ -7,10 +7,10 @@
 
 namespace holdfast::inline core {
 
-// Serves each seat when it is due, as far as the link allows.
+// Serves each seat when it is due, as far as the link allows. Keys that yield have a last line.
 class Turns {
  public:
-  Turns(const RelayConfig& config, const ConnectionTable& table, const SeatContext& context);
+  Turns(const RelayConfig& config, const ConnectionTable& table, SeatContext& context);
 
   // After anything that may have brought its seat's deadline forward.
   void queue(Instant now, ViewerConnection& connection);
@@ -23,6 +23,8 @@ class Turns {
     if (due < now + context_.round) context_.host.hurry(std::max(due, now) - now);
   }
   void set_link_part(Instant now, double part) { egress_.set_part(now, part); }
+  // When a key last found no room.
+  [[nodiscard]] Instant key_waited_at() const { return key_waited_at_; }
 
  private:
   using Turn = std::pair<Instant, ConnectionId>;
@@ -31,15 +33,20 @@ class Turns {
 
   ViewerConnection* first_in(Line& line);
   Line& next_line(Instant now);
+  bool serve_frames(Instant now);
+  bool serve_key(Instant now);
+  void end_turn(Instant now, ViewerConnection& connection);
 
   const ConnectionTable& table_;
-  const SeatContext& context_;
+  SeatContext& context_;
   LinkShare egress_;
   Instant served_at_ = kLongAgo;
   Instant link_busy_from_ = kLongAgo;
   Instant link_busy_until_ = kLongAgo;
   Line turns_;
   Line early_turns_;
+  Line keys_;  // by when they are needed. One at a time is whole sooner than all by turns.
+  Instant key_waited_at_ = kLongAgo;
 };
 
 }  // namespace holdfast::inline core

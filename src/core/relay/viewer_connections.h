@@ -21,6 +21,7 @@ class ViewerConnections {
   [[nodiscard]] std::span<Seat* const> seats() const { return table_.seats; }
   [[nodiscard]] std::size_t connections() const { return table_.open.size(); }
   [[nodiscard]] Turns& turns() { return turns_; }
+  [[nodiscard]] const Turns& turns() const { return turns_; }
   [[nodiscard]] Attendance& attendance() { return attendance_; }
   [[nodiscard]] const Attendance& attendance() const { return attendance_; }
   [[nodiscard]] Door& door() { return door_; }

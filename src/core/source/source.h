@@ -11,6 +11,7 @@
 #include "core/base/sender_stamp.h"
 #include "core/base/terms.h"
 #include "core/base/time.h"
+#include "core/source/frame_room.h"
 
 namespace holdfast::inline core {
 
@@ -26,6 +27,7 @@ struct Capture {
   bool can_wait = false;          // but until that key, it can be coded at the old size
   bool wants_spine = false;       // the rest of a page waits for a spine frame
   SenderStamp stamp;
+  std::uint32_t modelled_change = 0;  // of a synthetic screen, only for the records
 };
 
 struct EncodeRequest {
@@ -34,6 +36,7 @@ struct EncodeRequest {
   FrameId reference{};
   std::uint8_t read_slot = kNoSlot;
   std::uint8_t refresh_slot = kNoSlot;
+  std::optional<FrameRoom> room;  // in a dense lecture, but for a key
 };
 
 struct Encoded {
@@ -42,6 +45,7 @@ struct Encoded {
   Bytes payload;
   bool is_wrong = false;  // a decoder would not get the picture that the encoder has, so it must not be sent
   bool is_put_off = false;  // it did not fit under the cap, and all is as if it had not been asked for
+  std::uint32_t modelled_price = 0;  // of a synthetic frame at full quality, only for the records
 };
 
 // A key or a spine frame of the stream, whichever encoder made it.
@@ -63,6 +67,8 @@ struct AudioPacket {
 struct SourceFormat {
   CodecId codec{};
   int fps = 30;
+  // The lowest rate that it can be guaranteed, if it can keep to each request's `room` at all.
+  std::optional<double> least_mbps;
 };
 
 // Who has called a source last.

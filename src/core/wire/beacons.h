@@ -1,5 +1,6 @@
 #pragma once
 
+#include "core/base/rate.h"
 #include "core/base/sender_stamp.h"
 #include "core/wire/map_page.h"
 #include "core/wire/offers.h"
@@ -60,10 +61,14 @@ struct StreamStatus {
   Duration spine_period{};
   Duration playout = kDefaultPlayout;  // from capture to display
   std::uint32_t max_kbps = 0;
+  // A relay that does not know of this counts its seats at the cap, and lends nothing.
+  std::uint32_t guaranteed_kbps = 0;
   Load fleet;
   std::uint32_t recent_audience = 0;  // the most viewers that the fleet has had lately
   SourceTime live_until{};  // from a relay that feeds recorders: when it last heard that the source is live
   bool paused = false;      // by its presenter. The source stays live, with a card and silence.
+
+  [[nodiscard]] Rate rate() const { return Rate::of_kbps(max_kbps, guaranteed_kbps); }
 
   static void fields(auto& io, auto& self) {
     Run::fields(io, self.run);
@@ -86,6 +91,7 @@ struct StreamStatus {
     load_fields(io, self.fleet);
     io.number(self.recent_audience);
     io.tagged(55, self.live_until);
+    io.tagged(70, self.guaranteed_kbps);
     io.tagged(130, self.paused);
   }
 };

@@ -2,6 +2,7 @@
 
 #include <tuple>
 
+#include "core/base/rate.h"
 #include "core/wire/votes.h"
 
 // All that a server needs to know of one lecture.
@@ -41,6 +42,7 @@ struct LecturePlan {
   std::uint64_t revised_ms = 0;  // since 1970: when an encoder made this revision of a lecture that has begun
   // The rest is not in the message. It comes from control's bulletin, or from a server's own config file.
   std::uint32_t max_kbps = 0;
+  std::uint32_t guaranteed_kbps = 0;  // if it is dense
   std::uint32_t booked_seats = 0;
   std::vector<PlannedRelay> relays;  // those that carry it
   wire::Voters voters;
@@ -53,6 +55,7 @@ struct LecturePlan {
 
   friend bool operator==(const LecturePlan&, const LecturePlan&) = default;
 
+  [[nodiscard]] Rate rate() const { return Rate::of_kbps(max_kbps, guaranteed_kbps); }
   [[nodiscard]] wire::VoterRound round() const { return {voter_round, voters, former_voters, is_recalled}; }
 
   // Of two plans of one stream. That of a later lecture ends the earlier one. A server with an empty disk

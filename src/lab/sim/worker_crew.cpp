@@ -14,14 +14,14 @@ class WorkerCrew::Thread final : private WorkerDriver {
  public:
   using Input = std::function<void(Worker&, Instant)>;
 
-  Thread(Instant now, WorkerIndex index, WorkerCrew& crew, double egress_mbps, HostDriver& driver)
+  Thread(Instant now, WorkerIndex index, WorkerCrew& crew, HostDriver& driver)
       : index_(index),
         crew_(crew),
         driver_(driver),
         now_(now),
         hiccup_from_(now),
         hiccup_until_(now),
-        worker_(index, egress_mbps, *this) {}
+        worker_(index, *this) {}
 
   void take(Input input) { inputs_.push_back(std::move(input)); }
   void take(Instant now, ToWorker message) {
@@ -94,7 +94,7 @@ WorkerCrew::WorkerCrew(Instant now, std::uint64_t seed, const HostConfig& config
                        HostDriver& driver, const std::vector<WorkerPause>& pauses)
     : host_(host), dispatcher_(config.dispatcher), random_(~seed) {
   for (WorkerIndex index = 1; index < dispatcher_->workers(); ++index)
-    threads_.push_back(std::make_unique<Thread>(now, index, *this, config.relay.egress_mbps, driver));
+    threads_.push_back(std::make_unique<Thread>(now, index, *this, driver));
   for (const WorkerPause& pause : pauses) threads_.at(pause.worker - 1)->pauses.push_back(pause);
 }
 

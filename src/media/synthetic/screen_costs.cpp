@@ -43,4 +43,9 @@ std::uint32_t ScreenCosts::chain_bytes(FrameId id) const {
   return predicted_bytes(id, FrameId{raw(id) - 1});
 }
 
+std::uint32_t ScreenCosts::least_bytes(std::uint32_t price) const {
+  if (!model_.shrinks) return price;
+  return std::min(price, std::max((price + kMostShrinking - 1) / kMostShrinking, model_.floor_bytes));
+}
+
 }  // namespace holdfast::inline media

@@ -22,6 +22,8 @@ class ScreenCosts {
   [[nodiscard]] std::uint32_t predicted_bytes(FrameId id, FrameId reference) const;
   // The cost of `id` in a plain chain of deltas.
   [[nodiscard]] std::uint32_t chain_bytes(FrameId id) const;
+  // The fewest bytes that a predicted frame of that price can be coded in.
+  [[nodiscard]] std::uint32_t least_bytes(std::uint32_t price) const;
 
  private:
   [[nodiscard]] const ScreenPhase& phase_of(FrameId id) const;

@@ -1,5 +1,7 @@
 #include "media/synthetic/screen_model.h"
 
+#include "core/base/rate.h"
+
 namespace holdfast::inline media {
 
 ScreenModel lecture_screen() {
@@ -16,6 +18,15 @@ ScreenModel lecture_screen() {
       .phases = {steady(600), flip, still(100), typing, scroll, flip, steady(400), video, flip, still(20),
                  flip},
   };
+}
+
+// Its window must hold any frame with a quarter to spare, and a still screen may take half of the rate.
+std::optional<double> least_mbps_of(const ScreenModel& model, Duration playout) {
+  if (!model.shrinks) return std::nullopt;
+  const double largest = static_cast<double>(model.key_bytes) / kMostShrinking;
+  const double bytes_per_second =
+      std::max(largest / 0.75 / to_seconds(window_of(playout)), 2.0 * model.floor_bytes * model.fps);
+  return std::max(bytes_per_second / bytes_per_second_of(1), kLeastGuaranteedMbps);
 }
 
 }  // namespace holdfast::inline media

@@ -1,7 +1,10 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <vector>
+
+#include "core/base/terms.h"
 
 namespace holdfast::inline media {
 
@@ -26,6 +29,10 @@ struct ScreenModel {
 };
 
 inline constexpr std::uint32_t kJoinKeyFactor = 3;
+inline constexpr std::uint32_t kMostShrinking = 10;
+
+// The lowest rate that such a screen can be guaranteed. It depends on the codec, and not on the content.
+std::optional<double> least_mbps_of(const ScreenModel& model, Duration playout = kMaxPlayoutMs * 1ms);
 
 // Slides, typing, scrolling and a video clip: the stream of scenarios/lecture.json.
 ScreenModel lecture_screen();

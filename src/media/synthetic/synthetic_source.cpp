@@ -1,6 +1,7 @@
 #include "media/synthetic/synthetic_source.h"
 
 #include <algorithm>
+#include <cmath>
 #include <cstring>
 #include <utility>
 
@@ -25,6 +26,19 @@ Bytes random_bytes(Random random, std::size_t size) {
   return bytes;
 }
 
+// As a quantizer that follows a buffer would. The frames of a moving picture all get about the same share of
+// their price, and keep part of the window for a new page, which may take nearly all of it.
+double wanted_bytes(double price, double change, const FrameRoom& room) {
+  constexpr double kKeptForAPage = 0.4;
+  constexpr double kFullQualityFrom = 0.8;
+  const double window = room.window;
+  const double most = room.bytes - std::min(1.0 * room.refill, room.bytes / 2.0);
+  if (change > kKeptForAPage * window) return std::min(price, most);
+  const double fill = room.bytes / window;
+  const double share = std::clamp((fill - kKeptForAPage) / (kFullQualityFrom - kKeptForAPage), 0.0, 1.0);
+  return std::min(share * price, std::max(room.bytes - kKeptForAPage * window, 0.0));
+}
+
 }  // namespace
 
 SyntheticSource::SyntheticSource(ScreenModel model, std::uint64_t seed, Instant start, Duration shown_for)
@@ -41,7 +55,8 @@ SyntheticSource::SyntheticSource(ScreenModel model, std::uint64_t seed, Instant 
 }
 
 SourceFormat SyntheticSource::format() const {
-  return {.codec = CodecId::kSynthetic, .fps = costs_.model().fps};
+  return {
+      .codec = CodecId::kSynthetic, .fps = costs_.model().fps, .least_mbps = least_mbps_of(costs_.model())};
 }
 
 Instant SyntheticSource::next_capture_time() const {
@@ -57,7 +72,8 @@ std::optional<Capture> SyntheticSource::take_capture(Instant now) {
   return Capture{.id = taken_,
                  .at = at,
                  .change_bytes = static_cast<std::uint32_t>(costs_.change(tick) * (1 + error)),
-                 .chain_bytes = costs_.chain_bytes(tick)};
+                 .chain_bytes = costs_.chain_bytes(tick),
+                 .modelled_change = static_cast<std::uint32_t>(std::lround(costs_.change(tick)))};
 }
 
 std::uint32_t SyntheticSource::price(const EncodeRequest& request) const {
@@ -81,8 +97,14 @@ void SyntheticSource::encode(Instant now, const EncodeRequest& request) {
   const std::uint32_t bytes = price(request);
   Duration time = is_key(request.kind) ? kModelledKeyTime : modelled_encode_time(bytes);
   if (std::exchange(is_resuming_, false)) time += kModelledResumeTime;
-  start({now + time, request.id, bytes, request.kind});
-  slots_.apply(request);
+  Job job{now + time, request.id, bytes, request.kind, bytes};
+  if (request.room) {
+    const double wanted = wanted_bytes(bytes, costs_.change(FrameId{ticks_}), *request.room);
+    job.bytes = std::max(static_cast<std::uint32_t>(wanted), costs_.least_bytes(bytes));
+    job.is_put_off = job.bytes > request.room->bytes && request.room->bytes < request.room->window;
+  }
+  start(job);
+  if (!job.is_put_off) slots_.apply(request);
 }
 
 void SyntheticSource::encode_join_key(Instant now, FrameId spine) {
@@ -104,9 +126,13 @@ std::optional<Encoded> SyntheticSource::take_encoded(Instant now) {
   const Job job = jobs_.front();
   jobs_.erase(jobs_.begin());
   const bool is_join_key = job.kind == FrameKind::kJoinKey;
+  if (job.is_put_off) return Encoded{.id = job.id, .is_put_off = true};
   if (!is_join_key && job.kind != FrameKind::kInner) newest_spine_ = job.id;
   const Random random = payloads_.fork(raw(job.id)).fork(is_join_key ? 1 : 0);
-  return Encoded{job.id, is_join_key, random_bytes(random, job.bytes)};
+  return Encoded{.id = job.id,
+                 .is_join_key = is_join_key,
+                 .payload = random_bytes(random, job.bytes),
+                 .modelled_price = job.price};
 }
 
 // A packet is there once its last sample has been captured.

@@ -56,6 +56,8 @@ class SyntheticSource : public Source {
     FrameId id{};
     std::uint32_t bytes = 0;
     FrameKind kind{};
+    std::uint32_t price = 0;
+    bool is_put_off = false;
   };
 
   [[nodiscard]] Instant next_capture_time() const;

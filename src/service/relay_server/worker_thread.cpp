@@ -27,7 +27,7 @@ WorkerThread::WorkerThread(WorkerIndex index, double egress_mbps, ServerBasics& 
       to_worker_(
           loop_,
           [this](ToWorker& message) { worker_.on_host_message(basics_.clock().now(), std::move(message)); }),
-      worker_(index, egress_mbps, *this),
+      worker_(index, *this),
       to_host_(basics.loop(),
                [&office, index](ToHost& message) { office.on_worker_message(index, std::move(message)); }),
       errands_(basics.loop(), [](const Errand& errand) { errand(); }) {}

@@ -195,7 +195,7 @@ TEST_F(HostTest, ADrainingHostTakesNoNewLecture) {
 TEST(LinkShare, ALectureIsSureOfItsPartAndBorrowsTheRest) {
   const auto mbit_sent = [](bool is_small_one_busy) {
     const Instant start{1000s};
-    const auto whole = LinkShare::whole_link(100);
+    const auto whole = std::make_shared<HostLink>(100);
     std::array shares{LinkShare(100, whole), LinkShare(100, whole)};
     shares[0].set_part(start, 0.7);
     shares[1].set_part(start, 0.3);

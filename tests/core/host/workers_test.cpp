@@ -87,7 +87,7 @@ class TwoWorkers : public testing::Test {
   Second second{*this};
   std::shared_ptr<Dispatcher> dispatcher = std::make_shared<Dispatcher>(2);
   Host host{{.relay = config, .dispatcher = dispatcher}, first};
-  Worker worker{1, config.egress_mbps, second};
+  Worker worker{1, second};
 };
 
 TEST_F(TwoWorkers, NeverGiveOneSeatTwice) {

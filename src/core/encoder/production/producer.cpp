@@ -30,6 +30,12 @@ std::uint8_t slot_of(const FrameHeader& spine) {
 
 }  // namespace
 
+Rate rate_of(const EncoderConfig& config, const SourceFormat& format) {
+  const bool is_dense = format.least_mbps && config.guaranteed_mbps >= *format.least_mbps &&
+                        config.guaranteed_mbps < config.max_mbps;
+  return {config.max_mbps, is_dense ? config.guaranteed_mbps : 0};
+}
+
 Producer::Producer(const Parts& parts, const EncoderConfig& config, const Inheritance& inheritance,
                    Instant origin)
     : source_(parts.source),
@@ -47,7 +53,14 @@ Producer::Producer(const Parts& parts, const EncoderConfig& config, const Inheri
       max_bytes_per_second_(config.max_mbps * 1e6 / 8),
       playout_(config.playout),
       planner_(tree_shape(source_.format().fps)),
-      byte_budget_(max_bytes_per_second_, max_bytes_per_second_) {}
+      byte_budget_(max_bytes_per_second_, max_bytes_per_second_),
+      rate_(rate_of(config, source_.format())) {
+  const bool takes_over = inheritance.newest_known != FrameId{};
+  if (rate_.is_dense()) {
+    window_.emplace(rate_, playout_, source_.format().fps,
+                    takes_over ? origin + inheritance.newest_captured : kLongAgo);
+  }
+}
 
 void Producer::poll(Instant now) {
   if (is_key_unaccepted_) escort_key(now);
@@ -89,8 +102,13 @@ Instant Producer::deadline() const {
 }
 
 void Producer::record_term(EventKind kind) {
-  recorder_.record(
-      {.kind = kind, .epoch = cache_.epoch(), .frame = frame_id(term_, 0), .count = slot_of(term_)});
+  recorder_.record({.kind = kind,
+                    .report = to_kbps(rate_.max_mbps),
+                    .view = to_kbps(rate_.guaranteed_mbps),
+                    .epoch = cache_.epoch(),
+                    .frame = frame_id(term_, 0),
+                    .bytes = window_ ? window_->bytes() : 0,
+                    .count = slot_of(term_)});
 }
 
 bool Producer::is_elected(Instant now) const {
@@ -268,6 +286,7 @@ void Producer::change_term(Instant now, Term known) {
 
 void Producer::note_capture(Instant now, const Capture& capture) {
   recorder_.record({.kind = EventKind::kCaptured,
+                    .view = capture.modelled_change,
                     .epoch = cache_.epoch(),
                     .frame = capture.id,
                     .bytes = capture.chain_bytes,
@@ -288,7 +307,11 @@ void Producer::note_capture(Instant now, const Capture& capture) {
 
 void Producer::start_frame(Instant now, const Capture& capture, const Plan& plan) {
   if (newest_made_ != FrameId{}) --counts_.skipped_captures;
-  const EncodeRequest& request = plan.request;
+  EncodeRequest request = plan.request;
+  if (window_ && !is_key(request.kind)) {
+    window_->on_carried(children_.carried());
+    request.room = window_->room(capture.at);
+  }
   encoding_ = {.epoch = cache_.epoch(),
                .id = capture.id,
                .serial = ++serial_,
@@ -390,6 +413,7 @@ void Producer::publish(Instant now, const Encoded& encoded) {
   const Frame frame = Frame::seal(header, encoded.payload);
   invariant(frame.sealed().size() <= kMaxFrameBytes, "a frame is within the wire's limit");
   recorder_.record({.kind = EventKind::kMade,
+                    .view = encoded.modelled_price,
                     .epoch = header.epoch,
                     .frame = header.id,
                     .frame_kind = header.kind,
@@ -422,6 +446,7 @@ void Producer::account(Instant now, const Frame& frame) {
   }
 
   const auto bytes = static_cast<double>(frame.payload().size());
+  if (window_) window_->on_made(header, origin_ + header.captured, frame.payload().size());
   ++counts_.frames;
   counts_.frame_bytes += frame.payload().size();
   byte_budget_.spend(now, std::min(bytes, byte_budget_.tokens(now) + max_bytes_per_second_));

@@ -8,8 +8,12 @@
 #include "core/encoder/leadership/key_fence.h"
 #include "core/encoder/leadership/spine_fetcher.h"
 #include "core/encoder/production/reference_planner.h"
+#include "core/encoder/production/window.h"
 
 namespace holdfast::inline core {
+
+// What relays are told, and the frames keep to.
+Rate rate_of(const EncoderConfig& config, const SourceFormat& format);
 
 // Makes the frames while this encoder leads, and declares which of them are common.
 class Producer {
@@ -118,6 +122,8 @@ class Producer {
   Duration playout_;
   ReferencePlanner planner_;
   TokenBucket byte_budget_;
+  Rate rate_;
+  std::optional<Window> window_;  // of a dense lecture
   // Any viewer can ask for a new term, so each that follows soon on the last must wait longer.
   Instant next_renewal_at_ = kLongAgo;
   Duration renewal_wait_{};

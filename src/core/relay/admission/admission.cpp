@@ -24,6 +24,12 @@ constexpr Duration kJamMemory = 5s;
 constexpr Duration kRedirectTakes = 650ms;
 constexpr std::size_t kMostSentOn = 32'768;
 constexpr double kBytesPerMbit = 1e6 / 8;
+// Losses waver. So up to this many seats for each viewer are kept only from newcomers.
+constexpr double kWaveringLossySeats = 0.125;
+// Of a dense lecture's seat, what its frames and sound take at most. The rest is for keys.
+constexpr double kSeatInUse = 0.9;
+// Behind others' keys, a joiner's may wait for this long.
+constexpr Duration kLongestKeyLine = 1s;
 
 Signposts::Seats seats_open_to(bool is_watcher) {
   return is_watcher ? &wire::MapRow::free_seats : &wire::MapRow::open_seats;
@@ -56,6 +62,8 @@ std::optional<wire::Refusal> Admission::judge(Instant now, const wire::Hello& he
     return hello.by_choice ? wire::Refusal{RefusalReason::kUnavailable} : turn_away(now, hello, is_watcher);
   if (!is_watcher && (must_newcomers_wait(now) || is_rush_ahead_of_gauge(seated)))
     return wire::Refusal{RefusalReason::kUnavailable, kRetryAfter};
+  if (!is_watcher && !has_room_for_key(seated)) return turn_away(now, hello, is_watcher);
+  if (!has_seat_elsewhere(hello)) ++key_queue_.keys;
   open_seats_ = minus_or_zero(open_seats_, 1);
   if (has_seat_elsewhere(hello) && is_watcher) {
     reservations_.remove(pass.holder);
@@ -153,6 +161,10 @@ void Admission::measure_link(Instant now, const LinkGauge::Sample& sample) {
 void Admission::review(Instant now, std::size_t seated, std::size_t lossy, std::size_t children,
                        std::size_t crowded) {
   lossy_ = lossy;
+  overweight_ = rate().is_dense()
+                    ? minus_or_zero(lossy_seats(), static_cast<std::size_t>(kWaveringLossySeats *
+                                                                            static_cast<double>(seated)))
+                    : 0;
   if (!closed_) sent_on_at_.clear();
   crowded_ = static_cast<std::uint32_t>(crowded);
   children_ = children;
@@ -173,6 +185,7 @@ void Admission::review(Instant now, std::size_t seated, std::size_t lossy, std::
   if (!reservations_.is_blind()) open_seats_ = free_seats(seated) - held_seats(seated);
   const auto whole_host = account_.lock();
   post(seated);
+  post_stake(now, seated);
 }
 
 // Of the free seats, those that other lectures have booked. Its own class may take them up to its own
@@ -206,17 +219,59 @@ std::size_t Admission::seated_on_host(std::size_t seated) const {
 
 void Admission::post(std::size_t seated) {
   account_.post({.seat = seat_claim(),
-                 .trunks = static_cast<std::uint32_t>(children_),
+                 .trunks = static_cast<std::uint32_t>(children_ + overweight_),
                  .seated = static_cast<std::uint32_t>(seated),
                  .owed = owed_here(seated),
-                 .booked = closed_ ? 0 : booked_.kept()});
+                 .booked = closed_ ? 0 : booked_.kept(),
+                 .key_bytes = key_bytes()});
+}
+
+// It holds its even part of the class from the start, so that what others can borrow stays as it fills.
+void Admission::post_stake(Instant now, std::size_t seated) {
+  const auto seats = static_cast<double>(1 + children_ +
+                                         std::max<std::size_t>(config_.booked_seats, seated + lossy_seats()));
+  const auto seat_bytes = static_cast<double>(seat_claim().bytes_per_s);
+  const double room =
+      std::min(slow_link_mbps().value_or(config_.egress_mbps) * kBytesPerMbit, cpu().seats * seat_bytes);
+  loans_.post(now, {.held = std::llround(seats * seat_bytes),
+                    .lendable = std::llround(seats * rate().guaranteed_mbps * kSeatToCap * kBytesPerMbit)});
+  if (!rate().is_dense()) return;
+  account_.lending().set_room(deepest_level() < kDeepestLevel ? 0 : std::llround(room));
+  account_.lending().hold_back_until(key_queue_.waited_at + 2 * kReportInterval);
+}
+
+void Admission::on_frame(Instant now, const CutFrame& frame) {
+  const FrameHeader& header = frame.header();
+  // The old frames that a relay is sent when it attaches go to hardly any viewer.
+  if (!rate().is_dense() || is_copy(header.kind) || stream_.clock.at(now) - header.captured > 1s) return;
+  loans_.on_frame(now, header, from_seconds(frame.bytes() / (rate().guaranteed_mbps * kBytesPerMbit)));
+}
+
+std::size_t Admission::lossy_seats() const {
+  return static_cast<std::size_t>(static_cast<double>(lossy_) * rate().lossy_extra());
+}
+
+std::int64_t Admission::key_bytes() const {
+  const SharedFrame& key = stream_.cache.newest_key();
+  return key && rate().is_dense() ? std::int64_t{key_queue_.keys} * key->bytes() : 0;
+}
+
+// In a dense lecture a key has only the room that frames leave, and must get through even if they take all
+// that they may.
+bool Admission::has_room_for_key(std::size_t seated) const {
+  if (key_bytes() == 0) return true;
+  const Ledger::Claim others = account_.others(Ledger::Rank::kTaken);
+  const auto seats = static_cast<std::int64_t>(seated + children_);
+  const double left = slow_link_mbps().value_or(config_.egress_mbps) * kBytesPerMbit -
+                      kSeatInUse * static_cast<double>(others.bytes_per_s + seats * seat_claim().bytes_per_s);
+  return static_cast<double>(others.key_bytes + key_bytes()) < left * to_seconds(kLongestKeyLine);
 }
 
 // Until the root has told it, it is taken to be the plan's, or else the default.
-double Admission::stream_cap_mbps() const {
-  const std::uint32_t told = stream_.stream_status.max_kbps;
-  const std::uint32_t kbps = told == 0 ? config_.planned_kbps : told;
-  return kbps == 0 ? kDefaultMaxMbps : kbps / 1000.0;
+Rate Admission::rate() const {
+  if (stream_.stream_status.max_kbps != 0) return stream_.stream_status.rate();
+  return config_.planned_kbps == 0 ? Rate{}
+                                   : Rate::of_kbps(config_.planned_kbps, config_.planned_guaranteed_kbps);
 }
 
 double Admission::mbps_for_children(std::size_t seated) const {
@@ -244,7 +299,7 @@ Capacity Admission::capacity_if_open(double link_mbps, std::size_t children, Led
                       .cpu_seats = static_cast<std::uint32_t>(cpu().seats * cpu_left),
                       .egress_mbps = link_mbps - static_cast<double>(others.bytes_per_s) / kBytesPerMbit,
                       .stream_cap_mbps = stream_cap_mbps(),
-                      .children = children});
+                      .children = children + overweight_});
 }
 
 Capacity Admission::host_capacity(std::size_t seated) const {
@@ -258,7 +313,8 @@ Capacity Admission::host_capacity(std::size_t seated) const {
   const double bytes = mean(others.bytes_per_s - others.trunk_bytes_per_s + own * seat.bytes_per_s);
   const double cpu = std::max(mean(others.cpu + own * seat.cpu), 1.0);
   const double trunks_mbps =
-      static_cast<double>(others.trunk_bytes_per_s + children_ * seat.bytes_per_s) / kBytesPerMbit;
+      static_cast<double>(others.trunk_bytes_per_s + (children_ + overweight_) * seat.bytes_per_s) /
+      kBytesPerMbit;
   return capacity_of({.max_viewers = config_.max_viewers,
                       .cpu_seats = static_cast<std::uint32_t>(Ledger::Claim::kWholeCpu / cpu),
                       .egress_mbps = slow_link_mbps().value_or(config_.egress_mbps) - trunks_mbps,
@@ -315,7 +371,7 @@ std::size_t Admission::to_move(std::size_t seated) const {
 
 // From newcomers only. Losses waver, and one who was watching must find the seat that it had.
 std::uint32_t Admission::kept_empty(std::size_t seated) const {
-  const Capacity with_losses = capacity_with(children_ + lossy_ / kLossyViewersPerEmptySeat);
+  const Capacity with_losses = capacity_with(children_ + lossy_seats() - overweight_);
   return std::min(capacity().seats - with_losses.seats, free_seats(seated));
 }
 

@@ -46,7 +46,15 @@ class Admission {
   [[nodiscard]] std::uint32_t seats_for_all_leaving() const;
   [[nodiscard]] std::size_t seated_on_host(std::size_t seated) const;
 
-  [[nodiscard]] double stream_cap_mbps() const;
+  void set_key_queue(KeyQueue queue) { key_queue_ = queue; }
+  // These two are for the loans of a dense lecture.
+  void on_frame(Instant now, const CutFrame& frame);
+  [[nodiscard]] FrameId carried(Instant now) { return loans_.carried(now); }
+  [[nodiscard]] double link_part() const { return account_.link_part(); }
+
+  [[nodiscard]] Rate rate() const;
+  // What its seats are counted at.
+  [[nodiscard]] double stream_cap_mbps() const { return rate().counted_mbps(); }
   [[nodiscard]] Capacity capacity() const { return capacity_with(children_); }
   [[nodiscard]] Capacity host_capacity(std::size_t seated) const;
   [[nodiscard]] std::optional<double> slow_link_mbps() const { return link_->mbps(reviewed_at_); }
@@ -82,7 +90,11 @@ class Admission {
   [[nodiscard]] bool is_rush_ahead_of_gauge(std::size_t seated) const;
   [[nodiscard]] bool may_try_link(Instant now, const wire::Hello& hello, bool is_watcher, std::size_t seated);
   [[nodiscard]] std::uint32_t booked_by_others(std::size_t seated) const;
+  [[nodiscard]] std::size_t lossy_seats() const;
+  [[nodiscard]] std::int64_t key_bytes() const;
+  [[nodiscard]] bool has_room_for_key(std::size_t seated) const;
   void post(std::size_t seated);
+  void post_stake(Instant now, std::size_t seated);
   wire::Refusal turn_away(Instant now, const wire::Hello& hello, bool is_watcher);
   [[nodiscard]] std::uint64_t seats_elsewhere(Signposts::Seats seats) const;
   [[nodiscard]] std::uint32_t share_of(std::uint32_t owed, std::size_t seated) const;
@@ -101,6 +113,7 @@ class Admission {
   Random random_;
   Signposts signposts_;
   Ledger::Account account_;
+  Lending::Line loans_{account_.lending()};
   Reservations reservations_;
   BookedSeats booked_{config_};
   CpuBudget cpu_;
@@ -108,6 +121,8 @@ class Admission {
   Instant jammed_at_ = kLongAgo;  // the way out of its site
   std::size_t children_ = 0;
   std::size_t lossy_ = 0;
+  std::size_t overweight_ = 0;  // those of its lossy_seats() that no viewer may have
+  KeyQueue key_queue_;
   std::uint32_t crowded_ = 0;
   Instant reviewed_at_ = kLongAgo;
   Instant fitted_at_ = kLongAgo;

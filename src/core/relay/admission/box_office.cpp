@@ -17,6 +17,7 @@ constexpr Duration kNothingToServeAfter = 3s;
 void BoxOffice::review(Instant now) {
   map_.add({config_.id, locate(config_.site, {}).site, config_.contact});
   close_if_permitted(now);
+  admission_.set_key_queue(sections_.key_queue());
   admission_.review(now, seated(), own_load(now).lossy, tree_.children().list().size(), sections_.crowded());
   update_welcome(now);
 }

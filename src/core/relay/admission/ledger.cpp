@@ -9,8 +9,12 @@ namespace holdfast::inline core {
 namespace {
 
 Ledger::Claim plus(const Ledger::Claim& claim, std::int64_t times, const Ledger::Claim& more) {
-  return {claim.seats + times * more.seats, claim.bytes_per_s + times * more.bytes_per_s,
-          claim.cpu + times * more.cpu, claim.trunk_bytes_per_s + times * more.trunk_bytes_per_s};
+  return {claim.seats + times * more.seats,
+          claim.bytes_per_s + times * more.bytes_per_s,
+          claim.cpu + times * more.cpu,
+          claim.trunk_bytes_per_s + times * more.trunk_bytes_per_s,
+          claim.key_bytes + times * more.key_bytes,
+          claim.need + times * more.need};
 }
 
 }  // namespace
@@ -20,7 +24,10 @@ Ledger::Account::Account(std::shared_ptr<Ledger> ledger)
 
 void Ledger::Account::post(const Entry& entry) {
   const std::int64_t trunk_bytes = entry.trunks * entry.seat.bytes_per_s;
-  const Claim trunks{.bytes_per_s = trunk_bytes, .trunk_bytes_per_s = trunk_bytes};
+  const Claim trunks{.bytes_per_s = trunk_bytes,
+                     .trunk_bytes_per_s = trunk_bytes,
+                     .key_bytes = entry.key_bytes,
+                     .need = (1 + std::int64_t{entry.trunks} + entry.seated) * entry.seat.bytes_per_s};
   const std::uint32_t with_owed = entry.seated + entry.owed;
   const std::array seats{entry.seated, with_owed, std::max(with_owed, entry.booked)};
   const auto held = lock();
@@ -29,6 +36,12 @@ void Ledger::Account::post(const Entry& entry) {
     Claim& total = ledger_->totals_.at(rank);
     total = plus(plus(total, 1, claim), -1, std::exchange(own_.at(rank), claim));
   }
+}
+
+double Ledger::Account::link_part() const {
+  const auto held = lock();
+  const std::int64_t all = ledger_->totals_.front().need;
+  return all == 0 ? 1 : static_cast<double>(own_.front().need) / static_cast<double>(all);
 }
 
 void Ledger::Account::post_leaving(const Leaving& leaving) {

@@ -5,9 +5,12 @@
 #include <memory>
 #include <mutex>
 
+#include "core/relay/admission/lending.h"
+
 namespace holdfast::inline core {
 
-// What all the lectures of one host have claimed of it. Any thread may use it, and none does for a packet.
+// A host's one budget. Its seats, its CPU, each lecture's part of its link, the room for keys and all loans
+// follow from what the lectures have claimed here. Any thread may use it, and none does for a packet.
 class Ledger {
  public:
   // Each rank includes those before it. A lecture yields to the others' claims up to the rank of its need.
@@ -25,6 +28,8 @@ class Ledger {
     std::int64_t bytes_per_s = 0;
     std::int64_t cpu = 0;
     std::int64_t trunk_bytes_per_s = 0;  // those of the bytes that go to other relays
+    std::int64_t key_bytes = 0;          // that viewers wait for
+    std::int64_t need = 0;  // the bytes and one seat more, so that no lecture's part of the link is nothing
   };
 
   // One lecture's needs.
@@ -34,6 +39,7 @@ class Ledger {
     std::uint32_t seated = 0;
     std::uint32_t owed = 0;
     std::uint32_t booked = 0;  // with those that are seated and owed
+    std::int64_t key_bytes = 0;
   };
 
   // Of the lectures that are handing their viewers over.
@@ -57,6 +63,9 @@ class Ledger {
 
     void post(const Entry& entry);
     [[nodiscard]] Claim others(Rank rank) const;
+    // What it is sure of, from 0 to 1, while other lectures want the link too.
+    [[nodiscard]] double link_part() const;
+    [[nodiscard]] Lending& lending() const { return ledger_->lending_; }
     void post_leaving(const Leaving& leaving);
     // With its own.
     [[nodiscard]] Leaving all_leaving() const;
@@ -75,6 +84,7 @@ class Ledger {
   std::recursive_mutex mutex_;
   std::array<Claim, 3> totals_{};  // by rank
   Leaving leaving_;
+  Lending lending_;
 };
 
 }  // namespace holdfast::inline core

@@ -19,6 +19,7 @@ class Feed {
   [[nodiscard]] bool wants_new_key() const { return catch_up_.wants().new_key; }
   [[nodiscard]] bool wants_anchor() const { return catch_up_.wants().anchor; }
   [[nodiscard]] bool sends_membership_key() const { return catch_up_.keys().is_for_membership(); }
+  [[nodiscard]] Instant key_begun_at() const { return catch_up_.keys().started_at(); }
   [[nodiscard]] bool lacks_key() const { return catch_up_.wants().impossible_key; }
   [[nodiscard]] bool is_too_slow() const { return catch_up_.wants().faster_link; }
   // The viewer is far away and catching up, so each step of its picture takes a round trip.

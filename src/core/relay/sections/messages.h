@@ -45,6 +45,7 @@ struct SectionAnswer {
   wire::Holdings held;
   Hearing hearing;
   LinkGauge::Sample link;
+  KeyQueue keys;
   RelayStatus status;  // what only the seats know
   std::vector<ConnectionId> seats;
 };

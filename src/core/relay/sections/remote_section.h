@@ -23,7 +23,6 @@ class RemoteSection final : private AdmissionDesk, private Recorder {
   void set_deepest_level(std::uint8_t level) { stream_.deepest_level = level; }
   [[nodiscard]] double stream_cap_mbps() const override { return news_.stream_cap_mbps; }
   [[nodiscard]] ThreadLoad thread_load() const { return section_.thread_load(); }
-  [[nodiscard]] double link_part() const { return news_.link_part; }
   [[nodiscard]] std::span<Seat* const> seats() const { return section_.seats(); }
 
  private:

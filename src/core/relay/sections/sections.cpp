@@ -117,7 +117,6 @@ Instant Sections::publish(Instant now, Instant report_at, Instant lease_end) {
       const bool falls_out = link.falls_out(stream_.lag_limit);
       write_to(link, falls_out ? Upheaval::kMembersLost : Upheaval::kNone, asks);
     }
-    set_link_part(now, link_part_);
   }
   return asked_for_ == report_at ? kNever : report_at - kAskAhead;
 }
@@ -143,11 +142,7 @@ void Sections::write_to(SectionLink& link, Upheaval upheaval, bool wants_answer)
 
 void Sections::set_link_part(Instant now, double part) {
   link_part_ = part;
-  own_.viewers().turns().set_link_part(now, part * own_share());
-}
-
-double Sections::own_share() const {
-  return share_of(own_.seats().size(), own_.waiting());
+  own_.viewers().turns().set_link_part(now, part * share_of(own_.seats().size(), own_.waiting()));
 }
 
 // Those that wait may want seats at any moment.
@@ -239,6 +234,15 @@ std::size_t Sections::to_move_of(WorkerIndex worker, std::size_t own_seated) con
   const std::size_t first = std::min(moving, all_crowded);
   return std::min(own_seated, part_of(first, own_crowded, all_crowded) +
                                   part_of(moving - first, own_seated - own_crowded, seated() - all_crowded));
+}
+
+KeyQueue Sections::key_queue() const {
+  KeyQueue sum = own_.key_queue();
+  for (const SectionLink& link : links_) {
+    sum.keys += link.answer().keys.keys;
+    sum.waited_at = std::max(sum.waited_at, link.answer().keys.waited_at);
+  }
+  return sum;
 }
 
 void Sections::add_load(Load& load) const {

@@ -174,7 +174,9 @@ void Uplink::begin_epoch(Epoch epoch) {
   stream_.cache = FrameCache(epoch);
   stream_.clock = {};
   // Only what is known of the fleet outlasts an epoch. The rest would mislead this relay's children.
-  stream_.stream_status = {.max_kbps = stream_.stream_status.max_kbps, .fleet = stream_.stream_status.fleet};
+  stream_.stream_status = {.max_kbps = stream_.stream_status.max_kbps,
+                           .guaranteed_kbps = stream_.stream_status.guaranteed_kbps,
+                           .fleet = stream_.stream_status.fleet};
   assembler_ = {};
   awaited_spine_ = {};
   requests_ = {};
