@@ -12,19 +12,24 @@ constexpr double kLossyShare = 0.2;
 
 }  // namespace
 
-FleetSeats count_seats(std::span<const RelayLimits> relays, double max_mbps) {
+FleetSeats count_seats(std::span<const RelayLimits> relays, Rate rate) {
   FleetSeats seats;
   for (const RelayLimits& relay : relays) {
     const Capacity own =
         capacity_of({.max_viewers = relay.max_viewers,
-                     .cpu_seats = cpu_seats(relay.threads, max_mbps),
-                     .egress_mbps = relay.egress_mbps / (1 + kLossyShare / kLossyViewersPerEmptySeat),
-                     .stream_cap_mbps = max_mbps,
+                     .cpu_seats = cpu_seats(relay.threads, rate.counted_mbps()),
+                     .egress_mbps = relay.egress_mbps / (1 + kLossyShare * rate.lossy_extra()),
+                     .stream_cap_mbps = rate.counted_mbps(),
                      .children = relays.size() > 1 ? kChildren : 0});
     seats.total += own.seats;
     if (seats.total == own.seats || own.seats > seats.largest.seats) seats.largest = own;
   }
   return seats;
+}
+
+std::uint64_t sure_seats(std::span<const RelayLimits> relays, Rate rate) {
+  const FleetSeats seats = count_seats(relays, rate);
+  return relays.size() > 1 ? seats.with_a_relay_lost() : seats.total;
 }
 
 }  // namespace holdfast::inline control

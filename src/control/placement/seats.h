@@ -2,7 +2,7 @@
 
 #include <span>
 
-#include "core/base/load.h"
+#include "core/base/rate.h"
 
 // How many viewers a set of relays seats, by arithmetic alone.
 namespace holdfast::inline control {
@@ -14,6 +14,7 @@ struct RelayLimits {
   std::uint32_t max_viewers = 0;
   double egress_mbps = 0;
   std::uint32_t threads = 1;
+  bool is_link_stated = true;  // by the operator, and not assumed
 };
 
 struct FleetSeats {
@@ -23,6 +24,11 @@ struct FleetSeats {
   Capacity largest;
 };
 
-FleetSeats count_seats(std::span<const RelayLimits> relays, double max_mbps);
+FleetSeats count_seats(std::span<const RelayLimits> relays, Rate rate);
+inline FleetSeats count_seats(std::span<const RelayLimits> relays, double max_mbps) {
+  return count_seats(relays, Rate{max_mbps});
+}
+// With the largest relay lost, if there are several.
+std::uint64_t sure_seats(std::span<const RelayLimits> relays, Rate rate);
 
 }  // namespace holdfast::inline control

@@ -14,7 +14,7 @@ double book_seats(sys_seconds now, Room& room, Bulletin& next) {
   for (auto& [id, lecture] : next.lectures) {
     lecture.plan.booked_seats = lecture.booking.class_size;
     if (now >= lecture.booking.from) continue;
-    const double seats = std::max(room.seats_at(lecture.plan.max_kbps), 1.0);
+    const double seats = std::max(room.seats_at(lecture.plan.rate()), 1.0);
     const double early = std::clamp<double>(std::floor((1 - booked) * seats), 0, lecture.booking.class_size);
     lecture.plan.booked_seats = static_cast<std::uint32_t>(early);
     booked += early / seats;

@@ -38,7 +38,7 @@ class RelaySteering {
     Booking booking{.from = lecture.booking.from.time_since_epoch(),
                     .until = lecture.booking.until.time_since_epoch(),
                     .seats = lecture.booking.class_size,
-                    .max_mbps = lecture.plan.max_kbps / 1000.0};
+                    .max_mbps = lecture.plan.rate().counted_mbps()};
     if (!lecture.booking.site.empty()) booking.sites = {lecture.booking.site};
     for (const PlannedRelay& relay : lecture.plan.relays) booking.kept.insert(relay.id);
     return booking;

@@ -19,9 +19,7 @@ int servers_seats(const BookedLecture& booking) {
   return kSeatsBetweenRelays + (booking.record ? kSeatsOfRecorders : 0);
 }
 
-std::uint32_t to_kbps(double mbps) {
-  return static_cast<std::uint32_t>(std::lround(mbps * 1000));
-}
+constexpr Rate kLowestRate{kLeastDefaultMbps, kLeastGuaranteedMbps};
 
 }  // namespace
 
@@ -35,7 +33,9 @@ std::vector<PoolHost> pool_of(const HeardHosts& hosts) {
   return pool;
 }
 
-Room::Room(const HeardHosts& hosts, std::span<const BookedLecture> bookings, const Bulletin& bulletin) {
+Room::Room(const HeardHosts& hosts, std::span<const BookedLecture> bookings, const Bulletin& bulletin,
+           LeastRates least)
+    : least_(std::move(least)) {
   std::vector<PoolHost> pool;
   for (const auto& [id, host] : hosts) {
     const HostOffer& offer = host.report.offer;
@@ -46,7 +46,7 @@ Room::Room(const HeardHosts& hosts, std::span<const BookedLecture> bookings, con
     relays_.push_back({offer.max_viewers, offer.egress_mbps, offer.threads});
   }
   most_lectures_ = std::min(lectures_that_fit(pool), kMaxLecturesAtOnce);
-  for (const auto& [id, lecture] : bulletin.lectures) fixed_caps_[id] = lecture.plan.max_kbps;
+  for (const auto& [id, lecture] : bulletin.lectures) fixed_[id] = lecture.plan.rate();
   for (const BookedLecture& booking : bookings) add(booking);
 }
 
@@ -57,42 +57,43 @@ std::ranges::subrange<Room::Steps::iterator> Room::steps(sys_seconds from, sys_s
   return {split(std::min(from, until)), split(until)};
 }
 
-std::uint32_t Room::cap_of(const BookedLecture& booking) const {
-  const auto fixed = fixed_caps_.find(booking.id);
-  return fixed == fixed_caps_.end() ? booking.max_kbps : fixed->second;
+Rate Room::Demand::at(Rate open) const {
+  const double cap = rate.max_mbps == 0 ? open.max_mbps : rate.max_mbps;
+  const double guaranteed =
+      least_mbps && open.is_dense() ? std::max(*least_mbps, open.guaranteed_mbps) : rate.guaranteed_mbps;
+  return {cap, guaranteed < cap ? guaranteed : 0};
+}
+
+Room::Demand Room::demand_of(const BookedLecture& booking) const {
+  if (const auto fixed = fixed_.find(booking.id); fixed != fixed_.end()) return {fixed->second};
+  const auto least = least_.find(booking.id);
+  return {{booking.max_kbps / 1000.0}, least == least_.end() ? std::nullopt : std::optional(least->second)};
 }
 
 void Room::change(const BookedLecture& booking, std::int64_t count) {
   if (booking.state != BookedLecture::State::kPlanned) return;
   for (auto& [at, use] : steps(booking.from, booking.until)) {
     use.lectures += count;
-    use.seats[cap_of(booking)] += count * (booking.class_size + servers_seats(booking));
+    use.seats[demand_of(booking)] += count * (booking.class_size + servers_seats(booking));
   }
 }
 
-double Room::seats_at(std::uint32_t kbps) {
-  const auto [known, is_new] = seats_.try_emplace(kbps);
-  if (is_new) {
-    const FleetSeats seats = count_seats(relays_, kbps / 1000.0);
-    known->second = static_cast<double>(relays_.size() > 1 ? seats.with_a_relay_lost() : seats.total);
-  }
+double Room::seats_at(Rate rate) {
+  const auto [known, is_new] = seats_.try_emplace(rate);
+  if (is_new) known->second = static_cast<double>(sure_seats(relays_, rate));
   return known->second;
 }
 
-double Room::part_taken(const Use& use, std::uint32_t open_kbps) {
+double Room::part_taken(const Use& use, Rate open) {
   double part = 0;
-  for (const auto& [kbps, seats] : use.seats)
-    part += static_cast<double>(seats) / std::max(seats_at(kbps == 0 ? open_kbps : kbps), 1.0);
+  for (const auto& [demand, seats] : use.seats)
+    part += static_cast<double>(seats) / std::max(seats_at(demand.at(open)), 1.0);
   return part;
 }
 
 std::string Room::refusal(sys_seconds now, const BookedLecture& booking, const BookedLecture& old) {
-  const std::uint32_t least_kbps = to_kbps(kLeastDefaultMbps);
-  const auto kbps_of = [&](const BookedLecture& each) {
-    return cap_of(each) == 0 ? least_kbps : cap_of(each);
-  };
-  const std::uint32_t kbps = kbps_of(booking);
-  const bool takes_more = kbps > kbps_of(old) ||
+  const Rate rate = demand_of(booking).at(kLowestRate);
+  const bool takes_more = rate.counted_mbps() > demand_of(old).at(kLowestRate).counted_mbps() ||
                           booking.class_size + servers_seats(booking) > old.class_size + servers_seats(old);
   const auto added = steps(std::max({booking.from, now, takes_more ? now : old.until}), booking.until);
   if (!added.empty() && relays_.empty()) return "the campus has no relay yet; start the relays first";
@@ -106,43 +107,58 @@ std::string Room::refusal(sys_seconds now, const BookedLecture& booking, const B
                          most_lectures_);
     }
     const double left =
-        std::floor((1 - part_taken(use, least_kbps)) * seats_at(kbps) + 1e-6) - servers_seats(booking);
+        std::floor((1 - part_taken(use, kLowestRate)) * seats_at(rate) + 1e-6) - servers_seats(booking);
     if (left < booking.class_size) {
       return fmt::format(
           "at {} the relays have {} seats left at {:g} Mbit/s{}, and its class needs {}; add a relay",
-          format_time(at), std::max(left, 0.0), kbps / 1000.0,
+          format_time(at), std::max(left, 0.0), rate.is_dense() ? rate.guaranteed_mbps : rate.max_mbps,
           relays_.size() > 1 ? " if the largest is lost" : "", booking.class_size);
     }
   }
   return "";
 }
 
-bool Room::leaves_spare(const BookedLecture& booking, double mbps) {
-  return std::ranges::all_of(steps(booking.from, booking.until), [&](const auto& step) {
-    return part_taken(step.second, to_kbps(mbps)) * kSeatsPerStudent <= 1;
-  });
+double Room::fullest_during(const BookedLecture& booking, Rate open) {
+  double fullest = 0;
+  for (const auto& [at, use] : steps(booking.from, booking.until))
+    fullest = std::max(fullest, part_taken(use, open));
+  return fullest;
 }
 
 double Room::highest_part(sys_seconds from, sys_seconds until) {
   double highest = 0;
   for (const auto& [at, use] : steps(from, until)) {
-    highest = std::max({highest, part_taken(use, to_kbps(kLeastDefaultMbps)),
-                        std::min(part_taken(use, to_kbps(kDefaultMaxMbps)), 1 / kSeatsPerStudent)});
+    highest = std::max({highest, part_taken(use, kLowestRate),
+                        std::min(part_taken(use, {kDefaultMaxMbps}), 1 / kSeatsPerStudent)});
   }
   return highest;
 }
 
 double Room::part_of(const BookedLecture& booking) {
-  return part_taken({.seats = {{booking.max_kbps, booking.class_size}}}, to_kbps(kDefaultMaxMbps));
+  return part_taken({.seats = {{{{booking.max_kbps / 1000.0}}, booking.class_size}}}, {kDefaultMaxMbps});
 }
 
-std::uint32_t Room::default_kbps(const BookedLecture& booking) {
-  return to_kbps(default_cap_mbps([&](double mbps) { return leaves_spare(booking, mbps); }));
+// It is tight if even the lowest cap leaves no seats to spare, on relays whose seats depend on the cap.
+Terms Room::usual_terms(const BookedLecture& booking) {
+  if (booking.max_kbps != 0) return {{booking.max_kbps / 1000.0}};
+  const auto leaves_spare = [&](double mbps) {
+    return fullest_during(booking, {mbps}) * kSeatsPerStudent <= 1;
+  };
+  const bool is_tight =
+      !leaves_spare(kLeastDefaultMbps) && seats_at({kLeastDefaultMbps}) > seats_at({kDefaultMaxMbps});
+  return {{default_cap_mbps(leaves_spare)}, is_tight ? std::optional(kTightPlayout) : std::nullopt};
 }
 
-bool Room::is_tight(const BookedLecture& booking) {
-  return !leaves_spare(booking, kLeastDefaultMbps) &&
-         seats_at(to_kbps(kLeastDefaultMbps)) > seats_at(to_kbps(kDefaultMaxMbps));
+Terms Room::fix_terms(sys_seconds now, const BookedLecture& booking) {
+  BookedLecture rest = booking;
+  rest.from = std::max(rest.from, now);
+  const Terms terms = terms_that_fit(usual_terms(rest), demand_of(booking).least_mbps, [&](Rate rate) {
+    return fullest_during(rest, {kLeastDefaultMbps, rate.guaranteed_mbps});
+  });
+  remove(booking);
+  fixed_[booking.id] = terms.rate;
+  add(rest);
+  return terms;
 }
 
 }  // namespace holdfast::inline control

@@ -4,9 +4,7 @@
 #include "control/steering/recorder_steering.h"
 #include "control/steering/recording_pauses.h"
 #include "control/steering/relay_steering.h"
-#include "control/steering/room.h"
 #include "control/steering/voter_steering.h"
-#include "core/base/tight_booking.h"
 #include "core/wire/lecture_id.h"
 
 namespace holdfast::inline control {
@@ -70,23 +68,23 @@ bool may_open(sys_seconds now, const Bulletin& next, const BookedLecture& bookin
 }
 
 void open_lectures(sys_seconds now, Bulletin& next, const HeardHosts& hosts,
-                   std::span<const BookedLecture> bookings) {
+                   std::span<const BookedLecture> bookings, const LeastRates& least) {
   std::map<LectureId, const BookedLecture*> due;
   for (const BookedLecture& booking : bookings) {
     if (may_open(now, next, booking)) due[booking.id] = &booking;
   }
   if (due.empty()) return;
-  Room room(hosts, bookings, next);
+  Room room(hosts, bookings, next, least);
   for (const auto& [id, booking] : due) {
     if (!may_open(now, next, *booking)) continue;
-    BookedLecture capped = *booking;
-    capped.from = std::max(capped.from, now);
-    if (capped.max_kbps == 0) capped.max_kbps = room.default_kbps(capped);
-    room.remove(*booking);
-    room.add(capped);
-    next.lectures[id] = {
-        *booking, {.id = id, .stream = booking->stream, .max_kbps = capped.max_kbps, .is_replaceable = true}};
-    if (booking->max_kbps == 0 && room.is_tight(capped)) next.lectures[id].playout_ms = kTightPlayout / 1ms;
+    const auto [rate, playout] = room.fix_terms(now, *booking);
+    next.lectures[id] = {.booking = *booking,
+                         .plan = {.id = id,
+                                  .stream = booking->stream,
+                                  .max_kbps = to_kbps(rate.max_mbps),
+                                  .guaranteed_kbps = to_kbps(rate.guaranteed_mbps),
+                                  .is_replaceable = true},
+                         .playout_ms = static_cast<std::uint32_t>(playout.value_or(Duration{}) / 1ms)};
   }
 }
 
@@ -126,7 +124,7 @@ void note_changes(std::uint64_t revision, const Bulletin& last, Bulletin& next) 
 }  // namespace
 
 Steered steer(sys_seconds now, const Bulletin& last, const HeardHosts& hosts,
-              std::span<const BookedLecture> bookings) {
+              std::span<const BookedLecture> bookings, const LeastRates& least) {
   Steered steered{last};
   Bulletin& next = steered.bulletin;
   const std::uint64_t revision = last.revision + 1;
@@ -134,13 +132,13 @@ Steered steer(sys_seconds now, const Bulletin& last, const HeardHosts& hosts,
   end_lectures(now, next, bookings);
   take_relays_ends(now, next, hosts);
   list_closed(now, next, bookings);
-  open_lectures(now, next, hosts, bookings);
+  open_lectures(now, next, hosts, bookings, least);
   steer_relays(revision, hosts, next.lectures);
   note_pauses(now, last, next);
   steer_recorders(hosts, next.lectures);
   note_changes(revision, last, next);
   steered.faults = place_encoders(now, pool_of(hosts), next.lectures);
-  keep_seats(now, Room(hosts, bookings, next), bookings, next);
+  keep_seats(now, Room(hosts, bookings, next, least), bookings, next);
   for (auto& [id, lecture] : next.lectures) {
     if (lacks_its_site(hosts, lecture))
       steered.faults.try_emplace(id, "No relay of its site is in service and has room for it.");

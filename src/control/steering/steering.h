@@ -1,6 +1,6 @@
 #pragma once
 
-#include "control/steering/host_roll.h"
+#include "control/steering/room.h"
 
 // All that the control service decides, as pure functions.
 namespace holdfast::inline control {
@@ -18,6 +18,6 @@ struct Steered {
 // `bookings` has at least those of the open lectures, all that overlap one which may open now, and all that
 // the bulletin should list as closed.
 Steered steer(sys_seconds now, const Bulletin& last, const HeardHosts& hosts,
-              std::span<const BookedLecture> bookings);
+              std::span<const BookedLecture> bookings, const LeastRates& least = {});
 
 }  // namespace holdfast::inline control

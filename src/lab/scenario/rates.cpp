@@ -1,7 +1,8 @@
+#include "lab/scenario/rates.h"
+
 #include <algorithm>
 
-#include "core/base/load.h"
-#include "core/base/tight_booking.h"
+#include "control/placement/terms.h"
 #include "lab/scenario/sections.h"
 
 namespace holdfast::inline lab {
@@ -17,20 +18,35 @@ bool is_tightly_booked(const Scenario& scenario) {
   return scenario.max_mbps == kLeastDefaultMbps && !link_seats(egress_mbps, kLeastDefaultMbps, viewers);
 }
 
+std::vector<RelayLimits> relays_of(const Scenario& scenario) {
+  std::vector<RelayLimits> relays;
+  for (const SiteSpec& site : scenario.sites)
+    relays.insert(relays.end(), site.relays.size(),
+                  {site.max_viewers, site.egress_mbps, site.threads.value_or(1)});
+  return relays;
+}
+
 }  // namespace
 
+std::optional<double> least_mbps_of(const LectureSpec& lecture) {
+  return least_mbps_of(lecture.stream, lecture.playout_ms.value_or(kMaxPlayoutMs) * 1ms);
+}
+
+// Control chooses again for lectures that have names.
 void choose_rates(Scenario& scenario) {
-  const double cap = default_cap_mbps([&](double mbps) {
-    return std::ranges::all_of(scenario.sites, [&](const SiteSpec& site) {
-      return link_seats(site.egress_mbps, mbps, site.max_viewers);
-    });
-  });
+  const auto [rate, playout] = choose_terms(
+      {.class_size = scenario.class_size,
+       .max_mbps = scenario.states_cap ? std::optional(scenario.max_mbps) : std::nullopt,
+       .least_mbps = scenario.lectures.empty() ? least_mbps_of(lectures_of(scenario).front()) : std::nullopt},
+      relays_of(scenario));
   for (LectureSpec& lecture : scenario.lectures) {
-    if (!lecture.states_cap) lecture.max_mbps = cap;
+    if (!lecture.states_cap) lecture.max_mbps = choose_terms({}, relays_of(scenario)).rate.max_mbps;
   }
-  if (scenario.states_cap) return;
-  scenario.max_mbps = cap;
-  if (scenario.lectures.empty() && !scenario.playout_ms && is_tightly_booked(scenario))
+  scenario.max_mbps = rate.max_mbps;
+  scenario.guaranteed_mbps = rate.guaranteed_mbps;
+  if (scenario.playout_ms || !scenario.lectures.empty()) return;
+  if (playout) scenario.playout_ms = *playout / 1ms;
+  if (scenario.class_size == 0 && !scenario.states_cap && is_tightly_booked(scenario))
     scenario.playout_ms = kTightPlayout / 1ms;
 }
 

@@ -56,13 +56,17 @@ void EncoderStation::start(std::uint64_t seed, Recorder& log) {
 }
 
 EncoderConfig EncoderStation::config_for(std::uint64_t seed) const {
-  EncoderConfig config{
-      .seed = seed, .stream = lecture_.name, .max_mbps = lecture_.max_mbps, .index = self().slot()};
+  EncoderConfig config{.seed = seed,
+                       .stream = lecture_.name,
+                       .max_mbps = lecture_.max_mbps,
+                       .guaranteed_mbps = lecture_.guaranteed_mbps,
+                       .index = self().slot()};
   if (setting().world.names_lectures()) {
     const Bulletin& known =
         *(bulletin()->lectures.contains(lecture_.id) ? bulletin() : setting().first_bulletin);
     const OpenLecture& open = known.lectures.at(lecture_.id);
-    config.max_mbps = open.plan.max_kbps / 1000.0;
+    config.max_mbps = open.plan.rate().max_mbps;
+    config.guaranteed_mbps = open.plan.rate().guaranteed_mbps;
     if (open.playout_ms != 0) config.playout = open.playout_ms * 1ms;
     config.is_replaceable = true;
     config.peer = open.plan.encoders.at(1 - config.index).address;

@@ -5,6 +5,7 @@
 
 #include "control/steering/steering.h"
 #include "core/wire/lecture_id.h"
+#include "lab/scenario/rates.h"
 
 namespace holdfast::inline lab {
 namespace {
@@ -60,7 +61,11 @@ Bulletin first_bulletin(const World& world, Duration start, const CampusAddresse
   std::vector<BookedLecture> all_due = bookings;
   for (BookedLecture& booking : all_due)
     booking.from = std::min<sys_seconds>(booking.from, now + kChangeOfLectures);
-  Bulletin bulletin = steer(now, {}, relays_of(world, addresses), all_due).bulletin;
+  LeastRates least;
+  for (const Lecture& lecture : world.lectures()) {
+    if (const std::optional<double> mbps = least_mbps_of(lecture)) least[lecture.id] = *mbps;
+  }
+  Bulletin bulletin = steer(now, {}, relays_of(world, addresses), all_due, least).bulletin;
   for (std::uint32_t index = 0; index < bookings.size(); ++index) {
     OpenLecture& lecture = bulletin.lectures.at(bookings[index].id);
     lecture.booking = bookings[index];

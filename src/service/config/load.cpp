@@ -9,7 +9,6 @@
 #include <charconv>
 #include <fstream>
 
-#include "core/base/tight_booking.h"
 #include "service/config/dotted_keys.h"
 #include "service/config/neighbours.h"
 #include "service/config/sizing.h"
@@ -388,9 +387,9 @@ Settings load_settings(const Sources& sources) {
   }
   if (settings.encoder.max_mbps == 0) {
     const std::vector<RelaySettings> fleet = relays.empty() ? std::vector{settings.relay} : relays;
-    settings.encoder.max_mbps = default_cap_mbps(settings.class_size, fleet);
-    if (!settings.encoder.playout_ms && is_tightly_booked(settings.class_size, fleet))
-      settings.encoder.playout_ms = kTightPlayout / 1ms;
+    const auto [rate, playout] = default_terms(settings.class_size, fleet);
+    settings.encoder.max_mbps = rate.max_mbps;
+    if (!settings.encoder.playout_ms && playout) settings.encoder.playout_ms = *playout / 1ms;
   }
   settings.relay.neighbours = neighbours_of(settings.relay, relays);
   settings.encoder.witnesses = neighbours_of({}, relays);

@@ -5,21 +5,24 @@
 #include <algorithm>
 #include <cmath>
 
-#include "control/placement/seats.h"
 #include "transport/net/link_speed.h"
 
 namespace holdfast::inline service {
 namespace {
 
-double egress_mbps(const RelaySettings& relay) {
-  return relay.egress_mbps > 0 ? relay.egress_mbps : kDefaultEgressMbps;
+std::vector<RelayLimits> limits_of(const std::vector<RelaySettings>& relays) {
+  std::vector<RelayLimits> limits;
+  for (const RelaySettings& relay : relays) {
+    const bool is_stated = relay.egress_mbps > 0;
+    limits.push_back({relay.max_viewers.value_or(UINT32_MAX),
+                      is_stated ? relay.egress_mbps : kDefaultEgressMbps, relay.threads.value_or(1),
+                      is_stated});
+  }
+  return limits;
 }
 
 FleetSeats count_seats(const std::vector<RelaySettings>& relays, double max_mbps) {
-  std::vector<RelayLimits> limits;
-  for (const RelaySettings& relay : relays)
-    limits.push_back({relay.max_viewers.value_or(UINT32_MAX), egress_mbps(relay), relay.threads.value_or(1)});
-  return control::count_seats(limits, max_mbps);
+  return control::count_seats(limits_of(relays), max_mbps);
 }
 
 // The largest relay stands for any that is added, and for the limit in force.
@@ -48,25 +51,10 @@ std::string advise(std::uint32_t class_size, double max_mbps, const std::vector<
   return fmt::to_string(fmt::join(cures, ", or "));
 }
 
-bool fits_booking(std::uint32_t class_size, const std::vector<RelaySettings>& relays, double mbps) {
-  if (class_size > 0) {
-    return static_cast<double>(count_seats(relays, mbps).with_a_relay_lost()) >=
-           kSeatsPerStudent * class_size;
-  }
-  return std::ranges::all_of(relays, [&](const RelaySettings& relay) {
-    return relay.max_viewers && link_seats(egress_mbps(relay), mbps, *relay.max_viewers);
-  });
-}
-
 }  // namespace
 
-double default_cap_mbps(std::uint32_t class_size, const std::vector<RelaySettings>& relays) {
-  return core::default_cap_mbps([&](double mbps) { return fits_booking(class_size, relays, mbps); });
-}
-
-bool is_tightly_booked(std::uint32_t class_size, const std::vector<RelaySettings>& relays) {
-  return class_size > 0 && !fits_booking(class_size, relays, kLeastDefaultMbps) &&
-         count_seats(relays, kDefaultMaxMbps).total < class_size;
+Terms default_terms(std::uint32_t class_size, const std::vector<RelaySettings>& relays) {
+  return choose_terms({.class_size = class_size}, limits_of(relays));
 }
 
 Sizing size_fleet(std::uint32_t class_size, double max_mbps, const std::vector<RelaySettings>& relays) {

@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "control/placement/terms.h"
 #include "service/config/load.h"
 
 namespace holdfast::inline service {
@@ -16,11 +17,8 @@ struct Sizing {
   std::string text;  // with what to change, if need be
 };
 
-// The cap for an encoder that is given none: the highest at which the class fits with the largest relay lost
-// and some seats to spare, or with no class size, at which each relay's link carries its `max_viewers`.
-double default_cap_mbps(std::uint32_t class_size, const std::vector<RelaySettings>& relays);
-// The class does not fit so at any cap, and is large enough to crowd the links.
-bool is_tightly_booked(std::uint32_t class_size, const std::vector<RelaySettings>& relays);
+// For an encoder that is given no cap. No real source can keep to a guaranteed rate, so none is chosen.
+Terms default_terms(std::uint32_t class_size, const std::vector<RelaySettings>& relays);
 
 Sizing size_fleet(std::uint32_t class_size, double max_mbps, const std::vector<RelaySettings>& relays);
 Sizing size_fleet(const Sources& sources);

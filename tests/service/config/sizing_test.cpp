@@ -10,6 +10,14 @@ using testing::HasSubstr;
 using testing::Not;
 using Relays = std::vector<RelaySettings>;
 
+double default_cap_mbps(std::uint32_t class_size, const Relays& relays) {
+  return default_terms(class_size, relays).rate.max_mbps;
+}
+
+bool is_tightly_booked(std::uint32_t class_size, const Relays& relays) {
+  return default_terms(class_size, relays).playout == kTightPlayout;
+}
+
 TEST(Sizing, FortyDefaultRelaysSeatThreeThousandWithOneLost) {
   EXPECT_EQ(size_fleet(3000, kDefaultMaxMbps, Relays(40)).fit, kWithARelayLost);
 }
