@@ -59,7 +59,10 @@ void AgentServer::keep_posts(Instant now) {
   if (!control_.campus_time(now) && now - started_at_ < kLongestWaitForTheTime)
     wall = std::min<CampusTime>(wall, bulletin.made_at);
   std::set<std::string> planned;
+  std::erase_if(host_.takes, [&](const auto& each) { return !bulletin.lectures.contains(each.first); });
   for (const auto& [id, lecture] : bulletin.lectures) {
+    if (const Take take = lecture.current_take(); host_.takes[id].first != take)
+      host_.takes[id] = {take, now};
     for (std::uint32_t slot = 0; slot < lecture.agents.size(); ++slot) {
       if (lecture.agents[slot] != offer_.id.number || !lecture.is_placed()) continue;
       post(*planned.insert(Post::name_of(lecture, slot)).first).keep(now, wall, bulletin, id, slot);

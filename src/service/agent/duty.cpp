@@ -25,6 +25,7 @@ std::string write_duty(const Duty& duty) {
                       {"site", duty.site},
                       {"threads", duty.threads},
                       {"slot", duty.slot},
+                      {"on_the_record_ms", duty.on_the_record_for / 1ms},
                       {"bulletin", write_bulletin(duty.bulletin)}};
   if (duty.playout_ms) json["playout_ms"] = *duty.playout_ms;
   if (duty.campus_origin) json["campus_origin_ms"] = duty.campus_origin->time_since_epoch() / 1ms;
@@ -45,6 +46,7 @@ Duty read_duty(std::string_view json) try {
   };
   duty.threads = count("threads");
   duty.slot = count("slot");
+  if (read.contains("on_the_record_ms")) duty.on_the_record_for = count("on_the_record_ms") * 1ms;
   if (read.contains("playout_ms")) duty.playout_ms = count("playout_ms");
   if (read.contains("campus_origin_ms")) {
     constexpr std::int64_t kFarthest = std::int64_t{1} << 44;

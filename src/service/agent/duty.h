@@ -20,8 +20,13 @@ struct Duty {
   Bulletin bulletin;  // with only its lecture, and that one's relays
   // The campus's time when this machine's monotonic clock began. An agent of release 0.7.0 does not say.
   std::optional<CampusTime> campus_origin;
+  Duration on_the_record_for{};  // at least, if it is
 
   [[nodiscard]] const OpenLecture& lecture() const { return bulletin.lectures.begin()->second; }
+  [[nodiscard]] RecordSwitch record_switch() const {
+    return {lecture().plan.revision,
+            lecture().booking.record ? lecture().current_take() : Take::kOffTheRecord, on_the_record_for};
+  }
 };
 
 // The part of `bulletin` that an encoder of `lecture` is told.

@@ -63,8 +63,10 @@ void Post::keep(Instant now, CampusTime time, const Bulletin& bulletin, LectureI
   if (now - started_at_ > kSteadyAfter) failures_ = 0;
   if (const CampusTime origin = time - now.time_since_epoch(); !process_->was_told(open.plan, origin)) {
     const AgentSettings& own = host_.settings;
-    process_->tell(
-        {own.server, own.site, own.threads, own.playout_ms, slot, excerpt_for(open, bulletin), origin});
+    const Duration on_for =
+        bulletin.pauses.contains(lecture) ? now - host_.takes.at(lecture).second : kAlways;
+    process_->tell({own.server, own.site, own.threads, own.playout_ms, slot, excerpt_for(open, bulletin),
+                    origin, on_for});
   }
   kill_if_hung();
 }

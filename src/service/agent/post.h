@@ -25,6 +25,8 @@ class Post {
     Instant failed_at = kLongAgo;  // when an encoder last failed to start
     // It answers `holdfast doctor` at the first port, while no encoder needs that.
     std::optional<FleetSocket> idle_port;
+    // Of every open lecture, since any may come here: its take or its pause, and since when that is known.
+    std::map<LectureId, std::pair<Take, Instant>> takes;
   };
 
   static std::string name_of(const OpenLecture& lecture, std::uint32_t slot);
