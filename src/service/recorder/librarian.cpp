@@ -1,9 +1,8 @@
 #include "service/recorder/librarian.h"
 
-#include <thread>
-
 #include "core/wire/lecture_id.h"
 #include "service/server/log.h"
+#include "transport/net/process_room.h"
 
 namespace holdfast::inline service {
 namespace {
@@ -111,7 +110,7 @@ void Librarian::make_copy(const std::shared_ptr<Recording>& recording, Report& r
   // The recorder's own loop must outweigh them all, since only the archive cannot be made again.
   const bool has_share = !is_in_hand && std::ranges::count_if(makers_, [](const auto& each) {
                                           return each.second.has_share();
-                                        }) < std::thread::hardware_concurrency();
+                                        }) < measure_room().busy_threads();
   CopyMaker& maker = makers_.try_emplace(id, program_, recording, has_share).first->second;
   if (maker.keeps_failing(monotonic_now())) {
     report.fault =

@@ -13,9 +13,9 @@
 #include "service/recorder/twins.h"
 #include "service/server/log.h"
 #include "service/server/own_address.h"
-#include "transport/net/file_limit.h"
 #include "transport/net/places.h"
 #include "transport/net/renewal.h"
+#include "transport/net/thread_start.h"
 
 namespace holdfast::inline service {
 namespace {
@@ -85,7 +85,6 @@ RecorderServer::RecorderServer(const RecorderSettings& settings, ServerClock& cl
              [this](const Address& from, ByteView datagram) { on_datagram(from, datagram); }) {
   desk_.publish(std::make_shared<ReplayDesk>(settings, *library_));
   revocations_.take(settings.access);
-  raise_file_limit();
   if (settings.server.is_of_campus()) {
     control_.emplace(basics_.loop(), settings.server, offer_.id, [this] { follow_bulletin(); });
     revocations_.keep_on_disk(basics_.loop(), settings.server.state_dir, control_->bulletin());
@@ -497,7 +496,10 @@ HttpResponse RecorderServer::answer_operator(const HttpRequest& request) const {
           }
         });
     const std::shared_future<HttpResponse> response = errand.get_future();
-    std::thread([work = std::move(errand), counted = errands_]() mutable { work(); }).detach();
+    const auto start = [&] {
+      std::thread([work = std::move(errand), counted = errands_]() mutable { work(); }).detach();
+    };
+    if (!try_to_start(start)) return answer(503, "It has no room for another thread.");
     return once_ready(response);
   }
   if (request.path() != "/metrics") return answer(404, "not found");

@@ -3,10 +3,10 @@
 #include <atomic>
 #include <condition_variable>
 #include <mutex>
-#include <thread>
 
 #include "media/archive/archive_writer.h"
 #include "transport/net/clock.h"
+#include "transport/net/thread_start.h"
 
 namespace holdfast::inline service {
 namespace {
@@ -77,9 +77,7 @@ struct Spool::Shared {
 };
 
 Spool::Spool(std::filesystem::path folder, LectureId lecture) : shared_(std::make_shared<Shared>()) {
-  std::thread([shared = shared_, path = std::move(folder), lecture] {
-    shared->write_all(path, lecture);
-  }).detach();
+  start_detached([shared = shared_, path = std::move(folder), lecture] { shared->write_all(path, lecture); });
 }
 
 Spool::~Spool() {
