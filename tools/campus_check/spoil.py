@@ -4,8 +4,12 @@
 import argparse
 import sys
 from collections.abc import Callable
+from dataclasses import replace
 from pathlib import Path
 
+import frame_rules
+from borrowed import ROOT, Verdict, picture_checks, records
+from classes import STREAMS
 from judge import judge
 from record import Entry, Record
 
@@ -72,10 +76,36 @@ DAMAGE: dict[str, tuple[str, Change]] = {
 }
 
 
+def unnoticed_keys(folder: Path, program: Path, lecture: str) -> set[str]:
+    """Adds keys that nobody was owed to the lecture whose students doors.py seats."""
+    run = frame_rules.read_run(folder, program, lecture, STREAMS[0])
+    dials = frame_rules.dials_of_students(folder, lecture)
+    made = run.stream.join_keys
+
+    def unowed(dials: list[int], more: list[records.Event]) -> int:
+        run.stream.join_keys, verdict = made | {key.frame: key for key in more}, Verdict()
+        picture_checks.check(run, verdict, frame_rules.keys_owed(run, dials))
+        return len(verdict.broken["recovery.key_caused"])
+
+    def copies(delay: int) -> list[records.Event]:
+        return [replace(made[frame], at=made[frame].at + delay, frame=(*frame[:2], -frame[2], *frame[3:]))
+                for frame in owed]
+
+    owed, before = frame_rules.keys_owed(run, dials), unowed(dials, [])
+    counts = {"with no student's dial": unowed([], []),
+              "with a second key for each dial": unowed(dials, copies(100 * records.MS)),
+              "with a key between two dials": unowed(dials, copies(2 * records.SECOND))}
+    for damage, count in counts.items():
+        print(f"recovery.key_caused, {damage}: {count - before} more violations", flush=True)
+    return {f"recovery.key_caused ({damage})" for damage, count in counts.items() if count <= before}
+
+
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("folder", type=Path)
-    record = Record(parser.parse_args().folder)
+    parser.add_argument("--program", type=Path, default=ROOT / "build/holdfast")
+    options = parser.parse_args()
+    record = Record(options.folder)
     before = judge(record)
     unnoticed = set(before.judged) | set(DAMAGE)
     for rule, (what, change) in DAMAGE.items():
@@ -86,6 +116,7 @@ def main() -> int:
         print(f"{rule}: {more} more violations", flush=True)
         if more > 0:
             unnoticed.remove(rule)
+    unnoticed |= unnoticed_keys(options.folder, options.program, record.all("start")[0]["lectures"][0])
     print("Unnoticed:", ", ".join(sorted(unnoticed)) or "none")
     return 1 if unnoticed else 0
 

@@ -1,6 +1,7 @@
 """Checks 5, 8 and 12, and the first clause of 6: how soon, how often and how late a viewer has pictures."""
 
 from bisect import bisect_left, bisect_right
+from collections.abc import Set
 
 from faults import Block, spans_of
 from records import KEYS, MS, NEVER, SECOND, FrameId
@@ -69,14 +70,14 @@ def check_keys_sent(run: Run, viewer: Viewer, waits: list[Span], verdict: Verdic
     return reasons
 
 
-def check_keys_caused(run: Run, reasons: list[Span], verdict: Verdict) -> None:
+def check_keys_caused(run: Run, reasons: list[Span], owed: Set[FrameId], verdict: Verdict) -> None:
     """No record ties a key to a viewer, so a key fails only if nobody had a reason to ask for it."""
     reasons = reasons + [(each.events[0].at, each.end) for each in run.viewers.values()
                          if each.events and not each.is_covered]
     for_standby = {each.frame for each in run.named["verified"] if each.kind == "join_key"}
     for key in run.stream.join_keys.values():
         if 0 <= key.at <= run.end:
-            verdict.expect("recovery.key_caused", key.frame in for_standby or touches(
+            verdict.expect("recovery.key_caused", key.frame in for_standby or key.frame in owed or touches(
                 reasons, key.at - 4 * SECOND, key.at), key.at, lambda: f"nobody was owed the key {key.frame[1:3]}")
 
 
@@ -126,7 +127,8 @@ def check_unbroken(viewer: Viewer, waits: list[Span], verdict: Verdict) -> None:
         verdict.expect("masked.from_key", holds, picture.at, lambda: f"{viewer.name} goes on from a key")
 
 
-def check(run: Run, verdict: Verdict) -> None:
+def check(run: Run, verdict: Verdict, owed: Set[FrameId] = frozenset()) -> None:
+    """`owed` are the keys that joiners asked for who are not in the records."""
     is_masked = run.setting.get("masked", False)
     reasons = []
     for viewer in run.covered:
@@ -140,7 +142,7 @@ def check(run: Run, verdict: Verdict) -> None:
             waits = check_gaps(run, viewer, viewer.own_blocks, ("masked.gap", "masked.late"), verdict)
             check_pace(viewer, viewer.own_blocks, waits, "masked", verdict)
             check_unbroken(viewer, waits, verdict)
-    check_keys_caused(run, reasons, verdict)
+    check_keys_caused(run, reasons, owed, verdict)
     if is_masked:
         for index, key in enumerate(each for each in run.named["made"] if each.kind == "shared_key"):
             verdict.expect("masked.shared_key", index == 0, key.at, lambda: f"{key.node} makes another shared key")
