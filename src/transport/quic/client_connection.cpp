@@ -32,7 +32,7 @@ ClientConnection::ClientConnection(Instant now, PacketSink& sink, const WebTrans
   // As in Chromium.
   settings.initial_rtt = nanoseconds(100ms);
   settings.cc_algo = NGTCP2_CC_ALGO_CUBIC;
-  settings.ack_thresh = 10;
+  settings.ack_thresh = kClientPacketsPerAck;
   const ngtcp2_transport_params parameters = common_parameters();
   const ngtcp2_callbacks all_callbacks = callbacks();
 
@@ -44,7 +44,7 @@ ClientConnection::ClientConnection(Instant now, PacketSink& sink, const WebTrans
   adopt(ngtcp2_conn_client_new(&made, &server_id, &own_id, path(), NGTCP2_PROTO_VER_V1, &all_callbacks,
                                &settings, &parameters, nullptr, static_cast<LibraryConnection*>(this)),
         made);
-  ngtcp2_conn_set_keep_alive_timeout(handle(), nanoseconds(kIdleTimeout / 2));
+  ngtcp2_conn_set_keep_alive_timeout(handle(), nanoseconds(kKeepAlive));
 }
 
 ngtcp2_callbacks ClientConnection::callbacks() {
@@ -92,8 +92,23 @@ void ClientConnection::read(Instant now, ByteView packet, ByteList& inbox) {
   inbox_ = &inbox;
   read_packet(now, packet);
   if (!established() || failed()) return;
+  if (!secrets_) secrets_ = tls().secrets();
   drop_tls();
   open_streams();
+}
+
+Handover ClientConnection::hand_over(std::uint64_t packets_sent) const {
+  const ngtcp2_cid* server_id = ngtcp2_conn_get_dcid(handle());
+  Handover handover{.secrets = secrets_.value(),
+                    .server_id = Bytes(server_id->data, server_id->data + server_id->datalen),
+                    .own_id_bytes = id_prefix_.size() + 1,
+                    .round_trip = std::chrono::floor<Duration>(
+                        std::chrono::nanoseconds(statistics_of(handle()).smoothed_rtt)),
+                    // The library may skip a number between two packets.
+                    .first_number = 2 * packets_sent};
+  std::ranges::copy(ngtcp2_conn_get_remote_transport_params(handle())->stateless_reset_token,
+                    handover.reset_token.begin());
+  return handover;
 }
 
 // A browser asks for a session only once the server's SETTINGS have offered one.
@@ -109,7 +124,7 @@ void ClientConnection::send_datagram(Instant now, ByteView message) {
     PacketBuffer buffer;
     ngtcp2_ssize written = NGTCP2_ERR_WRITE_MORE;
     // Stream data does set the probe timer, so some goes along whenever the smallest window might fill.
-    if (!kDatagramsArmProbeTimer && bytes_in_flight(handle()) >= kMaxPacketBytes) {
+    if (!kDatagramsArmProbeTimer && statistics_of(handle()).bytes_in_flight >= kMaxPacketBytes) {
       const std::size_t filled = control_.written - control_.bytes.size();
       written = write_stream(now, buffer, control_, ByteView(kFiller).subspan(filled % kFiller.size()));
     }

@@ -4,6 +4,7 @@
 #include <string>
 
 #include "transport/quic/byte_list.h"
+#include "transport/quic/client_session.h"
 #include "transport/quic/http3.h"
 #include "transport/quic/library_connection.h"
 #include "transport/quic/webtransport_client.h"
@@ -27,6 +28,8 @@ class ClientConnection : public LibraryConnection {
   void service(Instant now);
 
   [[nodiscard]] std::string failure() const;
+  // Once it is established. This connection must then send no more.
+  [[nodiscard]] Handover hand_over(std::uint64_t packets_sent) const;
 
  private:
   // Connection ids are this and a count.
@@ -46,6 +49,7 @@ class ClientConnection : public LibraryConnection {
   bool write_streams(Instant now, PacketBuffer& buffer);
   void on_stream_data(std::int64_t stream, ByteView data, bool last);
 
+  std::optional<TrafficSecrets> secrets_;
   IdPrefix id_prefix_{};
   std::uint8_t ids_issued_ = 0;
   bool heard_settings_ = false;

@@ -80,7 +80,7 @@ Frame read_stream(Reader& reader, std::uint64_t flags) {
           .bytes = reader.counted_or_all((flags & kStreamLengthBit) != 0)};
 }
 
-Frame read_frame(Reader& reader) {
+Frame read_frame(Reader& reader, Side sender) {
   const std::uint64_t type = reader.integer();
   switch (type) {
     case kDatagramFrame:
@@ -114,11 +114,16 @@ Frame read_frame(Reader& reader) {
       reader.skip_integers(type == kTransportCloseFrame ? 2 : 1);
       reader.counted_or_all(true);
       return {.type = kTransportCloseFrame};
+    // A server issues one id, which cannot retire itself.
+    case kRetireConnectionIdFrame:
+    case kHandshakeDoneFrame:
+      reader.require(sender == Side::kServer);
+      reader.skip_integers(type == kRetireConnectionIdFrame ? 1 : 0);
+      return {.type = kPingFrame};
     default:
       break;
   }
   if (type >= kStreamFrame && type < kMaxDataFrame) return read_stream(reader, type);
-  // RETIRE_CONNECTION_ID is refused here too: a server issues one id, which cannot retire itself.
   reader.require(type >= kMaxDataFrame && type < kMaxDataFrame + kIntegerCounts.size());
   if (reader.sound()) reader.skip_integers(kIntegerCounts[type - kMaxDataFrame]);
   return {.type = kPingFrame};
@@ -139,10 +144,16 @@ bool acknowledges(const Frame& ack, std::uint64_t packet_number) {
   return packet_number <= last;
 }
 
-std::optional<Frame> take_frame(ByteView& payload) {
+std::optional<Frame> take_frame(ByteView& payload, Side sender) {
   Reader reader(payload);
-  const Frame frame = read_frame(reader);
+  const Frame frame = read_frame(reader, sender);
   return reader.sound() ? std::optional(frame) : std::nullopt;
+}
+
+void append_close(Bytes& frames, std::uint64_t http_error) {
+  frames.push_back(kApplicationCloseFrame);
+  append_varint(frames, http_error);
+  append_varint(frames, 0);
 }
 
 }  // namespace holdfast::inline transport::quic

@@ -50,7 +50,22 @@ struct Frame {
 
 bool acknowledges(const Frame& ack, std::uint64_t packet_number);
 
-// Takes one frame off the front of `payload`. Nothing if it is malformed, or not one that a client may send.
-std::optional<Frame> take_frame(ByteView& payload);
+enum class Side : std::uint8_t { kClient, kServer };
+
+// Takes one frame off the front of `payload`. Nothing if it is malformed, or not one that `sender` may send.
+std::optional<Frame> take_frame(ByteView& payload, Side sender = Side::kClient);
+
+// The calling thread's buffer for the frames of one packet.
+inline Bytes& empty_frames() {
+  thread_local Bytes frames;
+  frames.clear();
+  return frames;
+}
+
+inline void append(Bytes& frames, ByteView bytes) {
+  frames.insert(frames.end(), bytes.begin(), bytes.end());
+}
+
+void append_close(Bytes& frames, std::uint64_t http_error);
 
 }  // namespace holdfast::inline transport::quic

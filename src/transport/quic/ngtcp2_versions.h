@@ -21,10 +21,10 @@ inline constexpr auto kSetApplicationError = ngtcp2_connection_close_error_set_a
 // A packet of datagrams alone sets no probe timer, so a window that is lost whole stays full for ever.
 inline constexpr bool kDatagramsArmProbeTimer = false;
 
-inline std::uint64_t bytes_in_flight(ngtcp2_conn* connection) {
+inline ngtcp2_conn_stat statistics_of(ngtcp2_conn* connection) {
   ngtcp2_conn_stat statistics;
   ngtcp2_conn_get_conn_stat(connection, &statistics);
-  return statistics.bytes_in_flight;
+  return statistics;
 }
 
 inline ByteView token_of(const ngtcp2_pkt_hd& header) {
@@ -49,10 +49,10 @@ inline constexpr auto kSetApplicationError = ngtcp2_ccerr_set_application_error;
 
 inline constexpr bool kDatagramsArmProbeTimer = true;
 
-inline std::uint64_t bytes_in_flight(ngtcp2_conn* connection) {
+inline ngtcp2_conn_info statistics_of(ngtcp2_conn* connection) {
   ngtcp2_conn_info statistics;
   ngtcp2_conn_get_conn_info(connection, &statistics);
-  return statistics.bytes_in_flight;
+  return statistics;
 }
 
 inline ByteView token_of(const ngtcp2_pkt_hd& header) {

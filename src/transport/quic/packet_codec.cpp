@@ -30,6 +30,12 @@ PacketCodec::PacketCodec(const Secret& own, const Secret& peer, ByteView peer_id
   set_peer_id(peer_id);
 }
 
+void PacketCodec::take_over(std::size_t own_id_bytes, std::uint64_t first_number) {
+  invariant(own_id_bytes <= kServerIdBytes, "a connection id fits");
+  own_id_size_ = own_id_bytes;
+  next_number_ = first_number;
+}
+
 void PacketCodec::set_peer_id(ByteView id) {
   invariant(id.size() <= peer_id_.size(), "a connection id fits");
   peer_id_size_ = id.size();
@@ -68,24 +74,25 @@ ByteView PacketCodec::seal(ByteView payload, PacketBuffer& buffer) {
 
 std::optional<PacketCodec::Opened> PacketCodec::open(ByteView packet, const ReceivedPackets& received,
                                                      ReceiveBuffer& buffer) {
-  constexpr std::size_t kNumberStart = 1 + kServerIdBytes;
-  std::array<std::uint8_t, kNumberStart + kMaxNumberBytes> header{};
-  if (packet.size() < header.size() + sizeof(AesBlock) || packet.size() > buffer.size()) return std::nullopt;
+  const std::size_t number_start = 1 + own_id_size_;
+  const std::size_t sample_start = number_start + kMaxNumberBytes;
+  std::array<std::uint8_t, 1 + kServerIdBytes + kMaxNumberBytes> header{};
+  if (packet.size() < sample_start + sizeof(AesBlock) || packet.size() > buffer.size()) return std::nullopt;
   std::copy_n(packet.begin(), header.size(), header.begin());
-  const AesBlock mask = peer_header_key_.encrypt(&packet[header.size()]);
+  const AesBlock mask = peer_header_key_.encrypt(&packet[sample_start]);
   header[0] ^= mask[0] & kMaskedBits;
   const std::size_t size = (header[0] & kNumberSizeBits) + 1;
   std::uint64_t low_bits = 0;
   for (std::size_t i = 0; i < size; ++i)
-    low_bits = (low_bits << 8) | (header[kNumberStart + i] ^= mask[1 + i]);
+    low_bits = (low_bits << 8) | (header[number_start + i] ^= mask[1 + i]);
   const std::uint64_t number = received.expand(low_bits, size);
 
   const bool other_phase = ((header[0] & kKeyPhaseBit) != 0) != peer_phase_;
   const bool straggles = other_phase && number < peer_key_start_;
   const bool updated = other_phase && !straggles;
-  const ByteView sealed = packet.subspan(kNumberStart + size);
+  const ByteView sealed = packet.subspan(number_start + size);
   PayloadKey& key = straggles ? *last_peer_key_ : updated ? next_peer_key_ : peer_key_;
-  if (!key.open(number, ByteView(header).first(kNumberStart + size), sealed, buffer.data()) ||
+  if (!key.open(number, ByteView(header).first(number_start + size), sealed, buffer.data()) ||
       !received.is_new(number)) {
     return std::nullopt;
   }

@@ -22,6 +22,8 @@ class PacketCodec {
   PacketCodec(const Secret& own, const Secret& peer, ByteView peer_id, std::uint64_t packets_per_key,
               std::size_t packet_bytes = kMaxPacketBytes);
 
+  // For a client, whose id may be shorter, and whose first packets were the library's.
+  void take_over(std::size_t own_id_bytes, std::uint64_t first_number);
   void set_peer_id(ByteView id);
   // What the next packet adds to its payload, and the most that it can carry.
   [[nodiscard]] std::size_t overhead() const;
@@ -53,6 +55,7 @@ class PacketCodec {
   bool own_phase_ = false;
   bool peer_phase_ = false;
   std::uint16_t packet_bytes_;
+  std::uint8_t own_id_size_ = kServerIdBytes;
   std::uint8_t peer_id_size_ = 0;
   std::array<std::uint8_t, kMaxIdBytes> peer_id_{};
   AesBlockCipher own_header_key_;

@@ -15,18 +15,6 @@ constexpr Duration kAckWait = kServerMaxAckDelay - 5ms;
 // The wait grows by this much with each repeat.
 constexpr Duration kGreetingStep = 50ms;
 constexpr std::size_t kMaxAckBytes = 32;
-constexpr std::size_t kDatagramOverhead = 2;
-
-// An empty buffer for the frames of one packet.
-Bytes& start_frames() {
-  thread_local Bytes frames;
-  frames.clear();
-  return frames;
-}
-
-void append(Bytes& frames, ByteView bytes) {
-  frames.insert(frames.end(), bytes.begin(), bytes.end());
-}
 
 void append_stream(Bytes& frames, std::uint64_t stream, ByteView bytes, bool ends) {
   frames.push_back(kStreamFrame | kStreamLengthBit | (ends ? kStreamFinBit : 0));
@@ -149,7 +137,7 @@ void ServerSession::recheck_datagrams() {
 // The ACK empties a window that earlier answers may have filled.
 void ServerSession::send_challenge(Instant now, const PeerPath::Challenge& challenge) {
   const auto send_to = [&](const Address& to, const PathToken& token, bool padded) {
-    Bytes& frames = start_frames();
+    Bytes& frames = empty_frames();
     frames.push_back(kPathChallengeFrame);
     append(frames, token);
     if (to == challenge.to) received_.append_ack(now, kMaxAckBytes, frames);
@@ -172,7 +160,7 @@ void ServerSession::pad(Bytes& frames, std::size_t packet_bytes) const {
 // Pads it to about `packet_bytes`, and sends nothing if that is 0.
 void ServerSession::answer_challenge(const Address& to, ByteView token, std::size_t packet_bytes) {
   if (packet_bytes == 0) return;
-  Bytes& frames = start_frames();
+  Bytes& frames = empty_frames();
   frames.push_back(kPathResponseFrame);
   append(frames, token);
   pad(frames, packet_bytes);
@@ -191,7 +179,7 @@ void ServerSession::change_greeting(Instant now) {
 }
 
 void ServerSession::send_greeting(Instant now) {
-  Bytes& frames = start_frames();
+  Bytes& frames = empty_frames();
   append_ack(now, kMaxAckBytes, frames);
   append_stream(frames, kControlStream, control_stream_opening(), false);
   if (confirmed_) frames.push_back(kHandshakeDoneFrame);
@@ -206,7 +194,7 @@ void ServerSession::send_datagram(Instant now, ByteView head, ByteView body) {
   if (ended() || !sends_datagrams_) return;
   const std::size_t size = head.size() + body.size();
   const std::size_t spare = codec_.room() - kDatagramOverhead - size;
-  Bytes& frames = start_frames();
+  Bytes& frames = empty_frames();
   if (now == burst_at_ && size == burst_message_bytes_) {
     frames.resize(std::min(burst_ack_bytes_, spare), kPaddingFrame);
   } else if (has_news_) {
@@ -233,7 +221,7 @@ void ServerSession::service(Instant now) {
     greeting_due_ = now + kGreetingStep * std::ssize(greeting_packets_);
   }
   if (now >= ack_due_) {
-    Bytes& frames = start_frames();
+    Bytes& frames = empty_frames();
     append_ack(now, kMaxAckBytes, frames);
     send(path_.destination(), frames);
   }
@@ -241,12 +229,10 @@ void ServerSession::service(Instant now) {
 
 Bytes ServerSession::close() {
   if (end_ == End::kConnectionClosed || end_ == End::kSilent || codec_.exhausted()) return {};
-  Bytes& frames = start_frames();
-  frames.push_back(kApplicationCloseFrame);
+  Bytes& frames = empty_frames();
   // A browser may be led here for the page too, by DNS or by Alt-Svc. This has it ask over TCP.
   const std::uint64_t unless_malformed = end_ == End::kOtherRequest ? kHttpVersionFallback : kHttpNoError;
-  append_varint(frames, end_ == End::kMalformed ? kHttpProtocolError : unless_malformed);
-  append_varint(frames, 0);
+  append_close(frames, end_ == End::kMalformed ? kHttpProtocolError : unless_malformed);
   PacketBuffer buffer;
   const ByteView packet = codec_.seal(frames, buffer);
   // A peer that has nothing to say would not draw a repeat, so it goes twice.

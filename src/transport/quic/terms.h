@@ -22,12 +22,17 @@ inline constexpr std::uint8_t kFixedBit = 0x40;
 
 inline constexpr Duration kServerMaxAckDelay = 80ms;
 inline constexpr Duration kIdleTimeout = 30s;
+// As in Chromium.
+inline constexpr Duration kKeepAlive = kIdleTimeout / 2;
+inline constexpr std::uint32_t kClientPacketsPerAck = 10;
 
 // The only request stream that a client is offered.
 inline constexpr std::int64_t kRequestStream = 0;
 inline constexpr std::uint64_t kMaxOneWayStreams = 8;
 // Names the session at the start of each datagram: its stream's id over four.
 inline constexpr std::uint8_t kSessionPrefix = 0;
+// The type and that prefix, of a datagram that ends its packet.
+inline constexpr std::size_t kDatagramOverhead = 2;
 
 inline constexpr std::uint64_t kHttpNoError = 0x100;
 inline constexpr std::uint64_t kHttpProtocolError = 0x101;

@@ -86,12 +86,12 @@ TlsSession::TlsSession(unsigned flags, SharedCredentials credentials) : credenti
     return static_cast<TlsSession*>(reference->user_data)->connection_;
   };
   gnutls_session_set_ptr(session, &reference_);
+  gnutls_session_set_keylog_function(session, keep_secret);
 }
 
 std::unique_ptr<TlsSession> TlsSession::for_server(SharedCredentials credentials) {
   auto tls = std::make_unique<TlsSession>(GNUTLS_SERVER, std::move(credentials));
   check_gnutls(ngtcp2_crypto_gnutls_configure_server_session(tls->session_.get()));
-  gnutls_session_set_keylog_function(tls->session_.get(), keep_secret);
   return tls;
 }
 

@@ -27,7 +27,7 @@ class TlsSession {
   TlsSession& operator=(const TlsSession&) = delete;
 
   void attach(ngtcp2_conn* connection);
-  // A server's, from when it has written its Finished.
+  // From when the server's Finished has been written, or read.
   [[nodiscard]] std::optional<TrafficSecrets> secrets() const;
 
  private:

@@ -10,42 +10,50 @@ namespace holdfast::inline transport {
 class WebTransportClient::State final : PacketSink {
  public:
   State(Instant now, const WebTransportTarget& target, WebTransportClientHost& host)
-      : host_(host), connection_(now, *this, target) {}
+      : host_(host),
+        turns_lean_(target.is_lean),
+        library_(std::make_unique<quic::ClientConnection>(now, static_cast<PacketSink&>(*this), target)) {}
 
   void on_packet(Instant now, ByteView packet) {
-    if (stage_ == Stage::kClosed || !connection_.owns(packet)) return;
-    inbox_.clear();
-    connection_.read(now, packet, inbox_);
+    if (stage_ == Stage::kClosed || (library_ && !library_->owns(packet))) return;
+    // Each of thousands of clients would have its own out of the cache.
+    thread_local quic::ByteList inbox;
+    inbox.clear();
+    with_connection([&](auto& connection) { connection.read(now, packet, inbox); });
     due_ = kLongAgo;
-    if (const auto response = connection_.take_response()) {
+    if (const auto response = library_ ? library_->take_response() : std::nullopt) {
       if (response->status != "200") return end(now, "HTTP status " + response->status);
       stage_ = Stage::kOpen;
       host_.on_opened(now);
     }
-    for (std::size_t i = 0; i < inbox_.size() && stage_ == Stage::kOpen; ++i)
-      host_.on_message(now, inbox_[i]);
+    for (std::size_t i = 0; i < inbox.size() && stage_ == Stage::kOpen; ++i) host_.on_message(now, inbox[i]);
+    // A datagram shows that the server has all that the library might have had to send again.
+    if (turns_lean_ && library_ && stage_ == Stage::kOpen && inbox.size() > 0 && !library_->failed()) {
+      lean_ = std::make_unique<quic::ClientSession>(now, static_cast<PacketSink&>(*this),
+                                                    library_->hand_over(packets_sent_));
+      library_.reset();
+    }
   }
 
   void send(Instant now, ByteView message) {
     if (stage_ != Stage::kOpen || message.size() > kMaxMessageBytes) return;
-    connection_.send_datagram(now, message);
+    with_connection([&](auto& connection) { connection.send_datagram(now, message); });
     due_ = kLongAgo;
   }
 
   void close(Instant now) {
-    if (stage_ != Stage::kClosed) connection_.close(now);
+    if (stage_ != Stage::kClosed) with_connection([&](auto& connection) { connection.close(now); });
     stage_ = Stage::kClosed;
   }
 
   Instant poll(Instant now) {
     if (stage_ == Stage::kClosed) return kNever;
     if (now < due_) return due_;
-    connection_.service(now);
-    if (connection_.failed()) {
-      end(now, connection_.failure());
-      return kNever;
-    }
-    due_ = std::max(connection_.deadline(), now + 1us);
+    with_connection([&](auto& connection) {
+      connection.service(now);
+      due_ = connection.failed() ? kNever : std::max(connection.deadline(), now + 1us);
+      if (connection.failed()) end(now, connection.failure());
+    });
     return due_;
   }
 
@@ -54,7 +62,12 @@ class WebTransportClient::State final : PacketSink {
  private:
   enum class Stage : std::uint8_t { kConnecting, kOpen, kClosed };
 
-  void send_packet(const Address& /*to*/, ByteView packet) override { host_.send_packet(packet); }
+  void with_connection(const auto& work) { lean_ ? work(*lean_) : work(*library_); }
+
+  void send_packet(const Address& /*to*/, ByteView packet) override {
+    ++packets_sent_;
+    host_.send_packet(packet);
+  }
 
   void end(Instant now, std::string failure) {
     failure_ = std::move(failure);
@@ -64,9 +77,12 @@ class WebTransportClient::State final : PacketSink {
 
   WebTransportClientHost& host_;
   Stage stage_ = Stage::kConnecting;
+  bool turns_lean_;
   Instant due_ = kLongAgo;
-  quic::ClientConnection connection_;
-  quic::ByteList inbox_;
+  std::uint64_t packets_sent_ = 0;
+  // One of the two.
+  std::unique_ptr<quic::ClientConnection> library_;
+  std::unique_ptr<quic::ClientSession> lean_;
   std::string failure_;
 };
 

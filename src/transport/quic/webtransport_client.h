@@ -14,9 +14,13 @@ struct WebTransportTarget {
   Contact contact;
   std::string path = "/watch";  // with its query
   std::string ca_file;          // PEM; if empty, the system's CAs are trusted
+  // Once messages flow, a quic::ClientSession takes the library's place. It costs far less, but has no
+  // congestion window, and does not check the server's packet code.
+  bool is_lean = false;
 };
 
-// What a client needs from its driver. The on_ methods may call send() and close(), and may not destroy it.
+// What a client needs from its driver. The on_ methods may call send() and close(), and may not destroy it
+// or give any client a packet.
 class WebTransportClientHost {
  public:
   virtual ~WebTransportClientHost() = default;
