@@ -4,6 +4,7 @@
 #include "apps/cli/commands.h"
 #include "lab/swarm/interrupt.h"
 #include "lab/swarm/swarm_run.h"
+#include "viewer_time_option.h"
 
 namespace holdfast::inline apps {
 namespace {
@@ -66,8 +67,10 @@ std::function<int()> declare(CLI::App& app) {
                "This host is at its viewers' home site, so the real network delays their way to other sites");
   app.add_option("--start-at", flags->start_at, "When the run starts, in seconds since 1970; default: now")
       ->check(CLI::Range(0.0, 1e11));
-  app.add_option("--threads", swarm.threads, "Default: one for 125 viewers, up to one a core")
+  app.add_option("--threads", swarm.threads,
+                 "Default: one for 125 viewers, or 500 in modelled time, up to one a core")
       ->check(CLI::Range(1, 256));
+  add_viewer_time_option(app, swarm.viewer_time);
   app.add_flag("--viewer-events-only", flags->options.viewer_events_only,
                "Leave the events on servers to someone else; otherwise they are refused");
   app.add_flag("--end-silently", flags->options.ends_silently)->group("");

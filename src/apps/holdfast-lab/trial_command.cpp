@@ -6,6 +6,7 @@
 #include "lab/swarm/interrupt.h"
 #include "lab/trial/trial.h"
 #include "report_file.h"
+#include "viewer_time_option.h"
 
 namespace holdfast::inline apps {
 namespace {
@@ -44,6 +45,7 @@ std::function<int()> declare(CLI::App& app) {
   app.add_option("--input", flags->options.input, "Stream what FFmpeg opens here, as AV1");
   app.add_option("--relay-threads", flags->options.relay_threads, "Threads that serve viewers in each relay")
       ->check(CLI::Range(1, 64));
+  add_viewer_time_option(app, flags->options.viewer_time);
   CLI::Option* chain = app.add_option("--certificate", flags->options.certificate,
                                       "A PEM chain for 127.0.0.1, which every relay then serves")
                            ->check(CLI::ExistingFile);

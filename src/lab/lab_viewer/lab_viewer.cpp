@@ -149,6 +149,11 @@ TrueTime LabViewer::end_step() {
   return std::min({core_due_, plan_due_, refused_dials_.empty() ? throttle_.due() : now_ + kRefusalTime});
 }
 
+TrueTime LabViewer::quiet_until() const {
+  const bool is_plain = core_ && !hidden_ && !plan_.decode_fps && refused_dials_.empty();
+  return is_plain ? std::min({clock_.when(core_->quiet_until(), now_), plan_due_, throttle_.due()}) : now_;
+}
+
 std::optional<ViewerStatus> LabViewer::status(TrueTime now) const {
   return core_ ? std::optional(core_->status(clock_.read(now))) : std::nullopt;
 }

@@ -27,6 +27,8 @@ class LabViewer : public ViewerHost {
   void on_closed(ConnectionId connection);
   // Returns when the next step is due, if no input comes first.
   TrueTime end_step();
+  // After that. Its steps before this time only show and play, and send nothing, if no input comes first.
+  [[nodiscard]] TrueTime quiet_until() const;
 
   // Nothing before it joins, between its lives and after it leaves.
   [[nodiscard]] std::optional<ViewerStatus> status(TrueTime now) const;

@@ -6,8 +6,10 @@
 #include "lab/lab_viewer/lab_viewer.h"
 #include "lab/swarm/delay_line.h"
 #include "lab/swarm/directory.h"
+#include "lab/swarm/port_pool.h"
 #include "lab/swarm/run_clock.h"
 #include "lab/swarm/server_gate.h"
+#include "lab/swarm/viewer_time.h"
 #include "lab/world/timetable.h"
 #include "transport/net/event_loop.h"
 
@@ -23,10 +25,22 @@ struct SwarmCommons {
 };
 
 // What all the viewers of one thread share.
-struct ThreadCommons {
-  explicit ThreadCommons(SwarmCommons& commons) : swarm(commons), web(commons.directory.ca_file()) {}
+struct ThreadCommons final : TrueClock {
+  ThreadCommons(SwarmCommons& commons, ViewerTime time) : swarm(commons), web(commons.directory.ca_file()) {
+    if (time == ViewerTime::kModelled) ports.emplace(commons.clock);
+  }
+
+  [[nodiscard]] bool is_modelled() const { return ports.has_value(); }
+  // For the records.
+  [[nodiscard]] TrueTime now() const override {
+    return is_modelled() ? swarm.clock.start() + step_at : WallClock().now();
+  }
+  [[nodiscard]] std::optional<ClockSetting> setting() const override { return WallClock().setting(); }
 
   SwarmCommons& swarm;
+  std::optional<PortPool> ports;     // in modelled time
+  std::vector<const TrueTime*> fed;  // the `wake_at` of viewers who may run ahead, to a batch's arrival
+  TrueTime step_at{};                // of the viewer that is running
   EventLoop loop;
   WebClient web;
   PacketPool pool;
@@ -36,12 +50,22 @@ struct ThreadCommons {
 
 // What all the connections of one viewer share: its machine, and that machine's link.
 struct Device {
+  // A connection has news for that time.
+  void bring_forward(TrueTime at, Duration may_wait) {
+    due = std::min(due, at);
+    wake_at = std::min(wake_at, at + may_wait);
+  }
+
   ThreadCommons& thread;
   const ViewerPlan& plan;
   SharedLink* shared_link;  // null unless it is in a group
-  TrueTime& wake_at;        // when the viewer next runs; a connection with news brings it forward
+  TrueTime& wake_at;        // when the thread next visits the viewer
+  TrueTime due;             // when it next has work, in its own time
+  Duration slack;           // by which that may trail the real time, with no relay seeing it
   ViewerLink link;
   Standstill stall;
+  TrueTime known_until{};  // no packet that is still unread can reach it sooner
+  std::uint32_t websockets = 0;
   std::uint64_t down_bytes = 0;  // sent toward it, lost or not
 };
 
@@ -60,6 +84,10 @@ class Connection {
   virtual void move_network(TrueTime now) = 0;
   // kForever if it waits for nothing.
   [[nodiscard]] TrueTime network_due() const { return network_due_; }
+  // Hands the relay what has crossed the link by then, which is never ahead of the real time.
+  virtual void use_socket(TrueTime /*now*/) {}
+  // When it may next have to use its real socket, which cannot be done later in modelled time.
+  [[nodiscard]] virtual TrueTime socket_due() const { return network_due_; }
 
   // Before this time, deliver() and poll() have nothing to do.
   [[nodiscard]] TrueTime browser_due() const { return browser_due_; }

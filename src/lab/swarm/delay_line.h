@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <tuple>
+#include <utility>
 #include <vector>
 
 #include "core/base/bytes.h"
@@ -53,29 +54,34 @@ class DelayLine {
   // One copy for each arrival, `extra` later.
   void add(const Arrivals& arrivals, Duration extra, Label label, Bytes bytes) {
     for (const TrueTime* arrival = arrivals.begin(); arrival != arrivals.end(); ++arrival) {
-      if (heap_.size() >= capacity_ || *arrival >= kForever) continue;
-      heap_.push_back({*arrival + extra, next_order_++, label, {}});
+      if (in_order_.size() - taken_ + early_.size() >= capacity_ || *arrival >= kForever) continue;
+      const TrueTime at = *arrival + extra;
+      const bool is_early = !in_order_.empty() && at < in_order_.back().at;
+      Packet& packet = (is_early ? early_ : in_order_).emplace_back(Packet{at, next_order_++, label});
       if (arrival + 1 == arrivals.end()) {
-        heap_.back().bytes.swap(bytes);
+        packet.bytes.swap(bytes);
       } else {
-        heap_.back().bytes = pool_.copy(bytes);
+        packet.bytes = pool_.copy(bytes);
       }
-      std::ranges::push_heap(heap_, Later());
+      if (is_early) std::ranges::push_heap(early_, Later());
+      next_due_ = std::min(next_due_, at);
     }
     pool_.give_back(std::move(bytes));
   }
 
-  [[nodiscard]] TrueTime next_due() const { return heap_.empty() ? kForever : heap_.front().at; }
+  [[nodiscard]] TrueTime next_due() const { return next_due_; }
+
+  [[nodiscard]] TrueTime last_due() const { return in_order_.empty() ? kForever : in_order_.back().at; }
 
   void prefetch() const {
-    prefetch_bytes(heap_.data(), std::min<std::size_t>(heap_.size(), 8) * sizeof(Packet));
+    prefetch_bytes(in_order_.data() + taken_,
+                   std::min<std::size_t>(in_order_.size() - taken_, 8) * sizeof(Packet));
   }
 
   // The earliest packet. There must be one.
   Packet take() {
-    std::ranges::pop_heap(heap_, Later());
-    Packet packet = std::move(heap_.back());
-    heap_.pop_back();
+    Packet packet = is_early_next() ? take_early() : take_in_order();
+    next_due_ = in_order_.empty() ? kForever : is_early_next() ? early_.front().at : in_order_[taken_].at;
     return packet;
   }
 
@@ -86,10 +92,34 @@ class DelayLine {
     }
   };
 
+  [[nodiscard]] bool is_early_next() const {
+    return !early_.empty() && Later()(in_order_[taken_], early_.front());
+  }
+
+  Packet take_early() {
+    std::ranges::pop_heap(early_, Later());
+    Packet packet = std::move(early_.back());
+    early_.pop_back();
+    return packet;
+  }
+
+  Packet take_in_order() {
+    Packet packet = std::move(in_order_[taken_++]);
+    if (taken_ == in_order_.size() || (taken_ > kLongRun && 2 * taken_ > in_order_.size()))
+      in_order_.erase(in_order_.begin(), in_order_.begin() + std::exchange(taken_, 0));
+    return packet;
+  }
+
+  static constexpr std::size_t kLongRun = 32;
+
+  TrueTime next_due_ = kForever;
   PacketPool& pool_;
   std::size_t capacity_;
   std::uint32_t next_order_ = 0;
-  std::vector<Packet> heap_;
+  // Most packets leave in the order in which they came. The others go before the last of those, by a heap.
+  std::vector<Packet> in_order_;
+  std::size_t taken_ = 0;
+  std::vector<Packet> early_;
 };
 
 }  // namespace holdfast::inline lab

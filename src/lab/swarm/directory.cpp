@@ -182,6 +182,13 @@ std::vector<std::string> SwarmDirectory::contacts(const std::vector<RelayId>& re
   return found;
 }
 
+std::vector<Address> SwarmDirectory::addresses() const {
+  const std::scoped_lock lock(mutex_);
+  std::vector<Address> all;
+  for (const Entry& entry : entries_) all.push_back(entry.watch.address);
+  return all;
+}
+
 std::optional<Destination> SwarmDirectory::find(std::string_view contact, std::uint32_t lecture) const {
   const auto parsed = parse_contact(contact);
   const std::scoped_lock lock(mutex_);

@@ -40,6 +40,7 @@ class SwarmDirectory {
   SwarmDirectory(const World& world, const FleetAccess& access, std::set<RelayId> homes = {});
 
   [[nodiscard]] std::vector<std::string> contacts(const std::vector<RelayId>& relays) const;
+  [[nodiscard]] std::vector<Address> addresses() const;
   // Nothing if it names no relay of the world.
   [[nodiscard]] std::optional<Destination> find(std::string_view contact, std::uint32_t lecture = 0) const;
   // The name that the relays give that lecture's stream.

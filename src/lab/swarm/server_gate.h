@@ -1,6 +1,8 @@
 #pragma once
 
+#include <atomic>
 #include <mutex>
+#include <span>
 
 #include "lab/swarm/standstill.h"
 #include "lab/world/server_link.h"
@@ -15,23 +17,42 @@ class ServerGate {
   void apply(const Fault& fault) {
     const std::scoped_lock lock(mutex_);
     link_.apply(fault);
+    calm_from_ = std::max(calm_from_.load(), fault.until);
     if (fault.kind == Disruption::kPause || fault.kind == Disruption::kStall) pause_.extend(fault);
   }
 
   Arrivals send(TrueTime now, PacketShape packet, Party to) {
     const std::scoped_lock lock(mutex_);
-    return link_.send(now, packet, to);
+    return pass(now, packet, to);
+  }
+
+  // For packets that were sent together.
+  void send(TrueTime now, std::span<const PacketShape> packets, Party to, std::span<Arrivals> arrivals) {
+    const std::scoped_lock lock(mutex_);
+    for (std::size_t at = 0; at < packets.size(); ++at) arrivals[at] = pass(now, packets[at], to);
   }
 
   // A stopped process's socket would hold megabytes, which is kinder than a `pause` allows.
   Arrivals receive(TrueTime now, PacketShape packet, Party from) {
+    if (!from.is_server() && now >= calm_from_.load()) return Arrivals(now);
     const std::scoped_lock lock(mutex_);
     const Arrivals arrivals = link_.receive(now, packet, from);
     return arrivals.empty() || pause_.takes(*arrivals.begin(), packet.wire_bytes) ? arrivals : Arrivals();
   }
 
  private:
-  std::mutex mutex_;
+  // Threads come with packets that were sent some time ago, and so out of order. Each packet joins the queue
+  // as it stands, and has its wait counted from when it was sent. What a fault holds is let go no sooner.
+  Arrivals pass(TrueTime sent_at, PacketShape packet, Party to) {
+    latest_ = std::max(latest_, sent_at);
+    Arrivals arrivals = link_.send(latest_, packet, to);
+    if (latest_ >= calm_from_.load()) arrivals.delay(sent_at - latest_);
+    return arrivals;
+  }
+
+  std::atomic<TrueTime> calm_from_ = -kForever;  // the end of its last fault
+  alignas(64) std::mutex mutex_;
+  TrueTime latest_ = -kForever;
   ServerLink link_;
   Standstill pause_;
 };

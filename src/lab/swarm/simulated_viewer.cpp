@@ -13,12 +13,27 @@ Standing standing_of(const std::optional<ViewerStatus>& status) {
   return status->state == ViewerState::kRefused ? Standing::kRefused : Standing::kUnseated;
 }
 
+// What it sends takes this long to reach any relay. A group's viewers must meet their shared link in order.
+Duration slack_of(const ThreadCommons& thread, const ViewerPlan& plan) {
+  return thread.is_modelled() && !plan.group ? plan.rtt / 2 : Duration{};
+}
+
+TrueTime step_after(TrueTime at) {
+  return (at + kModelledStep - 1us) / kModelledStep * kModelledStep;
+}
+
 }  // namespace
 
 SimulatedViewer::SimulatedViewer(ThreadCommons& thread, const ViewerPlan& plan, SharedLink* shared_link,
                                  Outputs outputs)
     : LabViewer(thread.swarm.world, plan, outputs.recorder),
-      device_{thread, plan, shared_link, outputs.wake_at, ViewerLink(thread.swarm.world, plan.index)},
+      device_{thread,
+              plan,
+              shared_link,
+              outputs.wake_at,
+              plan.join_at,
+              slack_of(thread, plan),
+              ViewerLink(thread.swarm.world, plan.index)},
       outputs_(outputs) {
   device_.wake_at = plan.join_at;
 }
@@ -34,8 +49,56 @@ void SimulatedViewer::prefetch(TrueTime now) const {
   }
 }
 
-// Most turns only move a packet along its link, and leave the browser's memory alone.
 void SimulatedViewer::run(TrueTime now) {
+  take_turn(now);
+  use_sockets(now);
+}
+
+void SimulatedViewer::catch_up(TrueTime now) {
+  advance(now, false);
+  use_sockets(now);
+}
+
+void SimulatedViewer::run_ahead(TrueTime calm_until) {
+  advance(std::min(step_after(device_.known_until), calm_until), true);
+  // If it was ahead already, the packets have still to enter the link.
+  for (const Open& open : connections_) {
+    if (device_.websockets == 0 && open.connection->network_due() <= reached_)
+      open.connection->move_network(reached_);
+  }
+  advance(std::min(step_after(device_.link.last_arrival()), calm_until), true);
+  device_.wake_at = visit_due();
+}
+
+// A WebSocket's messages have no stamps, and leave as soon as they are due.
+void SimulatedViewer::advance(TrueTime until, bool is_ahead) {
+  while (device_.due <= until && reached_ < until && (!is_ahead || device_.websockets == 0)) {
+    reached_ = std::min(step_after(std::max(device_.due, reached_ + 1us)), until);
+    take_turn(device_.thread.step_at = reached_);
+  }
+}
+
+void SimulatedViewer::use_sockets(TrueTime now) {
+  for (const Open& open : connections_) open.connection->use_socket(now);
+  device_.wake_at = visit_due();
+}
+
+// The pictures and the sound that fall due meanwhile are caught up with then.
+TrueTime SimulatedViewer::visit_due() const {
+  const bool may_rest = device_.slack > Duration{} && failed_.empty();
+  TrueTime may_speak = may_rest ? std::max(step_due_, quiet_until()) : step_due_;
+  TrueTime due = kForever;
+  for (const Open& open : connections_) {
+    const Connection& connection = *open.connection;
+    if (open.ends == kForever) may_speak = std::min(may_speak, std::max(connection.browser_due(), step_due_));
+    may_speak = std::min({may_speak, open.ends, connection.network_due()});
+    due = std::min(due, connection.socket_due());
+  }
+  return std::min(due, may_speak + device_.slack);
+}
+
+// Most turns only move a packet along its link, and leave the browser's memory alone.
+void SimulatedViewer::take_turn(TrueTime now) {
   std::erase_if(connections_, [now](const Open& open) { return open.ends <= now; });
   for (const Open& open : connections_) {
     if (now >= open.connection->network_due()) open.connection->move_network(now);
@@ -44,7 +107,7 @@ void SimulatedViewer::run(TrueTime now) {
   if (now >= step_due_) step_due_ = now < halted_until() ? halted_until() : step(now);
   TrueTime wake = step_due_;
   for (const Open& open : connections_) wake = std::min({wake, open.ends, open.connection->network_due()});
-  device_.wake_at = wake;
+  device_.due = wake;
 }
 
 TrueTime SimulatedViewer::step(TrueTime now) {
@@ -74,10 +137,11 @@ void SimulatedViewer::poll(Open& open, TrueTime now) {
 }
 
 void SimulatedViewer::disrupt(const Fault& fault) {
+  if (device_.thread.is_modelled()) catch_up(fault.from - 1us);
   device_.link.apply(fault);
   apply(fault);
   if (halted_until() == fault.until) device_.stall.extend(fault);
-  device_.wake_at = step_due_ = fault.from;
+  device_.wake_at = device_.due = step_due_ = fault.from;
 }
 
 void SimulatedViewer::note_bytes() const {
@@ -92,9 +156,13 @@ void SimulatedViewer::close_connections(TrueTime now) {
 }
 
 bool SimulatedViewer::drain(TrueTime now) {
-  for (const Open& open : connections_) open.connection->move_network(now);
-  return std::ranges::any_of(connections_,
-                             [](const Open& open) { return open.connection->network_due() != kForever; });
+  bool is_busy = false;
+  for (const Open& open : connections_) {
+    open.connection->move_network(now);
+    open.connection->use_socket(now);
+    is_busy |= std::min(open.connection->network_due(), open.connection->socket_due()) != kForever;
+  }
+  return is_busy;
 }
 
 void SimulatedViewer::dial(ConnectionId id, std::string_view contact, Carrier carrier) {
@@ -129,7 +197,9 @@ std::vector<std::string> SimulatedViewer::contacts() {
 }
 
 void SimulatedViewer::on_born(ViewerId id) {
-  if (outputs_.store != nullptr) outputs_.store->note(LifeNote{device_.plan.index, id, WallClock().now()});
+  if (outputs_.store != nullptr)
+    outputs_.store->note(
+        LifeNote{device_.plan.index, id, device_.thread.now(), device_.thread.is_modelled()});
 }
 
 void SimulatedViewer::on_vanished() {

@@ -27,8 +27,13 @@ class SimulatedViewer final : LabViewer {
   void prefetch_own() const { __builtin_prefetch(&connections_); }
   void prefetch_connections() const;
   void prefetch(TrueTime now) const;
-  // Does all that is due, and sets `wake_at`.
+  // In real time: does all that is due, and sets `wake_at`.
   void run(TrueTime now);
+  // In modelled time: takes each step up to `now` at its own time, and sets `wake_at`.
+  void catch_up(TrueTime now);
+  // The same, up to the arrival of the packets just read, while they are in the cache. A link keeps packets
+  // in order, so no other can come first. No fault may come before `calm_until`.
+  void run_ahead(TrueTime calm_until);
   // Takes every fault whose target is this viewer.
   void disrupt(const Fault& fault);
   void note_bytes() const;
@@ -56,6 +61,10 @@ class SimulatedViewer final : LabViewer {
   void on_vanished() override;
   void on_new_address() override;
 
+  [[nodiscard]] TrueTime visit_due() const;
+  void advance(TrueTime until, bool is_ahead);
+  void use_sockets(TrueTime now);
+  void take_turn(TrueTime now);
   TrueTime step(TrueTime now);
   void poll(Open& open, TrueTime now);
   Open* find(ConnectionId id);
@@ -64,6 +73,7 @@ class SimulatedViewer final : LabViewer {
   Outputs outputs_;
   std::vector<Open> connections_;  // only end_step() adds any
   TrueTime step_due_{};
+  TrueTime reached_ = -kForever;  // in modelled time
   std::vector<ConnectionId> failed_;
   TrueTime review_at_{};
 };

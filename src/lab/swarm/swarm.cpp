@@ -1,23 +1,19 @@
 #include "lab/swarm/swarm.h"
 
-#include "core/base/usable_cores.h"
 #include "lab/swarm/viewer_thread.h"
 #include "lab/swarm/warm_up.h"
+#include "transport/net/process_room.h"
 
 namespace holdfast::inline lab {
 namespace {
 
 constexpr std::size_t kViewersPerThread = 125;
+constexpr std::size_t kModelledViewersPerThread = 500;
 // Each connection has a socket, as in a browser, and a viewer that fails over holds a few.
 constexpr std::size_t kDescriptorsPerViewer = 3;
+constexpr const char* kAdvice = "divide the viewers among swarms with --share";
 constexpr Duration kUsualJoinTime = 3s;
 constexpr Duration kLongestParting = 1s;
-
-// A group is never split, so its first viewer stands for all of it.
-std::uint32_t leader(const World& world, std::uint32_t viewer) {
-  const std::optional<std::uint32_t> group = world.viewers()[viewer].group;
-  return group ? world.groups()[*group].first_viewer : viewer;
-}
 
 // Says beside which relay each viewer runs. Every share must ask about all viewers, in the same order.
 class Lodgings {
@@ -52,7 +48,7 @@ std::vector<std::uint32_t> viewers_of_share(const World& world, const SwarmOptio
   std::size_t turn = 0;
   std::size_t share = 0;
   for (const ViewerPlan& plan : world.viewers()) {
-    if (leader(world, plan.index) == plan.index) {
+    if (group_leader(world, plan.index) == plan.index) {
       const std::size_t host = world.position(lodgings.next(plan.contacts.front()));
       share =
           options.shares_by_home ? host * options.shares / world.relays().size() : turn++ % options.shares;
@@ -61,7 +57,7 @@ std::vector<std::uint32_t> viewers_of_share(const World& world, const SwarmOptio
   }
   // One relay's viewers mostly share a thread, and so seldom wait for its gate's lock.
   std::ranges::stable_sort(viewers, {}, [&](std::uint32_t viewer) {
-    return world.viewers()[leader(world, viewer)].contacts.front();
+    return world.viewers()[group_leader(world, viewer)].contacts.front();
   });
   return viewers;
 }
@@ -70,6 +66,13 @@ std::set<RelayId> homes_of(const World& world, const std::vector<std::uint32_t>&
   std::set<RelayId> homes;
   for (const std::uint32_t viewer : viewers) homes.insert(world.viewers()[viewer].contacts.front());
   return homes;
+}
+
+// `wanted` is for both kinds together, or zero.
+std::size_t threads_for(ViewerTime time, std::size_t viewers, std::size_t all_viewers, unsigned wanted) {
+  if (wanted > 0) return std::max<std::size_t>(1, wanted * viewers / all_viewers);
+  const std::size_t each = time == ViewerTime::kReal ? kViewersPerThread : kModelledViewersPerThread;
+  return std::min<std::size_t>((viewers + each - 1) / each, measure_room().busy_threads());
 }
 
 }  // namespace
@@ -87,6 +90,18 @@ struct Swarm::State {
                                                        : party.index];
   }
 
+  void add_workers(ViewerTime time, const std::vector<std::uint32_t>& viewers, std::size_t threads,
+                   RecordStore* store) {
+    for (std::size_t thread = 1, first = 0; first < viewers.size(); ++thread) {
+      std::size_t last = std::max(first + 1, viewers.size() * thread / threads);
+      while (last < viewers.size() && group_leader(commons.world, viewers[last]) != viewers[last]) ++last;
+      const std::vector<std::uint32_t> own(viewers.begin() + first, viewers.begin() + last);
+      ViewerThread& worker = workers.emplace_back(commons, time, own, store, standings);
+      for (const std::uint32_t viewer : own) worker_of[viewer] = &worker;
+      first = last;
+    }
+  }
+
   SwarmDirectory directory;
   SwarmCommons commons;
   std::vector<std::atomic<Standing>> standings;
@@ -96,22 +111,25 @@ struct Swarm::State {
 
 Swarm::Swarm(const World& world, const SwarmOptions& options, RecordStore* store) {
   const std::vector<std::uint32_t> viewers = viewers_of_share(world, options);
-  reserve_descriptors(viewers.size() * kDescriptorsPerViewer, "divide the viewers among swarms with --share");
+  const std::vector<ViewerTime> times =
+      draw_viewer_times(world, options.viewer_time.value_or(usual_time(world)));
+  std::map<ViewerTime, std::vector<std::uint32_t>> by_time;
+  std::size_t descriptors = 0;
+  for (const std::uint32_t viewer : viewers) {
+    by_time[times[viewer]].push_back(viewer);
+    if (times[viewer] == ViewerTime::kReal || world.viewers()[viewer].udp_blocked)
+      descriptors += kDescriptorsPerViewer;
+  }
+  reserve_descriptors(descriptors, kAdvice);
   keep_memory();
   state_ = std::make_unique<State>(world, options, viewers);
+  if (!std::ranges::all_of(state_->directory.addresses(), PortPool::gives_own_addresses))
+    reserve_descriptors(descriptors + by_time[ViewerTime::kModelled].size(), kAdvice);
   for (const RelayPlan& relay : world.relays())
     state_->commons.gates.emplace_back(world, Party::relay(relay.id));
-  const std::size_t threads =
-      options.threads > 0 ? options.threads
-                          : std::min<std::size_t>(
-                                (viewers.size() + kViewersPerThread - 1) / kViewersPerThread, usable_cores());
-  for (std::size_t thread = 1, first = 0; first < viewers.size(); ++thread) {
-    std::size_t last = std::max(first + 1, viewers.size() * thread / threads);
-    while (last < viewers.size() && leader(world, viewers[last]) != viewers[last]) ++last;
-    const std::vector<std::uint32_t> own(viewers.begin() + first, viewers.begin() + last);
-    ViewerThread& worker = state_->workers.emplace_back(state_->commons, own, store, state_->standings);
-    for (const std::uint32_t viewer : own) state_->worker_of[viewer] = &worker;
-    first = last;
+  for (const auto& [time, own] : by_time) {
+    if (!own.empty())
+      state_->add_workers(time, own, threads_for(time, own.size(), viewers.size(), options.threads), store);
   }
   for (ViewerThread& worker : state_->workers) worker.await_ready();
   state_->commons.clock = options.start ? RunClock(*options.start) : RunClock();
@@ -143,11 +161,19 @@ void Swarm::apply(const Fault& fault) {
   }
 }
 
+void Swarm::promise_calm(TrueTime until) {
+  for (ViewerThread& worker : state_->workers) {
+    if (worker.is_modelled()) worker.promise_calm(until - 1us);
+  }
+}
+
 SwarmStatus Swarm::status() const {
   SwarmStatus status{.threads = static_cast<unsigned>(state_->workers.size())};
   for (std::size_t viewer = 0; viewer < state_->standings.size(); ++viewer) {
     const Standing standing = state_->standings[viewer];
-    status.planned += state_->worker_of[viewer] != nullptr ? 1 : 0;
+    const ViewerThread* worker = state_->worker_of[viewer];
+    status.planned += worker != nullptr ? 1 : 0;
+    status.modelled += worker != nullptr && worker->is_modelled() ? 1 : 0;
     status.present += standing != Standing::kAbsent ? 1 : 0;
     status.seated += standing >= Standing::kSeated ? 1 : 0;
     status.watching += standing == Standing::kWatching ? 1 : 0;
@@ -155,10 +181,8 @@ SwarmStatus Swarm::status() const {
   }
   for (const ViewerThread& worker : state_->workers) {
     worker.check();
-    const Lateness own = worker.lateness();
-    const Duration noticeable = std::max(status.lateness.noticeable, own.noticeable);
-    if (own.worst > status.lateness.worst) status.lateness = own;
-    status.lateness.noticeable = noticeable;
+    (worker.is_modelled() ? status.modelled_lateness : status.lateness).keep_worse(worker.lateness());
+    status.overflowed_batches += worker.overflowed_batches();
   }
   return status;
 }

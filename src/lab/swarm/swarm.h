@@ -6,6 +6,7 @@
 #include "lab/swarm/directory.h"
 #include "lab/swarm/lateness.h"
 #include "lab/swarm/run_clock.h"
+#include "lab/swarm/viewer_time.h"
 #include "lab/world/fault.h"
 #include "service/records/record_store.h"
 
@@ -22,6 +23,7 @@ struct SwarmOptions {
   // With that, so many of these relays' viewers are dealt to the shares of the other relays of their site.
   std::vector<std::uint32_t> scattered;
   std::uint32_t scattered_pct = 100;
+  std::optional<ViewerTime> viewer_time;  // by default, usual_time()
 };
 
 struct SwarmStatus {
@@ -31,7 +33,11 @@ struct SwarmStatus {
   std::uint32_t watching = 0;
   std::uint32_t refused = 0;
   unsigned threads = 0;
-  Lateness lateness;  // of the worst thread
+  std::uint32_t modelled = 0;  // of those planned
+  // Of the worst thread of each kind.
+  Lateness lateness;
+  Lateness modelled_lateness;
+  std::uint64_t overflowed_batches = 0;  // at the sockets of those in modelled time
 };
 
 // A world's viewers, joining and leaving on their plans, against a real fleet. It fires no event by itself.
@@ -50,6 +56,8 @@ class Swarm {
   [[nodiscard]] bool is_admitted(std::uint32_t viewer) const;
   // Of a fault on a relay, it produces the part between that relay and its viewers.
   void apply(const Fault& fault);
+  // No further fault will begin before then, so viewers in modelled time may run ahead that far.
+  void promise_calm(TrueTime until);
   // Throws if a thread has failed.
   [[nodiscard]] SwarmStatus status() const;
   // Stops the viewers where they stand, and notes the bytes that each was sent.

@@ -42,6 +42,12 @@ double cpu_seconds() {
   return static_cast<double>(std::clock()) / CLOCKS_PER_SEC;
 }
 
+Lateness of_both_kinds(const SwarmStatus& status) {
+  Lateness lateness = status.lateness;
+  lateness.keep_worse(status.modelled_lateness);
+  return lateness;
+}
+
 class Progress {
  public:
   Progress(std::ostream& out, TrueTime end) : out_(out), end_(end) {}
@@ -52,7 +58,8 @@ class Progress {
     const double cores = (cpu - std::exchange(cpu_, cpu)) / to_seconds(kProgressPeriod);
     peak_cores_ = std::max(peak_cores_, cores);
     shown_at_ += kProgressPeriod;
-    const Duration late = status.lateness.noticeable - std::exchange(late_, status.lateness.noticeable);
+    const Duration sum = of_both_kinds(status).noticeable;
+    const Duration late = sum - std::exchange(late_, sum);
     out_ << fmt::format(
         "{:4} of {} s: {} of {} viewers present, {} watching, {} refused; swarm {:.1f} cores{}\n", now / 1s,
         end_ / 1s, status.present, status.planned, status.watching, status.refused, cores,
@@ -62,21 +69,36 @@ class Progress {
   void sum_up(const SwarmStatus& status) {
     rusage usage{};
     getrusage(RUSAGE_SELF, &usage);
-    const Lateness& lateness = status.lateness;
+    const Lateness lateness = of_both_kinds(status);
     out_ << fmt::format(
         "swarm: {:.1f} CPU s, {:.1f} cores and {} MB at its peak; the slowest of its threads ({}) was {} ms "
         "late at worst, at {:.1f} s\n",
         cpu_seconds(), peak_cores_, usage.ru_maxrss / 1024, status.threads, lateness.worst / 1ms,
         to_seconds(lateness.worst_at));
-    if (lateness.noticeable > 0s) {
+    if (status.modelled > 0) sum_up_modelled(status);
+    if (status.lateness.noticeable > 0s) {
       out_ << fmt::format(
           "warning: a thread of the swarm ran over {} ms late for {} ms in all, which its viewers "
           "felt as stalls, so freezes and delay may be overstated\n",
-          Lateness::kNoticeable / 1ms, lateness.noticeable / 1ms);
+          Lateness::kNoticeable / 1ms, status.lateness.noticeable / 1ms);
     }
   }
 
  private:
+  void sum_up_modelled(const SwarmStatus& status) {
+    out_ << fmt::format(
+        "swarm: {} viewers lived in modelled time, and answered {} ms late at worst; the {} in real time "
+        "were "
+        "{} ms late at worst\n",
+        status.modelled, status.modelled_lateness.worst / 1ms, status.planned - status.modelled,
+        status.lateness.worst / 1ms);
+    if (status.overflowed_batches == 0) return;
+    out_ << fmt::format(
+        "warning: the swarm's sockets overflowed, and lost {} batches of packets that no link did: raise "
+        "net.core.rmem_max, or give it more cores\n",
+        status.overflowed_batches);
+  }
+
   std::ostream& out_;
   TrueTime end_;
   TrueTime shown_at_{};
@@ -110,6 +132,7 @@ void run_swarm(const World& world, const SwarmRunOptions& options, std::ostream&
   while (clock.now() < world.end() && interrupt() == 0) {
     const auto faults = schedule.wait(std::min(world.end(), clock.now() + kLongestSleep));
     for (const Fault& fault : faults) swarm.apply(fault);
+    swarm.promise_calm(std::min(world.end(), schedule.calm_until()));
     for (const Fault& fault : faults) {
       const bool own = fault.target.is_server() ? notes_world : store && swarm.holds(fault.target);
       if (own && acts_on_viewers(fault)) note_fault(world, fault, clock.start(), *store);

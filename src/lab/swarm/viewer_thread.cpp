@@ -6,15 +6,22 @@
 namespace holdfast::inline lab {
 namespace {
 
-constexpr Duration kTick = 1ms;
 // A round of the loop that read this many sockets may have left some unread.
 constexpr std::size_t kBusyRound = 128;
+// In modelled time a heap that grows stalls nobody, so several viewers share the reserve of one.
+constexpr std::size_t kModelledViewersInReserve = 4;
 
 }  // namespace
 
-ViewerThread::ViewerThread(SwarmCommons& swarm, const std::vector<std::uint32_t>& viewers, RecordStore* store,
-                           std::span<std::atomic<Standing>> standings)
-    : commons_(swarm), wake_at_(viewers.size()) {
+ViewerThread::ViewerThread(SwarmCommons& swarm, ViewerTime time, std::vector<std::uint32_t> viewers,
+                           RecordStore* store, std::span<std::atomic<Standing>> standings)
+    : commons_(swarm, time),
+      tick_(commons_.is_modelled() ? kModelledTick : kRealTick),
+      wake_at_(viewers.size()) {
+  const auto is_in_group = [&](std::uint32_t index) {
+    return swarm.world.viewers()[index].group.has_value();
+  };
+  in_groups_ = viewers.size() - std::ranges::stable_partition(viewers, is_in_group).size();
   for (const std::uint32_t index : viewers) {
     const ViewerPlan& plan = swarm.world.viewers()[index];
     SharedLink* shared_link =
@@ -22,17 +29,21 @@ ViewerThread::ViewerThread(SwarmCommons& swarm, const std::vector<std::uint32_t>
                    : nullptr;
     std::unique_ptr<Recorder>& log = logs_[plan.lecture];
     const LogOwner owner{.role = NodeRole::kViewers, .lecture = noted_id(swarm.world, plan.lecture)};
-    if (!log) log = store != nullptr ? store->open_log(owner, wall_) : std::make_unique<NullRecorder>();
+    if (!log) log = store != nullptr ? store->open_log(owner, commons_) : std::make_unique<NullRecorder>();
     const SimulatedViewer::Outputs outputs{*log, store, standings[index], wake_at_[viewers_.size()]};
     by_index_[index] = &viewers_.emplace_back(commons_, plan, shared_link, outputs);
   }
   thread_ = std::thread([this] {
-    const std::vector<Bytes> reserve = reserve_memory(viewers_.size());
+    const std::vector<Bytes> reserve =
+        reserve_memory(viewers_.size() / (commons_.is_modelled() ? kModelledViewersInReserve : 1));
     ready_ = true;
     ready_.notify_one();
     started_.wait(false);
     try {
       commons_.loop.run([this](Instant /*now*/) { return turn(); });
+      if (!commons_.is_modelled()) return;
+      const TrueTime end = commons_.ports->read();
+      for (SimulatedViewer& viewer : viewers_) viewer.catch_up(end);
     } catch (const std::exception&) {
       const std::scoped_lock lock(mutex_);
       failure_ = std::current_exception();
@@ -41,52 +52,100 @@ ViewerThread::ViewerThread(SwarmCommons& swarm, const std::vector<std::uint32_t>
 }
 
 Instant ViewerThread::turn() {
-  const TrueTime now = commons_.swarm.clock.now();
-  if (now - expected_ > kTick && now > 0s) {
-    const Duration late = now - expected_;
-    const std::scoped_lock lock(mutex_);
-    if (late > Lateness::kNoticeable) lateness_.noticeable += late;
-    if (late > lateness_.worst) {
-      lateness_.worst = late;
-      lateness_.worst_at = now;
-    }
-  }
+  const TrueTime began = commons_.swarm.clock.now();
+  note_lateness(began);
   if (commons_.websockets > 0) commons_.web.poll();
-  run_due_viewers(now);
-  wait_for_tick(now);
+  commons_.is_modelled() ? run_in_modelled_time() : run_in_real_time(began);
+  wait_for_tick(began);
   return kLongAgo;
 }
 
+void ViewerThread::note_lateness(TrueTime now) {
+  const Duration late = now - expected_;
+  if (late <= tick_ || now <= 0s) return;
+  const std::scoped_lock lock(mutex_);
+  if (late > Lateness::kNoticeable) lateness_.noticeable += late;
+  if (late > lateness_.worst) {
+    lateness_.worst = late;
+    lateness_.worst_at = now;
+  }
+}
+
 // In order of time, so that no viewer is always first at a queue that it shares.
-void ViewerThread::run_due_viewers(TrueTime now) {
+void ViewerThread::find_due(std::span<const TrueTime> wake_at, TrueTime now) {
   due_.clear();
-  for (std::size_t position = 0; position < wake_at_.size(); ++position) {
-    if (wake_at_[position] > now) continue;
-    due_.emplace_back(wake_at_[position], position);
-    viewers_[position].prefetch_own();
+  for (const TrueTime& at : wake_at) {
+    if (at > now) continue;
+    viewers_[due_.emplace_back(at, &at - wake_at_.data()).second].prefetch_own();
   }
   std::ranges::sort(due_);
   // In a loop of its own, many viewers' waits for memory overlap.
   for (const auto& [at, position] : due_) viewers_[position].prefetch_connections();
   for (const auto& [at, position] : due_) viewers_[position].prefetch(now);
+}
+
+void ViewerThread::run_in_real_time(TrueTime now) {
+  apply_faults();
+  find_due(wake_at_, now);
   for (const auto& [at, position] : due_) viewers_[position].run(commons_.swarm.clock.now());
+}
+
+void ViewerThread::run_in_modelled_time() {
+  const TrueTime now = commons_.ports->read([this] { run_ahead(); });
+  overflowed_batches_.store(commons_.ports->overflowed_batches(), std::memory_order_relaxed);
+  apply_faults();
+  // Those who share a link go on together, a tick at a time, however late the thread is.
+  while (groups_reached_ < now) {
+    groups_reached_ = std::min(groups_reached_ + kModelledStep, now);
+    catch_up(std::span(wake_at_).first(in_groups_), groups_reached_);
+  }
+  catch_up(std::span(wake_at_).subspan(in_groups_), now);
+  commons_.ports->flush();
+}
+
+void ViewerThread::run_ahead() {
+  const auto each_fed = [&](const auto& work) {
+    for (const TrueTime* wake_at : commons_.fed) work(viewers_[wake_at - wake_at_.data()]);
+  };
+  each_fed([](SimulatedViewer& viewer) { viewer.prefetch(kForever - 1us); });
+  each_fed([&](SimulatedViewer& viewer) { viewer.run_ahead(calm_until_); });
+  commons_.fed.clear();
+}
+
+void ViewerThread::catch_up(std::span<const TrueTime> wake_at, TrueTime until) {
+  find_due(wake_at, until);
+  for (const auto& [at, position] : due_) viewers_[position].catch_up(until);
 }
 
 // Sleeping outside the loop's wait spares the relays the cost of waking this thread for each packet.
 void ViewerThread::wait_for_tick(TrueTime began) {
-  expected_ = began + kTick;
+  expected_ = began + tick_;
   if (std::exchange(commons_.sockets_read, 0) < kBusyRound) commons_.swarm.clock.sleep_until(expected_);
 }
 
 void ViewerThread::apply(const Fault& fault) {
-  const bool posted = commons_.loop.post([this, fault] {
+  post([this, fault] { faults_.push_back(fault); });
+}
+
+void ViewerThread::promise_calm(TrueTime until) {
+  post([this, until] { next_calm_until_ = until; });
+}
+
+void ViewerThread::post(std::function<void()> work) {
+  if (!commons_.loop.post(std::move(work)))
+    throw std::runtime_error("the swarm is too far behind to apply an event");
+}
+
+// After the packets that came before them have been read.
+void ViewerThread::apply_faults() {
+  calm_until_ = next_calm_until_;
+  for (const Fault& fault : std::exchange(faults_, {})) {
     if (fault.target.role == Party::Role::kGroup) {
       groups_.at(fault.target.index).apply(fault);
     } else {
       by_index_.at(fault.target.index)->disrupt(fault);
     }
-  });
-  if (!posted) throw std::runtime_error("the swarm is too far behind to apply an event");
+  }
 }
 
 Lateness ViewerThread::lateness() const {
@@ -117,6 +176,7 @@ void ViewerThread::close_connections() {
 bool ViewerThread::drain() {
   bool is_busy = false;
   for (SimulatedViewer& viewer : viewers_) is_busy |= viewer.drain(commons_.swarm.clock.now());
+  if (commons_.is_modelled()) commons_.ports->flush();
   return is_busy;
 }
 

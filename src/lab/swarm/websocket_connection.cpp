@@ -51,10 +51,14 @@ class WebSocketConnection final : public Connection {
         tcp_(device.thread.swarm.world, device.plan.index, destination.relay, device.link,
              device.shared_link) {
     ++device_.thread.websockets;
+    ++device_.websockets;
     tcp_.viewer_end().send(Bytes(kHandshakeBytes));
   }
 
-  ~WebSocketConnection() override { --device_.thread.websockets; }
+  ~WebSocketConnection() override {
+    --device_.thread.websockets;
+    --device_.websockets;
+  }
 
   void move_network(TrueTime now) override {
     network_due_ = kForever;
@@ -66,10 +70,10 @@ class WebSocketConnection final : public Connection {
         [&](PacketShape shape) { return gate_.receive(now, shape, self); },
         [&](Bytes message) { reach_relay(std::move(message)); });
     down_.move(
-        now, [&] { return take_from_relay(); },
+        now, [&] { return now < news_at_ ? std::nullopt : take_from_relay(); },
         [&](PacketShape shape) { return gate_.send(now, shape, self); },
         [&](Bytes message) { tcp_.relay_end().send(std::move(message)); });
-    network_due_ = std::min({tcp_.poll(now), up_.due(), down_.due()});
+    network_due_ = std::min({tcp_.poll(now), up_.due(), down_.due(), now < news_at_ ? news_at_ : kForever});
     device_.down_bytes += tcp_.down_bytes() - counted_bytes_;
     counted_bytes_ = tcp_.down_bytes();
     // A stalled viewer's receive window closes.
@@ -128,8 +132,9 @@ class WebSocketConnection final : public Connection {
       tcp_.relay_end().send(std::move(message));
     } else {
       socket_ = device_.thread.web.open(target_, [this] {
-        network_due_ = std::min(network_due_, device_.thread.swarm.clock.now());
-        device_.wake_at = std::min(device_.wake_at, network_due_);
+        news_at_ = device_.thread.swarm.clock.now();
+        network_due_ = std::min(network_due_, news_at_);
+        device_.bring_forward(network_due_, {});
       });
     }
   }
@@ -164,6 +169,7 @@ class WebSocketConnection final : public Connection {
   GateCrossing up_;
   GateCrossing down_;
   std::unique_ptr<WebSocket> socket_;
+  TrueTime news_at_ = -kForever;  // a viewer in modelled time may not have come so far
   std::vector<Bytes> inbox_;
   std::size_t inbox_bytes_ = 0;
   std::uint64_t counted_bytes_ = 0;

@@ -9,27 +9,34 @@ namespace {
 
 // Half a minute of a held stream.
 constexpr std::size_t kMaxPacketsUnderWay = 16384;
+constexpr std::size_t kPacketsAtGate = 16;
 
 // A UDP socket that the thread's loop reads for as long as it exists.
-class WatchedSocket {
+class WatchedSocket final : public ViewerSocket {
  public:
-  WatchedSocket(Device& device, const Address& peer, UdpSocket::Receiver receiver)
-      : loop_(device.thread.loop), socket_(local_address_for(peer)) {
+  WatchedSocket(Device& device, const Address& peer, Receiver receiver)
+      : loop_(device.thread.loop), peer_(peer), socket_(local_address_for(peer)) {
+    UdpSocket::Receiver of_packets = [peer, &clock = device.thread.swarm.clock,
+                                      receiver = std::move(receiver)](const Address& from, ByteView packet) {
+      if (from == peer) receiver({clock.now(), packet, packet.size()});
+    };
     loop_.watch(socket_.descriptor(),
-                [this, &device, &thread = device.thread, receiver = std::move(receiver)] {
+                [this, &device, &thread = device.thread, of_packets = std::move(of_packets)] {
                   prefetch_bytes(&device, sizeof(device));  // during the system call
                   ++thread.sockets_read;
-                  socket_.receive(receiver);
+                  socket_.receive(of_packets);
                 });
   }
-  ~WatchedSocket() { loop_.unwatch(socket_.descriptor()); }
+  ~WatchedSocket() override { loop_.unwatch(socket_.descriptor()); }
   WatchedSocket(const WatchedSocket&) = delete;
   WatchedSocket& operator=(const WatchedSocket&) = delete;
 
-  UdpSocket* operator->() { return &socket_; }
+  void send(ByteView packet) override { socket_.send(peer_, packet); }
+  void flush() override { socket_.flush(); }
 
  private:
   EventLoop& loop_;
+  Address peer_;
   UdpSocket socket_;
 };
 
@@ -45,27 +52,31 @@ class WebTransportConnection final : public Connection, WebTransportClientHost {
         gate_(swarm().gates[swarm().world.position(relay_)]),
         propagation_(swarm().world.propagation(device.plan, relay_)),
         listener_(listener),
-        under_way_(pool_, kMaxPacketsUnderWay),
-        client_(Instant{now}, {destination.contact, destination.watch.path, swarm().directory.ca_file()},
+        to_link_(pool_, kMaxPacketsUnderWay),
+        in_link_(pool_, kMaxPacketsUnderWay),
+        up_(pool_, kMaxPacketsUnderWay),
+        client_(Instant{now},
+                {destination.contact, destination.watch.path, swarm().directory.ca_file(),
+                 device.thread.is_modelled()},
                 *this) {
     open_socket();
   }
 
   void move_network(TrueTime now) override {
-    bool sent = false;
-    while (under_way_.next_due() <= now) {
-      Line::Packet packet = under_way_.take();
-      sent |= packet.label.leg == Leg::kAtRelay;
-      advance(packet);
-      pool_.give_back(std::move(packet.bytes));
-    }
-    if (sent) (*socket_)->flush();
-    network_due_ = under_way_.next_due();
+    move(to_link_, now);
+    move(in_link_, now);
+    network_due_ = std::min(to_link_.next_due(), in_link_.next_due());
   }
+
+  void use_socket(TrueTime now) override {
+    if (move(up_, now)) socket_->flush();
+  }
+
+  [[nodiscard]] TrueTime socket_due() const override { return up_.next_due(); }
 
   void prefetch() const override {
     prefetch_bytes(this, sizeof(*this));
-    under_way_.prefetch();
+    to_link_.prefetch();
   }
 
   void deliver(TrueTime now) override {
@@ -115,27 +126,58 @@ class WebTransportConnection final : public Connection, WebTransportClientHost {
   [[nodiscard]] Party self() const { return Party::viewer(device_.plan.index); }
 
   void open_socket() {
-    socket_ = std::make_unique<WatchedSocket>(
-        device_, address_, [this, binding = binding_](const Address& from, ByteView packet) {
-          if (from == address_) on_relay_packet(binding, packet);
-        });
+    ViewerSocket::Receiver receiver = [this, binding = binding_](const ViewerSocket::Batch& batch) {
+      on_batch(binding, batch);
+    };
+    std::optional<PortPool>& ports = device_.thread.ports;
+    socket_ = ports ? ports->open(device_.plan.index, address_, std::move(receiver))
+                    : std::make_unique<WatchedSocket>(device_, address_, std::move(receiver));
   }
 
-  void on_relay_packet(std::uint8_t binding, ByteView packet) {
-    device_.down_bytes += packet.size();
-    const TrueTime now = swarm().clock.now();
-    const PacketShape shape = PacketShape::udp(packet.size());
+  void on_batch(std::uint8_t binding, const ViewerSocket::Batch& batch) {
+    device_.down_bytes += batch.bytes.size();
     // The link is shared with the viewer's other connections, and must meet their packets in order of time.
     const Leg leg = device_.shared_link != nullptr ? Leg::kAtSharedLink : Leg::kAtLink;
-    under_way_.add(gate_.send(now, shape, self()), propagation_, {leg, binding}, pool_.copy(packet));
-    network_due_ = under_way_.next_due();
-    device_.wake_at = std::min(device_.wake_at, network_due_);
+    for (ByteView rest = batch.bytes; !rest.empty();) {
+      std::array<ByteView, kPacketsAtGate> packets;
+      std::array<PacketShape, kPacketsAtGate> shapes;
+      std::array<Arrivals, kPacketsAtGate> arrivals;
+      std::size_t count = 0;
+      for (; count < kPacketsAtGate && !rest.empty(); ++count) {
+        packets[count] = rest.first(std::min(batch.packet_bytes, rest.size()));
+        shapes[count] = PacketShape::udp(packets[count].size());
+        rest = rest.subspan(packets[count].size());
+      }
+      gate_.send(batch.came_at, std::span(shapes).first(count), self(), arrivals);
+      for (std::size_t at = 0; at < count; ++at)
+        to_link_.add(arrivals[at], propagation_, {leg, binding}, pool_.copy(packets[at]));
+    }
+    network_due_ = std::min(network_due_, to_link_.next_due());
+    device_.bring_forward(to_link_.next_due(), device_.slack);
+    // Nothing that is sent later can pass it on the way to the link, by more than the kernel's ports do.
+    const bool leads = to_link_.last_due() <= batch.came_at + device_.slack + kModelledTick;
+    if (leads && device_.slack > Duration{} && batch.is_recent) {
+      device_.known_until = std::max(device_.known_until, to_link_.last_due());
+      device_.thread.fed.push_back(&device_.wake_at);
+    }
+  }
+
+  // False if nothing was due.
+  bool move(Line& line, TrueTime now) {
+    const bool is_due = line.next_due() <= now;
+    while (line.next_due() <= now) {
+      Line::Packet packet = line.take();
+      advance(packet);
+      pool_.give_back(std::move(packet.bytes));
+    }
+    return is_due;
   }
 
   void advance(Line::Packet& packet) {
     const PacketShape shape = PacketShape::udp(packet.bytes.size());
     const auto onward = [&](const Arrivals& arrivals, Leg leg) {
-      under_way_.add(arrivals, {}, {leg, packet.label.binding}, std::move(packet.bytes));
+      Line& line = leg < Leg::kAtViewer ? to_link_ : leg == Leg::kAtViewer ? in_link_ : up_;
+      line.add(arrivals, {}, {leg, packet.label.binding}, std::move(packet.bytes));
     };
     const auto comes_out = [&](Direction way, Duration past_link) {
       const std::optional<TrueTime> out = device_.link.come_out(packet.at - past_link, way, relay_);
@@ -163,15 +205,14 @@ class WebTransportConnection final : public Connection, WebTransportClientHost {
           onward(gate_.receive(packet.at, shape, self()), Leg::kAtRelay);
         break;
       case Leg::kAtRelay:
-        (*socket_)->send(address_, packet.bytes);
+        socket_->send(packet.bytes);
         break;
     }
   }
 
   void send_packet(ByteView packet) override {
-    under_way_.add(device_.link.up(now_, PacketShape::udp(packet.size()), relay_), propagation_,
-                   {Leg::kAtGate}, pool_.copy(packet));
-    network_due_ = under_way_.next_due();
+    up_.add(device_.link.up(now_, PacketShape::udp(packet.size()), relay_), propagation_, {Leg::kAtGate},
+            pool_.copy(packet));
   }
 
   void on_opened(Instant /*now*/) override { listener_.on_opened(id_); }
@@ -190,13 +231,15 @@ class WebTransportConnection final : public Connection, WebTransportClientHost {
   ServerGate& gate_;
   Duration propagation_;
   LabViewer& listener_;
-  Line under_way_;
+  Line to_link_;
+  Line in_link_;
+  Line up_;
   std::vector<Bytes> inbox_;
   TrueTime now_{};
   bool alive_ = true;
   std::uint8_t binding_ = 0;
-  std::unique_ptr<WatchedSocket> socket_;
-  std::unique_ptr<WatchedSocket> old_socket_;  // what is still sent to it counts
+  std::unique_ptr<ViewerSocket> socket_;
+  std::unique_ptr<ViewerSocket> old_socket_;  // what is still sent to it counts
   WebTransportClient client_;
 };
 

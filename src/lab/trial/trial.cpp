@@ -26,7 +26,7 @@ constexpr Duration kSwarmPatience = 60s;
 constexpr double kRecordBytesPerViewerSecond = 5000;
 // Past these one machine measures only itself.
 constexpr std::size_t kMaxRelays = 250;
-constexpr std::size_t kMaxLectures = 128;
+constexpr std::size_t kMaxLectures = 200;
 constexpr std::size_t kMaxViewers = 20000;
 
 void refuse_unfit(const World& world, const TrialOptions& options) {
@@ -43,6 +43,8 @@ void refuse_unfit(const World& world, const TrialOptions& options) {
   if (std::ranges::any_of(world.scenario().sites,
                           [](const SiteSpec& site) { return site.uplink.has_value(); }))
     throw std::runtime_error("sites: a trial cannot limit a site's uplink: use `holdfast sim`");
+  if (world.scenario().hosts)
+    throw std::runtime_error("hosts: a trial cannot model hosts: use `holdfast sim`");
   if (world.relays().size() > kMaxRelays || world.viewers().size() > kMaxViewers) {
     throw std::runtime_error(
         fmt::format("a trial runs at most {} relays and {} viewers, and the scenario has {} and {}: use "
@@ -181,6 +183,9 @@ class Trial {
     for (const std::string& relay : fleet_.relay_addresses())
       launch.arguments.push_back("--relay=" + scheme_ + relay);
     if (!options.ca_file.empty()) launch.arguments.push_back("--ca-file=" + options.ca_file);
+    if (options.viewer_time)
+      launch.arguments.emplace_back(options.viewer_time == ViewerTime::kReal ? "--viewer-time=real"
+                                                                             : "--viewer-time=modelled");
     return launch;
   }
 

@@ -3,6 +3,7 @@
 #include <iosfwd>
 
 #include "lab/check/report.h"
+#include "lab/swarm/viewer_time.h"
 #include "lab/trial/local_fleet.h"
 
 namespace holdfast::inline lab {
@@ -18,6 +19,7 @@ struct TrialOptions {
   std::string ca_file;
   // From this time every relay in turn gets SIGTERM, and is started again once it has drained.
   std::optional<TrueTime> rolling_restart_at;
+  std::optional<ViewerTime> viewer_time;  // by default, usual_time()
 };
 
 struct TrialResult {

@@ -50,6 +50,8 @@ class ViewerLink {
   [[nodiscard]] std::optional<TrueTime> come_out(TrueTime at, Direction way, RelayId relay) const {
     return faults_.quiet(at) ? at : faults_.meet_cuts(at, way, Party::relay(relay));
   }
+  // No packet that down() is given from now on arrives sooner.
+  [[nodiscard]] TrueTime last_arrival() const { return down_.last_arrival; }
 
  private:
   struct HalfLink {

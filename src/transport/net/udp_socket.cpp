@@ -15,8 +15,8 @@
 
 #include "transport/net/addresses.h"
 #include "transport/net/descriptor.h"
+#include "transport/net/envelope.h"
 #include "transport/net/host_limits.h"
-#include "transport/net/socket_address.h"
 #include "transport/net/socket_buffers.h"
 
 namespace holdfast::inline transport {
@@ -48,23 +48,6 @@ struct AddressHash {
 };
 static_assert(std::has_unique_object_representations_v<Address>);
 
-// What one message of sendmmsg() or recvmmsg() points to, beside its bytes.
-struct Envelope {
-  SocketAddress peer;
-  iovec bytes;
-  alignas(cmsghdr)
-      std::array<std::uint8_t, 2 * CMSG_SPACE(sizeof(int)) + CMSG_SPACE(sizeof(in6_pktinfo))> control;
-
-  msghdr header() {
-    return {.msg_name = &peer,
-            .msg_namelen = sizeof(peer),
-            .msg_iov = &bytes,
-            .msg_iovlen = 1,
-            .msg_control = control.data(),
-            .msg_controllen = control.size()};
-  }
-};
-
 struct ReceiveSpace {
   ReceiveSpace() {
     for (std::size_t i = 0; i < kReceiveBatch; ++i) {
@@ -78,23 +61,6 @@ struct ReceiveSpace {
   // Left uninitialised, so that only the pages in use take memory.
   std::array<std::array<std::uint8_t, kReceiveBufferBytes>, kReceiveBatch> buffers;
 };
-
-template <typename Value>
-void add_control(msghdr& header, int level, int type, const Value& value) {
-  auto* control =
-      reinterpret_cast<cmsghdr*>(static_cast<std::uint8_t*>(header.msg_control) + header.msg_controllen);
-  std::memset(control, 0, CMSG_SPACE(sizeof(value)));
-  *control = {.cmsg_len = CMSG_LEN(sizeof(value)), .cmsg_level = level, .cmsg_type = type};
-  std::memcpy(CMSG_DATA(control), &value, sizeof(value));
-  header.msg_controllen += CMSG_SPACE(sizeof(value));
-}
-
-template <typename Value>
-Value control_value(const cmsghdr* control) {
-  Value value{};
-  std::memcpy(&value, CMSG_DATA(control), sizeof(value));
-  return value;
-}
 
 }  // namespace
 

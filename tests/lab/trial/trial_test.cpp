@@ -19,8 +19,12 @@ namespace holdfast {
 namespace {
 
 namespace fs = std::filesystem;
+using testing::AllOf;
+using testing::Each;
+using testing::Gt;
 using testing::HasSubstr;
 using testing::IsEmpty;
+using testing::SizeIs;
 using testing::ThrowsMessage;
 
 constexpr Duration kPatience = 60s;
@@ -238,7 +242,64 @@ TEST_F(RealProcesses, FindTheLeaderTheStandbyAndTheHubWhenEachEventFires) {
   }
 }
 
-TEST_F(RealProcesses, OutliveEveryEventOnViewers) {
+class ViewersInEitherTime : public RealProcesses, public testing::WithParamInterface<ViewerTime> {
+ protected:
+  ViewersInEitherTime() { options.viewer_time = GetParam(); }
+};
+
+INSTANTIATE_TEST_SUITE_P(, ViewersInEitherTime, testing::Values(ViewerTime::kReal, ViewerTime::kModelled),
+                         [](const auto& each) {
+                           return each.param == ViewerTime::kReal ? "Real" : "Modelled";
+                         });
+
+// The longest that each life went with no new picture, if it was in modelled time or was not.
+std::vector<Duration> longest_gaps(const Records& records, bool modelled) {
+  std::map<ViewerId, std::pair<TrueTime, Duration>> last_and_longest;
+  for (const LabNote& note : records.notes) {
+    const auto* life = std::get_if<LifeNote>(&note);
+    if (life != nullptr && life->modelled == modelled) last_and_longest[life->viewer] = {kForever, {}};
+  }
+  for (const StoredLog& log : records.logs) {
+    EventReader reader(log);
+    for (StampedEvent next; reader.next(next);) {
+      if (next.event.kind != EventKind::kDisplayed || !last_and_longest.contains(next.event.viewer)) continue;
+      auto& [last, longest] = last_and_longest[next.event.viewer];
+      longest = std::max(longest, next.at - std::exchange(last, next.at));
+    }
+  }
+  std::vector<Duration> gaps;
+  for (const auto& [viewer, each] : last_and_longest) gaps.push_back(each.second);
+  return gaps;
+}
+
+TEST_F(RealProcesses, ViewersInModelledTimeShowTheirRelaysFreeze) {
+  options.viewer_time = ViewerTime::kModelled;
+  const Records records = run(small_scenario(
+      14, R"([{"at_s": 6, "kind": "pause", "who": {"relay_ids": [0, 1, 2, 3]}, "for_s": 1.2}])"));
+  // Up to half a second of pictures is in hand.
+  EXPECT_THAT(longest_gaps(records, true), AllOf(SizeIs(10), Each(Gt(700ms))));
+  EXPECT_THAT(longest_gaps(records, false), AllOf(SizeIs(2), Each(Gt(700ms))));
+  ASSERT_TRUE(result.report.real_time);
+  EXPECT_EQ(result.report.all.viewers, 12U);
+  EXPECT_EQ(result.report.real_time->all.viewers, 2U);
+  EXPECT_EQ(result.report.real_time->links.at("far").viewers, 1U);
+}
+
+TEST_F(RealProcesses, ViewersInModelledTimeShareTheirGroupsLink) {
+  options.viewer_time = ViewerTime::kModelled;
+  nlohmann::json scenario = small_scenario(12);
+  scenario["cohorts"].erase(1);
+  scenario["cohorts"][0]["shared"] = {{"size", 4}, {"mbps", 1}, {"queue_ms", 100}};
+  result = run_trial(world_of(scenario), options, progress).value();
+  expect_safe(result.report);
+  const Figures& real = result.report.real_time.value().all;
+  ASSERT_EQ(real.viewers, 4U);
+  // The stream needs over 0.5 Mbit/s for each.
+  const auto modelled_frames = result.report.all.frames_displayed - real.frames_displayed;
+  EXPECT_THAT(modelled_frames, AllOf(Gt(0U), testing::Lt(4U * 11 * 20)));
+}
+
+TEST_P(ViewersInEitherTime, OutliveEveryEventOnViewers) {
   const Records records = run(small_scenario(24, R"([
     {"at_s": 8, "kind": "reload", "who": {"cohort": "campus", "pick": 1}},
     {"at_s": 8, "kind": "outage", "who": {"cohort": "campus", "pick": 1}, "for_s": 1, "direction": "both"},
@@ -258,7 +319,7 @@ TEST_F(RealProcesses, OutliveEveryEventOnViewers) {
   EXPECT_EQ(std::ranges::count_if(records.notes, is_life), 13);
 }
 
-TEST_F(RealProcesses, ServeWebSocketWhereUdpIsBlocked) {
+TEST_P(ViewersInEitherTime, AreServedByWebSocketWhereUdpIsBlocked) {
   nlohmann::json scenario = small_scenario(16);
   scenario["links"]["campus"]["udp_blocked"] = true;
   run(scenario);
