@@ -72,6 +72,10 @@ std::function<int()> declare_encoder(CLI::App& app, ReadScenario read_scenario) 
   app.add_option("--scenario", synthetic->scenario, "A scenario file that sizes the synthetic stream")
       ->group("Testing");
   app.add_option("--seed", synthetic->seed, "The synthetic stream's seed")->group("Testing");
+  app.add_option("--guaranteed-mbps", lab->guaranteed_mbps,
+                 "The rate that a synthetic stream which shrinks is sure of")
+      ->check(CLI::NonNegativeNumber)
+      ->group("Testing");
   app.add_option("--screen-started-us", lab->screen_started_us,
                  "When the synthetic or drawn screen began, in microseconds since 1970")
       ->check(CLI::Range(std::int64_t{0}, INT64_MAX))
@@ -85,6 +89,7 @@ std::function<int()> declare_encoder(CLI::App& app, ReadScenario read_scenario) 
     keep_generation(settings);
     settings.server.records = lab->server.records;
     settings.screen_started_us = lab->screen_started_us;
+    settings.guaranteed_mbps = lab->guaranteed_mbps;
     settings.save_stream = lab->save_stream;
     const auto clock = make_server_clock(settings.server);
     EncoderServer server(

@@ -146,6 +146,8 @@ std::vector<std::string> LocalFleet::encoder_arguments(Party party) const {
     append(arguments,
            {fmt::format("--id={}", party.slot() + 1), "--listen=" + loopback(servers_.at(party).fleet_port),
             fmt::format("--max-mbps={}", lecture.max_mbps)});
+    if (lecture.guaranteed_mbps > 0)
+      arguments.push_back(fmt::format("--guaranteed-mbps={}", lecture.guaranteed_mbps));
     if (lecture.playout_ms) arguments.push_back(fmt::format("--playout-ms={}", *lecture.playout_ms));
   }
   append(arguments, options_.encoder_arguments);

@@ -47,6 +47,7 @@ EncoderConfig core_config(const EncoderSettings& settings, const AddressBook& pe
   EncoderConfig config{.seed = draw_seed(),
                        .stream = settings.server.stream,
                        .max_mbps = settings.max_mbps,
+                       .guaranteed_mbps = settings.guaranteed_mbps,
                        .index = settings.index(),
                        .generation = settings.generation,
                        .replaces = only_address(replaced),

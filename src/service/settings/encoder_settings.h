@@ -24,6 +24,7 @@ struct EncoderSettings {
   std::string save_stream;                        // an IVF file to write the AV1 stream to
   std::optional<std::int64_t> screen_started_us;  // on the wall clock; by default, when the encoder starts
   double max_mbps = kDefaultMaxMbps;
+  double guaranteed_mbps = 0;  // of a dense lecture
   std::optional<std::uint32_t> playout_ms;
   std::uint32_t threads = 0;  // of each codec; with zero they follow from the cores
   double ends_after_s = 300;  // with no source; zero for never
