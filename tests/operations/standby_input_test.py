@@ -12,6 +12,7 @@ import unittest
 from pathlib import Path
 
 from known_issue import known_issue
+from late_fork import LateFork
 from rig import HOLDFAST, PATIENCE_S, ProcessTest, free_port, get, until
 from srt_tap import SrtTap
 
@@ -129,11 +130,39 @@ class StandbyInputTest(ProcessTest):
             until("three more seconds", lambda number=number: self.frames_of(1) > 3 * number * FPS)
         encoders[1].kill()
         until("the takeover", lambda: self.frames_of(2) > FPS)
-        self.run_to_end("ffmpeg", "-v", "quiet", "-i", saved, "-vf", "extractplanes=y,crop=1:1", "-fps_mode",
-                        "passthrough", "-f", "rawvideo", levels := self.folder / "levels")
-        repeated = max(early - late for early, late in itertools.pairwise(levels.read_bytes())) / 2
+        repeated = self.largest_fall_of_brightness(saved) / 2
         self.assertLess(repeated, 20)
         self.assertLess(repeated, 1.5, "seconds are repeated")
+
+    def largest_fall_of_brightness(self, saved):
+        self.run_to_end("ffmpeg", "-v", "quiet", "-i", saved, "-vf", "extractplanes=y,crop=1:1", "-fps_mode",
+                        "passthrough", "-f", "rawvideo", levels := self.folder / "levels")
+        return max(early - late for early, late in itertools.pairwise(levels.read_bytes()))
+
+    def test_one_whose_packets_come_later_repeats_nothing(self):
+        self.take_over_behind_the_leader(lambda way: None, delay_s=1.5)
+
+    def test_one_whose_packets_have_just_been_held_up_repeats_nothing(self):
+        self.take_over_behind_the_leader(lambda way: way.hold_up(0.9), delay_s=0)
+
+    def take_over_behind_the_leader(self, trouble, delay_s):
+        saved, ports = self.folder / "saved.ivf", {number: free_port() for number in (1, 2)}
+        fork = self.enterContext(LateFork(ports[1], ports[2], delay_s))
+        # Its brightness rises by ten a second, and noise at its foot makes each packet unlike the others.
+        self.start("ffmpeg", "-v", "error", "-re", "-f", "lavfi", "-i",
+                   "color=s=64x64:r=30,geq='16+min(10*T,230)+9*random(0)*gt(Y,48)':128:128", "-c:v", "libx264", "-tune",
+                   "zerolatency", "-g", FPS, "-flush_packets", 1, "-f", "mpegts", f"udp://127.0.0.1:{fork.port}")
+        leader = self.serve("encoder", 1, "--input", f"udp://127.0.0.1:{ports[1]}")
+        until("the leader", lambda: self.frames_of(1) > 0)
+        self.serve("encoder", 2, "--input", f"udp://127.0.0.1:{ports[2]}", "--save-stream", saved)
+        until("a standby that could take over", lambda: self.status(1)["well"])
+        frames = self.frames_of(1)
+        until("pictures that both have had", lambda: self.frames_of(1) > frames + 3 * FPS)
+        trouble(fork)
+        leader.kill()
+        until("the takeover", lambda: self.frames_of(2) > FPS)
+        self.assertLess(fork.age_s(), 20, "the brightness must still be rising")
+        self.assertLessEqual(self.largest_fall_of_brightness(saved), 1)
 
     def test_the_test_picture_is_no_source_beside_a_real_input(self):
         first = self.serve("encoder", 1, "--input", "lavfi:testsrc=s=160x90:r=30")

@@ -34,12 +34,12 @@ Av1Source::Av1Source(double max_mbps, std::function<void()> wake, Duration playo
       capturer_(wake_),
       follower_(wake_) {}
 
-void Av1Source::show(SharedPicture picture, Instant at, std::optional<Made> made) {
+void Av1Source::show(SharedPicture picture, Instant at, std::optional<Made> made, const SenderStamp& stamp) {
   if (step_.is_off() || prints_.is_other()) return disconnect();
   for (SourceState before = state_; before != SourceState::kEnded;) {
     if (state_.compare_exchange_weak(before, SourceState::kLive)) break;
   }
-  capturer_.show(std::move(picture), at, made);
+  capturer_.show(std::move(picture), at, made, stamp);
 }
 
 void Av1Source::play(AudioPacket packet, std::optional<Made> made) {
@@ -97,6 +97,10 @@ void Av1Source::keep_step(Instant said_at, Duration played) {
   step_.on_leader(said_at, played);
   if (step_.is_off()) disconnect();
   if (step_.leaders_start(monotonic_now())) note_streaming();
+}
+
+bool Av1Source::is_before(const SenderStamp& own, const SenderStamp& shown) const {
+  return stamps_.is_before(monotonic_now(), own, shown);
 }
 
 Duration Av1Source::place(Instant now) const {

@@ -15,6 +15,7 @@
 #include "media/av1/join_key_coder.h"
 #include "media/av1/recording_prints.h"
 #include "media/av1/recording_step.h"
+#include "media/av1/sender_stamps.h"
 
 namespace holdfast::inline media {
 
@@ -25,7 +26,7 @@ class Av1Source : public Source {
   Av1Source(double max_mbps, std::function<void()> wake, Duration playout = kDefaultPlayout);
 
   // For whatever feeds it, on any thread. A picture makes it live. `made` is for a sender that may be late.
-  void show(SharedPicture picture, Instant at, std::optional<Made> made = {});
+  void show(SharedPicture picture, Instant at, std::optional<Made> made = {}, const SenderStamp& stamp = {});
   void play(AudioPacket packet, std::optional<Made> made = {});
   // As Capturer::confirm().
   void confirm_picture(Instant at) { capturer_.confirm(at); }
@@ -51,6 +52,7 @@ class Av1Source : public Source {
   // A recording shows no picture while this says that it is off.
   RecordingStep& step() { return step_; }
   RecordingPrints& prints() { return prints_; }
+  SenderStamps& stamps() { return stamps_; }
   // Blocks until the first frame has been encoded or the leader has told its place, but not past `latest`.
   void wait_until_streaming(const std::stop_token& stop, Instant latest);
 
@@ -69,6 +71,10 @@ class Av1Source : public Source {
   [[nodiscard]] Instant heard_until() const override { return heard_until_; }
   [[nodiscard]] Duration played(Instant now) const override;
   void keep_step(Instant said_at, Duration played) override;
+  void note_shown(Instant at, const SenderStamp& stamp, bool is_standby) override {
+    stamps_.note_shown(at, stamp, is_standby);
+  }
+  [[nodiscard]] bool is_before(const SenderStamp& own, const SenderStamp& shown) const override;
   [[nodiscard]] RecordingMark recording() const override;
   bool refuse_if_other_than(const RecordingMark& leaders) override;
   [[nodiscard]] Duration place(Instant now) const override;
@@ -116,6 +122,7 @@ class Av1Source : public Source {
 
   RecordingStep step_;
   RecordingPrints prints_;
+  SenderStamps stamps_;
   mutable std::mutex mutex_;
   std::deque<Finished> finished_;  // a frame and a join key at most
   std::deque<AudioPacket> audio_;

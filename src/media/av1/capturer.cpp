@@ -20,9 +20,10 @@ constexpr std::size_t kMaxPictures = 16;
 Capturer::Capturer(std::function<void()> wake)
     : wake_(std::move(wake)), thread_([this](const std::stop_token& stop) { run(stop); }) {}
 
-void Capturer::show(SharedPicture picture, Instant at, std::optional<Made> made) {
+void Capturer::show(SharedPicture picture, Instant at, std::optional<Made> made, const SenderStamp& stamp) {
   const std::scoped_lock lock(mutex_);
   made_ = made;
+  stamp_ = stamp;
   fresh_ = std::move(picture);
   is_connected_ = true;
   fresh_shown_ = monotonic_now();
@@ -49,7 +50,8 @@ std::optional<Capturer::Taken> Capturer::take(Instant until) {
   const std::scoped_lock lock(mutex_);
   if (untaken_.empty() || untaken_.front().capture.at > until) return std::nullopt;
   Taken taken = untaken_[untaken_.size() - std::min(untaken_.size(), kMaxPictures)];
-  taken.capture = untaken_.front().capture;
+  const SenderStamp stamp = std::exchange(taken.capture, untaken_.front().capture).stamp;
+  taken.capture.stamp = stamp;
   untaken_.pop_front();
   return taken;
 }
@@ -74,6 +76,7 @@ void Capturer::run(const std::stop_token& stop) {
     last_at = std::max(fresh_ ? fresh_at_ : monotonic_now(), last_at + Duration{1});
     if (fresh_ && is_connected_) live_since_ = std::min(live_since_.load(), last_at);
     if (fresh_) input = std::exchange(fresh_, nullptr);
+    const SenderStamp stamp = stamp_;
     Made made{last_at, last_at};
     if (made_) {
       made.latest = made_->latest + (last_at - fresh_at_);
@@ -85,7 +88,8 @@ void Capturer::run(const std::stop_token& stop) {
     step = take_step(step.picture, input);
     offer({{.id = FrameId{static_cast<std::uint64_t>(period) + 1},
             .at = last_at,
-            .change_bytes = step.change_bytes},
+            .change_bytes = step.change_bytes,
+            .stamp = stamp},
            step.picture,
            made});
   }

@@ -32,7 +32,7 @@ class Capturer {
 
   // A time in the future is taken as now. With no `made`, the picture is the sender's for as long as it is
   // shown.
-  void show(SharedPicture picture, Instant at, std::optional<Made> made = {});
+  void show(SharedPicture picture, Instant at, std::optional<Made> made = {}, const SenderStamp& stamp = {});
   // The last picture was still on the sender's screen at that time. Silence alone may be a stall.
   void confirm(Instant at);
   // What it captures from now on is left over, until the next picture is shown.
@@ -54,6 +54,7 @@ class Capturer {
   Instant fresh_at_;
   Instant fresh_shown_;
   std::optional<Made> made_;  // of the picture that was shown last
+  SenderStamp stamp_;         // of that one
   bool is_connected_ = false;
   std::atomic<Instant> live_since_ = kNever;
   std::deque<Taken> untaken_;

@@ -17,24 +17,32 @@ constexpr std::int64_t kLastTsStamp = (std::int64_t{1} << 33) - 1;
 }  // namespace
 
 OutputSwitch::Turn OutputSwitch::offer(Instant now, std::size_t output, const SharedPicture& picture,
-                                       std::optional<Made> made) {
+                                       std::optional<Made> made, const SenderStamp& stamp) {
   const std::scoped_lock lock(mutex_);
-  SharedPicture& own = pictures_.at(output);
-  if (picture) {
-    own = picture;
-    made_.at(output) = made;
-  }
+  Turn& own = pictures_.at(output);
+  if (picture) own = {.picture = picture, .made = made, .stamp = stamp};
   const bool is_sounder = damaged_until_.at(output) <= now && now < damaged_until_.at(on_air_);
-  const bool is_needed = is_sounder || !pictures_.at(on_air_) || now >= given_at_ + kLongestSilence;
-  if (output != on_air_ && !(own && is_needed)) return {};
+  const bool is_needed = is_sounder || !pictures_.at(on_air_).picture || now >= given_at_ + kLongestSilence;
+  if (output != on_air_ && !(own.picture && is_needed)) return {};
   given_at_ = now;
-  return {true, std::exchange(on_air_, output) == output ? picture : own, made_.at(output)};
+  const bool is_turn = std::exchange(on_air_, output) != output;
+  Turn turn = (picture || is_turn) && follows(now, own.stamp, last_picture_) ? own : Turn{};
+  turn.is_on_air = picture ? turn.picture != nullptr : follows(now, stamp, last_sound_);
+  return turn;
+}
+
+bool OutputSwitch::follows(Instant now, const SenderStamp& stamp, Aired& last) const {
+  if (on_air_ != last.output && now < last.at + SenderStamps::kLongestHold &&
+      stamps_.likely_lead(stamp, last.stamp).value_or(Duration::max()) <= SenderStamps::kSameTime)
+    return false;
+  last = {on_air_, stamp, now};
+  return true;
 }
 
 bool OutputSwitch::lose(std::size_t output) {
   const std::scoped_lock lock(mutex_);
-  pictures_.at(output) = nullptr;
-  return pictures_.at(1 - output) == nullptr;
+  pictures_.at(output) = {};
+  return pictures_.at(1 - output).picture == nullptr;
 }
 
 Instant OutputSwitch::note_call(std::size_t output, Instant at) {
@@ -60,14 +68,16 @@ Outlet Outlet::for_backup() const {
   return other;
 }
 
-void Outlet::show(const SharedPicture& picture, Instant at, std::optional<Made> made) {
-  if (switch_->offer(monotonic_now(), output_, picture, made).is_on_air) source_.show(picture, at, made);
+void Outlet::show(const SharedPicture& picture, Instant at, std::optional<Made> made,
+                  const SenderStamp& stamp) {
+  if (switch_->offer(monotonic_now(), output_, picture, made, stamp).is_on_air)
+    source_.show(picture, at, made, stamp);
 }
 
 void Outlet::play(AudioPacket packet, std::optional<Made> made) {
   const Instant now = monotonic_now();
-  const OutputSwitch::Turn turn = switch_->offer(now, output_, nullptr);
-  if (turn.picture) source_.show(turn.picture, now, turn.made);
+  const OutputSwitch::Turn turn = switch_->offer(now, output_, nullptr, {}, packet.stamp);
+  if (turn.picture) source_.show(turn.picture, now, turn.made, turn.stamp);
   if (turn.is_on_air) source_.play(std::move(packet), made);
 }
 

@@ -10,7 +10,8 @@
 namespace holdfast::inline media {
 
 // Which of a hall's two outputs the students get. One stays on the air for as long as it gives anything and
-// is no more damaged than the other, so the other's return changes nothing. Thread-safe.
+// is no more damaged than the other, so the other's return changes nothing. After a turn, what the class has
+// had from one is passed over in the other. Thread-safe.
 class OutputSwitch {
  public:
   // Three pictures, or five packets of sound.
@@ -19,13 +20,17 @@ class OutputSwitch {
   static constexpr Duration kDamageLasts = 5s;
 
   struct Turn {
-    bool is_on_air = false;
-    SharedPicture picture;  // to be shown now, if any
+    bool is_on_air = false;  // what was offered
+    SharedPicture picture;   // to be shown now, if any
     std::optional<Made> made;
+    SenderStamp stamp;
   };
 
+  explicit OutputSwitch(const SenderStamps& stamps) : stamps_(stamps) {}
+
   // `output` is 0 or 1. It has that picture, or with none it has sound.
-  Turn offer(Instant now, std::size_t output, const SharedPicture& picture, std::optional<Made> made = {});
+  Turn offer(Instant now, std::size_t output, const SharedPicture& picture, std::optional<Made> made = {},
+             const SenderStamp& stamp = {});
   // False if the other output has a picture.
   bool lose(std::size_t output);
   // Its presenter connected then, or with kNever has gone. Gives the earlier of the two outputs' times.
@@ -34,11 +39,23 @@ class OutputSwitch {
   bool is_on_air(std::size_t output);
 
  private:
+  // The newest picture, or sound, that went on the air.
+  struct Aired {
+    std::size_t output = 0;
+    SenderStamp stamp;
+    Instant at = kLongAgo;
+  };
+
+  // For the output on the air. False if it is no later than `last`, which it otherwise becomes.
+  bool follows(Instant now, const SenderStamp& stamp, Aired& last) const;
+
+  const SenderStamps& stamps_;
   std::mutex mutex_;
   std::size_t on_air_ = 0;
   Instant given_at_ = kLongAgo;
-  std::array<SharedPicture, 2> pictures_;
-  std::array<std::optional<Made>, 2> made_;
+  std::array<Turn, 2> pictures_;
+  Aired last_picture_;
+  Aired last_sound_;
   std::array<Instant, 2> called_at_{kNever, kNever};
   std::array<Instant, 2> damaged_until_{kLongAgo, kLongAgo};
 };
@@ -50,7 +67,8 @@ class Outlet {
   // For the reader of the same presenter's backup.
   [[nodiscard]] Outlet for_backup() const;
 
-  void show(const SharedPicture& picture, Instant at, std::optional<Made> made = {});
+  void show(const SharedPicture& picture, Instant at, std::optional<Made> made = {},
+            const SenderStamp& stamp = {});
   void play(AudioPacket packet, std::optional<Made> made = {});
   void confirm_picture(Instant at);
   void set_paused(bool is_paused);
@@ -65,6 +83,7 @@ class Outlet {
   // that.
   void note_first_stamp(Instant now, const std::string& presenter, std::int64_t stamp);
   void note_damage();
+  SenderStamps& stamps() { return source_.stamps(); }
   SenderClock& sender_clock() { return *sender_clock_; }
   [[nodiscard]] bool is_on_air() const { return switch_->is_on_air(output_); }
   void note_caller(std::string place) { source_.set_caller({std::move(place)}); }
@@ -79,7 +98,7 @@ class Outlet {
 
  private:
   Av1Source& source_;
-  std::shared_ptr<OutputSwitch> switch_ = std::make_shared<OutputSwitch>();
+  std::shared_ptr<OutputSwitch> switch_ = std::make_shared<OutputSwitch>(source_.stamps());
   std::shared_ptr<SenderClock> sender_clock_ = std::make_shared<SenderClock>();
   std::size_t output_ = 0;
   std::int64_t last_stamp_ = 0;

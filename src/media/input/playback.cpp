@@ -33,6 +33,7 @@ constexpr Duration kLongestBacklog = 30s;
 // Near the end of a file, the reader keeps only so far ahead.
 constexpr Duration kEnoughInHand = 1s;
 constexpr Duration kFilePollPeriod = 20ms;
+constexpr Duration kKeepUpPeriod = 100ms;
 // A photograph may have a few images behind it, such as a depth map, or any other bytes. More are a film.
 constexpr std::size_t kMaxPartsOfImage = 8;
 
@@ -89,6 +90,10 @@ Playback::Playback(std::shared_ptr<Demuxer> demuxer, DeviceThread* device_thread
       tell_(std::move(tell)),
       display_(place.device == "x11grab" ? std::make_shared<DisplayWatch>(place) : nullptr),
       is_web_camera_(demuxer_->is_web_camera()),
+      line_(wanted.pictures &&
+                    (place.kind == InputKind::kNetwork || place.is_pipe || demuxer_->is_live_playlist())
+                ? SenderStamps::draw_line()
+                : 0),
       may_be_late_(place.kind == InputKind::kNetwork || demuxer_->is_live_playlist()),
       timeline_(place.kind, kind_of_recording(*demuxer_, place), demuxer_->is_page()) {
   if (device_thread_ == nullptr) {
@@ -278,7 +283,7 @@ tl::expected<void, std::string> Playback::deliver(const std::stop_token& stop, O
       decoder = std::move(*opened);
     }
     if (!route.track) {
-      route.track.emplace(type, place_.kind, timeline_, output_);
+      route.track.emplace(type, place_.kind, timeline_, output_, line_);
     }
   }
   if (!route.choice.is(stream, *demuxer_)) return {};
@@ -334,6 +339,7 @@ void Playback::place_in_time(AVPacket& packet, Route& route) {
     timeline_.on_read(Duration{packet.dts}, Duration{packet.pts}, now,
                       (demuxer_->was_held() && period == 0s) || has_waited || has_lost_stamp);
     end_.on_picture(packet);
+    if (line_ != 0) note_picture(now, packet);
     if (print_taker_) print_taker_->on_picture(packet);
   } else {
     timeline_.on_sound_read(Duration{packet.dts}, now, demuxer_->was_held());
@@ -348,6 +354,13 @@ void Playback::date(Instant now, Duration stamp, bool is_video, bool is_joint) {
   // A page's sound overtakes its pictures, so it repeats a still one itself.
   if (!is_video && !demuxer_->is_page() && pictures_.track && stamp - kInterleave > pictures_.newest_stamp)
     pictures_.track->confirm_still(stamp - kInterleave);
+}
+
+void Playback::note_picture(Instant now, const AVPacket& packet) {
+  output_.stamps().note(now, {line_, print_of(packet), Duration{packet.pts}});
+  if (now < kept_up_at_ + kKeepUpPeriod) return;
+  kept_up_at_ = now;
+  if (const auto origin = output_.stamps().leaders_origin(now, line_)) timeline_.keep_up(*origin, now);
 }
 
 // The time between the pictures of a live sender that has always had few, or else zero. Each of those is held

@@ -62,6 +62,7 @@ class Playback {
   void note_stamp(std::int64_t stamp);
   void place_in_time(AVPacket& packet, Route& route);
   void date(Instant now, Duration stamp, bool is_video, bool is_joint);
+  void note_picture(Instant now, const AVPacket& packet);
   Duration slow_frame_period(Duration picture);
   bool has_waited_out_a_still(Duration picture, Duration period);
   void play_out(const std::stop_token& stop);
@@ -84,6 +85,9 @@ class Playback {
   Tell tell_;
   std::shared_ptr<DisplayWatch> display_;
   const bool is_web_camera_;
+  // Of its sender's stamps. Zero for a device, and for a file, which keeps step by its place.
+  const std::uint16_t line_;
+  Instant kept_up_at_ = kLongAgo;
   Instant awake_at_ = kNever;
   Instant woken_at_ = kLongAgo;  // from a stall in which a sender may have given up
   Instant read_at_;              // of the last packet that had a place in time

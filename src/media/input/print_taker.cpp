@@ -18,6 +18,10 @@ std::int64_t stated_size(const AVFormatContext& input, const AVStream& pictures)
 
 }  // namespace
 
+std::uint32_t print_of(const AVPacket& packet) {
+  return av_crc(av_crc_get_table(AV_CRC_32_IEEE), UINT32_MAX, packet.data, packet.size);
+}
+
 PrintTaker::PrintTaker(const AVFormatContext& input, const AVStream& pictures, RecordingPrints& prints)
     : prints_(prints) {
   prints_.begin(stated_size(input, pictures));
@@ -29,7 +33,7 @@ void PrintTaker::on_picture(const AVPacket& packet) {
   const Duration stamp = Duration{packet.dts} - *first_;
   if (stamp < due_) return;
   due_ = std::chrono::floor<std::chrono::seconds>(stamp) + 1s;
-  unproven_ = {stamp, av_crc(av_crc_get_table(AV_CRC_32_IEEE), UINT32_MAX, packet.data, packet.size)};
+  unproven_ = {stamp, print_of(packet)};
 }
 
 }  // namespace holdfast::inline media

@@ -7,6 +7,8 @@
 
 namespace holdfast::inline media {
 
+std::uint32_t print_of(const AVPacket& packet);
+
 // Takes the print of a recording's first picture in each second.
 class PrintTaker {
  public:

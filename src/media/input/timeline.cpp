@@ -154,6 +154,15 @@ void Timeline::keep_step(std::optional<Instant> leaders_start) {
   if (!origin_ || std::chrono::abs(origin - *origin_) > kInStep) origin_ = origin;
 }
 
+void Timeline::keep_up(Instant leaders_origin, Instant now) {
+  const std::scoped_lock lock(mutex_);
+  if (puts_sound_first_) leaders_origin += kUnseenLead;
+  if (origin_ > leaders_origin + kInStep && leaders_origin + newest_stamp_ + kInStep >= now) {
+    fall_to(leaders_origin, now);
+    unpaused_origin_ = kNever;
+  }
+}
+
 bool Timeline::is_long_past(Duration stamp, Instant now) {
   const std::scoped_lock lock(mutex_);
   return keeps_step_ && now - (*origin_ + stamp) > kLongestHurry;

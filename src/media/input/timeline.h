@@ -52,6 +52,8 @@ class Timeline {
   Instant started_at();
   // Moves that to the leader's. While there is one, a recording that is late hurries, and does not pause.
   void keep_step(std::optional<Instant> leaders_start);
+  // A standby drops any delay that it has beyond the leader's, if its packets come in time for that.
+  void keep_up(Instant leaders_origin, Instant now);
   // A standby's recording is so far behind that this frame is not worth decoding.
   bool is_long_past(Duration stamp, Instant now);
   // From the first packet up to `stamp`, or else to the newest.

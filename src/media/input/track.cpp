@@ -51,11 +51,12 @@ tl::expected<std::unique_ptr<Track::Decoder>, std::string> Track::open_decoder(c
   return std::make_unique<Decoder>(Decoder{std::move(decoder), PictureCorrector(stream)});
 }
 
-Track::Track(AVMediaType type, InputKind kind, Timeline& timeline, Outlet& output)
+Track::Track(AVMediaType type, InputKind kind, Timeline& timeline, Outlet& output, std::uint16_t line)
     : is_video_(type == AVMEDIA_TYPE_VIDEO),
       kind_(kind),
       timeline_(timeline),
       output_(output),
+      line_(line),
       thread_([this](const std::stop_token& stop) { run(stop); }) {}
 
 std::size_t Track::Queued::bytes() const {
@@ -70,7 +71,7 @@ void Track::push(const std::stop_token& stop, Owned<AVPacket> packet, std::uniqu
 
 void Track::show_again() {
   const std::scoped_lock lock(mutex_);
-  if (shown_) output_.show(shown_, monotonic_now(), shown_made_);
+  if (shown_) output_.show(shown_, monotonic_now(), shown_made_, shown_by_sender_);
 }
 
 void Track::confirm_still(Duration stamp) {
@@ -254,7 +255,8 @@ void Track::show_held_picture(const std::stop_token& stop, Instant next_at) {
   if (held_start_) output_.step().on_picture(now, std::min(now, next_at) - *held_start_);
   shown_ = picture;
   shown_made_ = output_.sender_clock().made(now, held_stamp_, held_read_);
-  output_.show(picture, held_at_, shown_made_);
+  shown_by_sender_ = output_.stamps().find(line_, held_stamp_);
+  output_.show(picture, held_at_, shown_made_, shown_by_sender_);
   shown_at_ = held_at_;
   shown_stamp_ = held_stamp_;
   shown_really_ = now;
@@ -282,6 +284,7 @@ void Track::play(const std::stop_token& stop, const AVFrame& frame, Instant read
     const Duration into = std::max(packet.at - at, 0us);
     std::optional<Made> made = output_.sender_clock().made(monotonic_now(), stamp + into, read);
     if (made) made->earliest = std::min(made->earliest, std::exchange(unpacked_made_, kNever));
+    packet.stamp = {.line = line_, .time = stamp + (packet.at - at)};
     output_.play(std::move(packet), made);
   }
   if (const auto rest = output_.sender_clock().made(monotonic_now(), frame_stamp_ - kAudioPacketTime, read))

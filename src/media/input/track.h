@@ -29,7 +29,8 @@ class Track {
   static tl::expected<std::unique_ptr<Decoder>, std::string> open_decoder(const AVStream& stream,
                                                                           bool may_be_live);
 
-  Track(AVMediaType type, InputKind kind, Timeline& timeline, Outlet& output);
+  // `line` is that of its sender's stamps, if they are kept.
+  Track(AVMediaType type, InputKind kind, Timeline& timeline, Outlet& output, std::uint16_t line = 0);
 
   [[nodiscard]] std::uint64_t packets() const { return packets_; }
   [[nodiscard]] bool has_shown_a_picture() const { return has_shown_; }
@@ -79,6 +80,7 @@ class Track {
   const InputKind kind_;
   Timeline& timeline_;
   Outlet& output_;
+  const std::uint16_t line_;
 
   std::uint64_t packets_ = 0;  // the pushing thread's
 
@@ -88,6 +90,7 @@ class Track {
   std::size_t queued_bytes_ = 0;
   SharedPicture shown_;
   std::optional<Made> shown_made_;
+  SenderStamp shown_by_sender_;
   bool is_idle_ = false;
 
   // The decoding thread's.

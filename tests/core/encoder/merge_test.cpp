@@ -61,6 +61,18 @@ TEST_F(HealedSplit, CostsOneSharedKeyAndNoFreeze) {
   EXPECT_EQ(keys_since_the_heal(), std::vector{FrameKind::kSharedKey});
 }
 
+TEST_F(HealedSplit, IsNotMergedByAPictureThatTheOtherSideSawLongAgo) {
+  for (const std::size_t index : {0, 1}) fleet.delay_sender(index, 0s);
+  split_and_heal({1, 3, 4});
+  fleet.delay_sender(1, 3s);
+  fleet.run(3s);
+  EXPECT_EQ(keys_since_the_heal(), std::vector<FrameKind>{});
+  fleet.delay_sender(1, 400ms);
+  fleet.run(3s);
+  expect_all_follow(1);
+  EXPECT_EQ(keys_since_the_heal(), std::vector{FrameKind::kSharedKey});
+}
+
 TEST_F(HealedSplit, IsWonByTheSideWithMoreViewersThoughItHadTooFewVoters) {
   split_and_heal({1, 2, 3});
   fleet.run(6s);

@@ -39,6 +39,7 @@ class AdjustableSource final : public Source {
   void hold_still(bool is_still) { is_still_ = is_still; }
   void end(bool has_ended) { has_ended_ = has_ended; }
   void join_call(Instant now) { live_since_ = now; }
+  void delay_sender(Duration lag) { senders_lag_ = lag; }
   void date(std::function<Made(Instant)> made) { made_ = std::move(made); }
 
   [[nodiscard]] SourceFormat format() const override { return inner_.format(); }
@@ -50,12 +51,16 @@ class AdjustableSource final : public Source {
   [[nodiscard]] Instant presented_since() const override {
     return live_since_ == kLongAgo ? kLongAgo : live_since_ - 1min;
   }
+  [[nodiscard]] bool is_before(const SenderStamp& own, const SenderStamp& shown) const override {
+    return own && shown && own.time < shown.time;
+  }
   std::optional<Capture> take_capture(Instant now) override {
     while (has_ended_ && inner_.take_capture(now)) continue;
     std::optional<Capture> capture = inner_.take_capture(now);
     if (!capture) return capture;
     capture->needs_key = resized_;
     capture->can_wait = true;
+    capture->stamp = stamp_at(capture->at);
     taken_at_ = capture->at;
     return capture;
   }
@@ -87,6 +92,7 @@ class AdjustableSource final : public Source {
   }
   std::optional<AudioPacket> take_audio(Instant now) override {
     std::optional<AudioPacket> packet = inner_.take_audio(now);
+    if (packet) packet->stamp = stamp_at(packet->at);
     if (packet && made_) mark_sound(packet->opus, packet->at, made_(packet->at));
     return packet;
   }
@@ -99,7 +105,13 @@ class AdjustableSource final : public Source {
   [[nodiscard]] Instant deadline() const override { return inner_.deadline(); }
 
  private:
+  [[nodiscard]] SenderStamp stamp_at(Instant at) const {
+    return senders_lag_ ? SenderStamp{.line = 1, .time = (at - *senders_lag_).time_since_epoch()}
+                        : SenderStamp{};
+  }
+
   SyntheticSource inner_;
+  std::optional<Duration> senders_lag_;
   Instant live_since_ = kLongAgo;
   std::function<Made(Instant)> made_;
   // The times of captures.
@@ -387,6 +399,10 @@ void MiniFleet::join_call(std::size_t index, bool is_captured) {
 
 void MiniFleet::date_sources(const std::function<Made(Instant)>& made) {
   for (const auto& encoder : encoders_) encoder->source.date(made);
+}
+
+void MiniFleet::delay_sender(std::size_t index, Duration lag) {
+  encoders_.at(index)->source.delay_sender(lag);
 }
 
 void MiniFleet::pause_encoder(Duration span, std::size_t index) {

@@ -87,6 +87,8 @@ class MiniFleet final : private Recorder {
   void join_call(std::size_t index, bool is_captured = true);
   // Both encoders mark what they capture as made when this says.
   void date_sources(const std::function<Made(Instant captured)>& made);
+  // Its captures bear the stamps of a sender whose pictures reach it so late.
+  void delay_sender(std::size_t index, Duration lag);
   void pause_encoder(Duration span, std::size_t index = 0);
   // Its clock stands still too, as when a laptop's lid is closed.
   void suspend_encoder(Duration span, std::size_t index = 0);

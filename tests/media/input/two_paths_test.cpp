@@ -188,10 +188,17 @@ TEST(AStandby, KeepsTheLeadersDelayThoughOnePacketWasLate) {
     standby.on_read(stamp, stamp, kStart + stamp + (stamp == 1s ? 180ms : 0ms), /*was_held=*/false);
   }
   const Instant now = kStart + 10s;
+  standby.keep_up(leader.picture_due(0s, kStart, now), now);
   const Duration behind = standby.picture_due(10s, now, now) - leader.picture_due(10s, now, now);
-  ASSERT_LT(behind, 180ms);
-  const KnownIssue issue("takeover-repeats-pictures", "plays them again");
   EXPECT_LE(behind, 40ms) << "a takeover plays them again";
+}
+
+TEST(AStandby, KeepsItsDelayIfItsPacketsWouldMissTheLeaders) {
+  Timeline standby(InputKind::kNetwork);
+  const Instant now = kStart + 300ms;
+  standby.on_read(0s, 0s, now, /*was_held=*/false);
+  standby.keep_up(kStart, now);
+  EXPECT_EQ(standby.picture_due(0s, now, now), now);
 }
 
 TEST(ACopysOpening, IsPlayedWholeOnlyIfItHasNotWaitedLong) {
@@ -236,7 +243,8 @@ TEST(TwoOutputs, AreInStepAgainAsSoonAsTheIdleOnesStallIsOver) {
 TEST(TwoOutputs, ChangePlacesOnlyWhenTheOneOnTheAirFallsSilent) {
   const std::array pictures{std::make_shared<Picture>(PictureSize{16, 16}),
                             std::make_shared<Picture>(PictureSize{16, 16})};
-  OutputSwitch outputs;
+  SenderStamps stamps;
+  OutputSwitch outputs(stamps);
   EXPECT_TRUE(outputs.offer(kStart, 0, pictures[0]).is_on_air);
   EXPECT_FALSE(outputs.offer(kStart + 1s, 1, nullptr).is_on_air) << "it has no picture yet";
   EXPECT_TRUE(outputs.offer(kStart + 1s, 0, nullptr).is_on_air);
@@ -248,18 +256,26 @@ TEST(TwoOutputs, ChangePlacesOnlyWhenTheOneOnTheAirFallsSilent) {
   EXPECT_TRUE(outputs.lose(0));
 }
 
+// Each output counts from an origin of its own.
+SenderStamp stamp_of(std::size_t output, Duration made, bool is_coded_apart = false) {
+  return {.line = static_cast<std::uint16_t>(output + 1),
+          .print = static_cast<std::uint32_t>(1 + made / 1ms + (is_coded_apart ? output << 20 : 0)),
+          .time = made + static_cast<int>(output) * 700ms};
+}
+
 TEST(TwoOutputs, ShowNoPictureAgainWhenTheSpareHasStalled) {
   const auto picture = std::make_shared<Picture>(PictureSize{16, 16});
-  OutputSwitch outputs;
+  SenderStamps stamps;
+  OutputSwitch outputs(stamps);
   const auto is_shown = [&](Duration at, std::size_t output, Duration made) {
-    return outputs.offer(kStart + at, output, picture, Made{kStart + made, kStart + made}).picture != nullptr;
+    stamps.note(kStart + at, stamp_of(output, made));
+    return outputs.offer(kStart + at, output, picture, {}, stamp_of(output, made)).picture != nullptr;
   };
   for (Duration made{}; made < 1s; made += 40ms) ASSERT_TRUE(is_shown(made, 0, made));
   int repeated = 0;
   for (Duration made{}; made < 1s; made += 40ms) repeated += is_shown(made + 1100ms, 1, made) ? 1 : 0;
   ASSERT_TRUE(is_shown(2100ms, 1, 1s));
   ASSERT_FALSE(is_shown(2101ms, 0, 1s));
-  const KnownIssue issue("turn-to-a-stalled-output", "repeated");
   EXPECT_EQ(repeated, 0);
 }
 
@@ -268,27 +284,47 @@ TEST(TwoOutputs, ShowNoPictureAgainWhenTheQuickerRunsOut) {
   constexpr int kPictures = 25;
   constexpr int kLag = 6;
   const auto picture = std::make_shared<Picture>(PictureSize{16, 16});
-  OutputSwitch outputs;
+  SenderStamps stamps;
+  OutputSwitch outputs(stamps);
   std::multiset<int> shown;
   for (int tick = 0; tick < kPictures + kLag; ++tick) {
     for (const int output : {0, 1}) {
       const int number = tick - output * kLag;
       if (number < 0 || number >= kPictures) continue;
-      const Instant made = kStart + number * kPeriod;
-      if (outputs.offer(kStart + tick * kPeriod, output, picture, Made{made, made}).picture)
-        shown.insert(number);
+      const SenderStamp stamp = stamp_of(output, number * kPeriod);
+      stamps.note(kStart + tick * kPeriod, stamp);
+      if (outputs.offer(kStart + tick * kPeriod, output, picture, {}, stamp).picture) shown.insert(number);
     }
   }
   ASSERT_EQ(std::set(shown.begin(), shown.end()).size(), kPictures);
   const auto repeated = std::ssize(shown) - kPictures;
   ASSERT_LE(repeated, 4);
-  const KnownIssue issue("last-pictures-twice", "repeated");
   EXPECT_EQ(repeated, 0);
+}
+
+TEST(TwoOutputs, PlayNoSoundAgainAndNoOldStillThoughTheyAreCodedApart) {
+  const auto picture = std::make_shared<Picture>(PictureSize{16, 16});
+  SenderStamps stamps;
+  OutputSwitch outputs(stamps);
+  const auto offer = [&](Duration at, std::size_t output, Duration made, const SharedPicture& shown) {
+    const SenderStamp stamp = stamp_of(output, made, /*is_coded_apart=*/true);
+    if (shown) stamps.note(kStart + at, stamp);
+    return outputs.offer(kStart + at, output, shown, {}, stamp);
+  };
+  for (const std::size_t output : {0, 1}) offer(0s, output, 0s, picture);
+  ASSERT_TRUE(offer(1s, 0, 1s, picture).is_on_air);
+  ASSERT_TRUE(offer(1s, 0, 1s, nullptr).is_on_air);
+  const OutputSwitch::Turn turn = offer(1200ms, 1, 20ms, nullptr);
+  EXPECT_FALSE(turn.is_on_air);
+  EXPECT_EQ(turn.picture, nullptr);
+  EXPECT_TRUE(offer(1220ms, 1, 1020ms, nullptr).is_on_air);
+  EXPECT_EQ(offer(1240ms, 1, 1040ms, picture).picture, picture);
 }
 
 TEST(TwoOutputs, ChangePlacesWhenOnlyTheOneOnTheAirIsDamaged) {
   const auto picture = std::make_shared<Picture>(PictureSize{16, 16});
-  OutputSwitch outputs;
+  SenderStamps stamps;
+  OutputSwitch outputs(stamps);
   const auto on_air_at = [&](Duration time) {
     for (const std::size_t output : {outputs.is_on_air(1), outputs.is_on_air(0)})
       outputs.offer(kStart + time, output, picture);

@@ -1,0 +1,114 @@
+#include "media/av1/sender_stamps.h"
+
+#include <algorithm>
+#include <random>
+#include <vector>
+
+namespace holdfast::inline media {
+namespace {
+
+// Two outputs and the other encoder's two, and as many that have just ended.
+constexpr std::size_t kMostLines = 8;
+// Over twice the longest hold, at 60 a second.
+constexpr std::size_t kMostPictures = 1024;
+// A line that begins later than this after the other's last picture is a new call, even with the same clip.
+constexpr Duration kLongestPause = 1s;
+// A standby that has just taken over may still be reading what it had missed.
+constexpr Duration kKeepsUpFor = 2s;
+
+}  // namespace
+
+std::uint16_t SenderStamps::draw_line() {
+  std::random_device entropy;
+  return std::uniform_int_distribution<std::uint16_t>(1)(entropy);
+}
+
+void SenderStamps::note(Instant at, const SenderStamp& stamp) {
+  if (!stamp) return;
+  const std::scoped_lock lock(mutex_);
+  auto line = std::ranges::find(lines_, stamp.line, &Line::id);
+  if (line == lines_.end()) {
+    if (lines_.size() == kMostLines)
+      lines_.erase(
+          std::ranges::min_element(lines_, {}, [](const Line& each) { return each.pictures.back().at; }));
+    line = lines_.insert(lines_.end(), {.id = stamp.line, .began_at = at});
+  } else if (line->pictures.back().time == stamp.time) {
+    return;
+  }
+  line->pictures.push_back({at, stamp.time, stamp.print});
+  if (line->pictures.size() > kMostPictures) line->pictures.pop_front();
+}
+
+void SenderStamps::note_shown(Instant at, const SenderStamp& stamp, bool is_standby) {
+  note(at, stamp);
+  const std::scoped_lock lock(mutex_);
+  shown_ = stamp;
+  shown_at_ = at;
+  is_standby_ = is_standby;
+}
+
+bool SenderStamps::is_before(Instant now, const SenderStamp& own, const SenderStamp& shown) const {
+  if (const std::scoped_lock lock(mutex_); now > shown_at_ + kLongestHold) return false;
+  return lead(own, shown).value_or(Duration{}) < -kSameTime;
+}
+
+std::optional<Instant> SenderStamps::leaders_origin(Instant now, std::uint16_t line) const {
+  std::unique_lock lock(mutex_);
+  if (!is_standby_ || now > shown_at_ + kKeepsUpFor) return std::nullopt;
+  const auto [at, shown] = std::pair(shown_at_, shown_);
+  lock.unlock();
+  const std::optional<Duration> zero = lead({.line = line}, shown);
+  return zero ? std::optional(at + *zero) : std::nullopt;
+}
+
+SenderStamp SenderStamps::find(std::uint16_t line, Duration time) const {
+  const std::scoped_lock lock(mutex_);
+  const auto found = std::ranges::find(lines_, line, &Line::id);
+  if (found == lines_.end()) return {};
+  const auto picture = std::find_if(found->pictures.rbegin(), found->pictures.rend(),
+                                    [&](const Sighting& each) { return each.time == time; });
+  return {line, picture == found->pictures.rend() ? 0 : picture->print, time};
+}
+
+// A still screen's packets recur, and so do a loop's. Only one that `own` has had once tells a place.
+SenderStamps::Offset SenderStamps::by_prints(const Line& own, const Line& shown) {
+  std::vector<Sighting> sorted(own.pictures.begin(), own.pictures.end());
+  std::ranges::sort(sorted, {}, &Sighting::print);
+  for (auto picture = shown.pictures.rbegin(); picture != shown.pictures.rend(); ++picture) {
+    const auto twins = std::ranges::equal_range(sorted, picture->print, {}, &Sighting::print);
+    if (picture->print != 0 && twins.size() == 1) return picture->time - twins.front().time;
+  }
+  return std::nullopt;
+}
+
+SenderStamps::Offset SenderStamps::by_delays(const Line& own, const Line& shown) {
+  const auto origin = [](const Line& line) {
+    Instant least = kNever;
+    for (const Sighting& picture : line.pictures) least = std::min(least, picture.at - picture.time);
+    return least;
+  };
+  return origin(own) - origin(shown);
+}
+
+std::optional<Duration> SenderStamps::lead_by(Offset (*tie)(const Line&, const Line&), const SenderStamp& own,
+                                              const SenderStamp& shown) const {
+  const std::scoped_lock lock(mutex_);
+  const auto own_line = std::ranges::find(lines_, own.line, &Line::id);
+  const auto shown_line = std::ranges::find(lines_, shown.line, &Line::id);
+  if (own_line == lines_.end() || shown_line == lines_.end() ||
+      own_line->began_at > shown_line->pictures.back().at + kLongestPause)
+    return std::nullopt;
+  const Offset offset = own_line == shown_line ? Duration{} : tie(*own_line, *shown_line);
+  return offset ? std::optional(own.time + *offset - shown.time) : std::nullopt;
+}
+
+std::optional<Duration> SenderStamps::lead(const SenderStamp& own, const SenderStamp& shown) const {
+  return lead_by(by_prints, own, shown);
+}
+
+std::optional<Duration> SenderStamps::likely_lead(const SenderStamp& own, const SenderStamp& shown) const {
+  const std::optional<Duration> exact = lead(own, shown);
+  return exact ? exact : lead_by(by_delays, own, shown);
+}
+
+}  // namespace holdfast::inline media
