@@ -155,7 +155,8 @@ class StandbyInputTest(ProcessTest):
         leader = self.serve("encoder", 1, "--input", f"udp://127.0.0.1:{ports[1]}")
         until("the leader", lambda: self.frames_of(1) > 0)
         self.serve("encoder", 2, "--input", f"udp://127.0.0.1:{ports[2]}", "--save-stream", saved)
-        until("a standby that could take over", lambda: self.status(1)["well"])
+        until("a standby that could take over",
+              lambda: self.status(2)["encoder"]["ready"] and self.status(2)["source"] == "live")
         frames = self.frames_of(1)
         until("pictures that both have had", lambda: self.frames_of(1) > frames + 3 * FPS)
         trouble(fork)

@@ -15,18 +15,21 @@ struct Flags {
   double clock_error_ms = 0;
   bool safety_only = false;
   bool verbose = false;
+  bool time = false;
 };
 
 int run(const Flags& flags) {
   prepare_report_file(flags.report, {flags.folder});
-  const Report report =
-      check_records(read_records(flags.folder), {.clock_error = from_seconds(flags.clock_error_ms / 1000)});
+  const Report report = check_records(
+      read_records(flags.folder),
+      {.clock_error = from_seconds(flags.clock_error_ms / 1000), .with_time_table = flags.time});
   if (!report.is_described && !flags.safety_only) {
     throw std::runtime_error(flags.folder +
                              " lacks the lab's notes (lab.hfnotes), which checks 5 to 8, 11 and 12 need; "
                              "--safety-only judges the other six");
   }
   print_report(report, std::cout, flags.verbose);
+  if (report.time) print_time_table(*report.time, std::cout);
   if (!flags.report.empty()) {
     write_report_json(report, flags.report);
   }
@@ -41,6 +44,8 @@ std::function<int()> declare(CLI::App& app) {
       ->check(CLI::Range(0, 1000));
   app.add_flag("--safety-only", flags->safety_only, "Accept records that no sim or trial described");
   app.add_flag("--verbose", flags->verbose, "Add the worst cases and the figures for tuning");
+  app.add_flag("--time", flags->time,
+               "Add where the time went: each phase beside its limit, and each host's work");
   return [flags] { return run(*flags); };
 }
 

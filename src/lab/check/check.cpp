@@ -12,6 +12,8 @@
 #include "lab/check/server_checks.h"
 #include "lab/check/server_tally.h"
 #include "lab/check/shards.h"
+#include "lab/check/time/host_times.h"
+#include "lab/check/time/stopwatch.h"
 
 namespace holdfast::inline lab {
 namespace check {
@@ -48,6 +50,8 @@ class Checker {
     turnout_.conclude(whole_, findings, report_);
     servers_.write_to(whole_, report_);
     findings.write_to(report_);
+    if (options_.with_time_table)
+      stopwatch_.write_to(whole_, report_.time.emplace(TimeTable{.hosts = host_times(whole_)}));
     return report_;
   }
 
@@ -101,19 +105,29 @@ class Checker {
   }
 
   Audience judge_viewers(const Evidence& evidence, const ScanContext& context, const Records& records,
-                         std::vector<ScannedLog>& logs) const {
+                         std::vector<ScannedLog>& logs) {
+    struct Worker {
+      Audience audience;
+      Stopwatch stopwatch;
+    };
     std::vector<Subject> subjects = gather_subjects(evidence.world, logs);
-    std::vector<Audience> audiences(threads_, Audience(evidence));
+    std::vector<Worker> workers(threads_, {Audience(evidence)});
     for (const std::span<Subject> shard : cut_into_shards(subjects, options_.steps_in_a_shard)) {
       load_shard(context, records, shard, logs, threads_);
-      for_each_in_parallel(audiences, shard.size(), [&](Audience& audience, std::size_t index) {
-        take_own_steps(shard[index], logs);
-        audience.judge(shard[index]);
-        unload(shard[index]);
+      for_each_in_parallel(workers, shard.size(), [&](Worker& worker, std::size_t index) {
+        Subject& subject = shard[index];
+        take_own_steps(subject, logs);
+        worker.audience.judge(subject);
+        if (options_.with_time_table && subject.described != nullptr)
+          worker.stopwatch.add(Watch(evidence, subject));
+        unload(subject);
       });
     }
-    for (const Audience& audience : std::span(audiences).subspan(1)) audiences.front().merge(audience);
-    return std::move(audiences.front());
+    for (const Worker& worker : workers) stopwatch_.merge(worker.stopwatch);
+    stopwatch_.close_lecture();
+    Audience& all = workers.front().audience;
+    for (const Worker& worker : std::span(workers).subspan(1)) all.merge(worker.audience);
+    return std::move(all);
   }
 
   const CheckOptions& options_;
@@ -127,6 +141,7 @@ class Checker {
   std::vector<SeatsCheck> seats_;
   Turnout turnout_;
   ServerTally servers_;
+  Stopwatch stopwatch_;
   Report report_;
 };
 

@@ -14,6 +14,7 @@ struct CheckOptions {
   unsigned threads = 0;  // zero: one for each core
   // How many events about viewers are in memory at once, at 16 bytes each. The report does not depend on it.
   std::size_t steps_in_a_shard = 400'000'000;
+  bool with_time_table = false;
 };
 
 // Judges a run by the twelve checks. Throws std::runtime_error if the records are missing or damaged.

@@ -76,6 +76,7 @@ class Sorter {
   }
 
   void file(const LectureNote& /*note*/) {}
+  void file(const UsageNote& /*note*/) {}
 
   void file(const RunStartNote& note) {
     for (LectureRecords& lecture : lectures_) {

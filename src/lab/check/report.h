@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "lab/check/rules.h"
+#include "lab/check/time/time_table.h"
 
 namespace holdfast::inline lab {
 
@@ -21,19 +22,6 @@ struct Violation {
 struct Verdict {
   std::uint64_t violations = 0;
   std::vector<Violation> first;  // the earliest few of each rule
-};
-
-// Empty when there are no samples.
-using Figure = std::optional<double>;
-
-struct Spread {
-  std::uint64_t samples = 0;
-  Figure mean;
-  Figure p50;
-  Figure p90;
-  Figure p99;
-  Figure p999;
-  Figure max;
 };
 
 struct WorstCase {
@@ -127,6 +115,7 @@ struct Report {
   std::map<std::string, Figures> links;
   std::map<std::string, Figures> lectures;   // none if the run had only one, and did not name it
   std::optional<RealTimeFigures> real_time;  // of those who were not in modelled time, if any were
+  std::optional<TimeTable> time;
 
   [[nodiscard]] std::uint64_t violations(Check check) const {
     return verdicts.at(static_cast<std::size_t>(check)).violations;

@@ -80,6 +80,39 @@ Json to_json(const RealTimeFigures& figures) {
   return {{"all", to_json(figures.all)}, {"links", to_json(figures.links)}};
 }
 
+Json to_json(const Journey& journey) {
+  Json phases;
+  for (const Phase& phase : journey.phases) {
+    phases[phase.name] = {{"ended_ms", to_json(phase.ended)},
+                          {"limit_ms", to_json(phase.limit)},
+                          {"took_ms", to_json(phase.took)},
+                          {"took_in_tail_ms", to_json(phase.took_in_tail)}};
+  }
+  return {{"goal", journey.goal},
+          {"phases", phases},
+          {"tail_by_link", journey.tail_by_link},
+          {"in_a_fault_ms", to_json(journey.in_a_fault)}};
+}
+
+Json to_json(const TimeTable& table) {
+  Json time{{"journeys", Json::object()}, {"relays", Json::object()}, {"hosts", Json::object()}};
+  for (const Journey& journey : table.journeys) time["journeys"][journey.name] = to_json(journey);
+  for (const RelayTail& relay : table.relays) {
+    time["relays"][relay.name] = {{"last_viewer_held_ms", to_json(relay.last_viewer_held)},
+                                  {"frames_per_s", relay.frames_per_s},
+                                  {"faults", relay.faults}};
+  }
+  for (const HostTime& host : table.hosts) {
+    time["hosts"][host.name] = {{"computing", host.computing},
+                                {"in_kernel", host.in_kernel},
+                                {"kept_from_a_core", host.kept_from_a_core},
+                                {"on_disk", host.on_disk},
+                                {"stolen_share", host.stolen_share},
+                                {"wakeups_per_s", host.wakeups_per_s}};
+  }
+  return time;
+}
+
 Json to_json(const Report& report) {
   Json violations;
   Json judged;
@@ -147,8 +180,10 @@ void make_report_folder(const std::filesystem::path& file) {
 }
 
 void write_report_json(const Report& report, const std::filesystem::path& file) {
+  Json json = to_json(report);
+  if (report.time) json["time"] = to_json(*report.time);
   std::ofstream out(file);
-  out << to_json(report).dump(2, ' ', false, Json::error_handler_t::replace) << '\n' << std::flush;
+  out << json.dump(2, ' ', false, Json::error_handler_t::replace) << '\n' << std::flush;
   if (!out) {
     throw std::system_error(errno, std::generic_category(), file.string());
   }

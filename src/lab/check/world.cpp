@@ -63,6 +63,10 @@ void file(World& world, const RelayCpuNote& note) {
   world.relay_cpu_s = world.relay_cpu_s.value_or(0) + note.seconds;
 }
 
+void file(World& world, const UsageNote& note) {
+  world.usage.push_back(&note);
+}
+
 void file(World& world, const ServerBytesNote& note) {
   world.server_sent_bytes = world.server_sent_bytes.value_or(0) + note.bytes;
 }

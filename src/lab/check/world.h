@@ -46,6 +46,7 @@ struct World {
   std::unordered_map<ViewerId, ViewerNumber> numbers;
   std::map<RelayId, Faults> server_faults;  // those that block
   Faults all_server_faults;                 // the same, by their start
+  std::vector<const UsageNote*> usage;
   std::optional<double> relay_cpu_s;
   std::optional<std::uint64_t> server_sent_bytes;
 };

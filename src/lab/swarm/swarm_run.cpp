@@ -10,6 +10,7 @@
 #include "lab/swarm/interrupt.h"
 #include "lab/swarm/live_schedule.h"
 #include "lab/world/notes.h"
+#include "service/records/usage_notes.h"
 
 namespace holdfast::inline lab {
 namespace {
@@ -119,6 +120,8 @@ void run_swarm(const World& world, const SwarmRunOptions& options, std::ostream&
     throw std::runtime_error("--start-at: that time has passed");
   }
   const auto store = options.records.empty() ? nullptr : make_folder_store(options.records);
+  std::optional<UsageNotes> usage;
+  if (store) usage.emplace(*store, LogOwner{NodeRole::kViewers});
   Swarm swarm(world, options.swarm, store.get());
   const RunClock& clock = swarm.clock();
   out << fmt::format("{{\"start_us\":{}}}\n", clock.start().count()) << std::flush;

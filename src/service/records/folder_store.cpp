@@ -22,6 +22,8 @@ namespace fs = std::filesystem;
 
 constexpr const char* kLogExtension = ".hflog";
 constexpr const char* kNotesExtension = ".hfnotes";
+// These are written all the time, so a live read or a full disk can cut a line short. They prove nothing.
+constexpr const char* kUsageStem = "usage";
 
 // Holds no descriptor, so that a simulation can keep thousands of logs open.
 class FileRecorder final : public BlockRecorder {
@@ -89,7 +91,8 @@ class FolderStore final : public RecordStore {
 
   void note(const LabNote& note) override {
     const std::string line = note_to_json(note) + '\n';
-    File(folder_ / fmt::format("lab{}", kNotesExtension), O_WRONLY | O_CREAT | O_APPEND)
+    const char* stem = std::holds_alternative<UsageNote>(note) ? kUsageStem : "lab";
+    File(folder_ / fmt::format("{}{}", stem, kNotesExtension), O_WRONLY | O_CREAT | O_APPEND)
         .append(Bytes(line.begin(), line.end()));
   }
 
@@ -164,6 +167,7 @@ void read_notes(const fs::path& path, std::vector<LabNote>& notes) {
         notes.push_back(note_from_json(line));
       }
     } catch (const std::exception& error) {
+      if (path.stem() == kUsageStem) continue;
       throw std::runtime_error(fmt::format("{}, line {}: {}", path.string(), number, error.what()));
     }
   }

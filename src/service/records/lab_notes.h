@@ -147,7 +147,19 @@ struct ServerBytesNote {
   std::uint64_t bytes = 0;
 };
 
+// What one real process spent that time on, over all its threads. Notes of one node add up.
+struct UsageNote {
+  std::string node;
+  TimeSpan span;
+  double user_s = 0;
+  double kernel_s = 0;
+  double runnable_s = 0;    // ready, but kept from a core
+  double disk_s = 0;        // by one sample, at the end
+  double stolen_share = 0;  // of its machine's cores, by a hypervisor
+  std::uint64_t wakeups = 0;
+};
+
 using LabNote = std::variant<RunStartNote, RunEndNote, RelayNote, ViewerNote, LifeNote, FaultNote,
-                             ViewerBytesNote, RelayCpuNote, ServerBytesNote, LectureNote>;
+                             ViewerBytesNote, RelayCpuNote, ServerBytesNote, LectureNote, UsageNote>;
 
 }  // namespace holdfast::inline service

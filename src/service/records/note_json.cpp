@@ -17,7 +17,7 @@ using namespace std::string_view_literals;
 
 constexpr std::array kNoteNames{"run_start"sv,    "run_end"sv, "relay"sv,        "viewer"sv,
                                 "life"sv,         "fault"sv,   "viewer_bytes"sv, "relay_cpu"sv,
-                                "server_bytes"sv, "lecture"sv};
+                                "server_bytes"sv, "lecture"sv, "usage"sv};
 static_assert(kNoteNames.size() == std::variant_size_v<LabNote>);
 
 // So that an operator can note a fault by hand in a short line, and for the notes of version 1.
@@ -120,6 +120,16 @@ void fields(ViewerBytesNote& note, auto field) {
 void fields(RelayCpuNote& note, auto field) {
   field("relay", note.relay);
   field("seconds", note.seconds);
+}
+void fields(UsageNote& note, auto field) {
+  field("node", note.node);
+  fields(note.span, field);
+  field("user_s", note.user_s);
+  field("kernel_s", note.kernel_s);
+  field("runnable_s", note.runnable_s);
+  field("disk_s", note.disk_s);
+  field("stolen_share", note.stolen_share);
+  field("wakeups", note.wakeups);
 }
 void fields(ServerBytesNote& note, auto field) {
   field("bytes", note.bytes);

@@ -61,7 +61,9 @@ ServerBasics::ServerBasics(const ServerSettings& settings, ServerClock& clock, L
   set_log_level(settings.log_level);
   // Other users may read nothing that a server or its children write. A stricter mask stays.
   umask(umask(S_IRWXO) | S_IRWXO);
-  if (!settings.records.empty()) records_ = make_folder_store(settings.records);
+  if (settings.records.empty()) return;
+  records_ = make_folder_store(settings.records);
+  usage_.emplace(*records_, owner);
 }
 
 Recorder& ServerBasics::recorder(LectureId lecture) {

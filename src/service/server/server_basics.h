@@ -7,7 +7,7 @@
 #include <string_view>
 
 #include "service/admin/admin.h"
-#include "service/records/record_store.h"
+#include "service/records/usage_notes.h"
 #include "service/server/signals.h"
 #include "service/settings/settings.h"
 #include "transport/http/server.h"
@@ -49,6 +49,7 @@ class ServerBasics {
   Signals signals_;
   WallClock true_clock_;
   std::unique_ptr<RecordStore> records_;
+  std::optional<UsageNotes> usage_;
   LogOwner owner_;
   std::map<LectureId, std::unique_ptr<Recorder>> logs_;
   std::vector<std::unique_ptr<Recorder>> followers_;
