@@ -46,6 +46,7 @@ class Encoder::Core {
       wire::dispatch<wire::PeerHello>(envelope->message,
                                       [&](const auto& hello) { peer_.on_hello(now, hello); });
       fence_.on_message(now, from, envelope->message);
+      wire::dispatch<RecordSwitch>(envelope->message, [&](const auto& told) { takes_.follow(now, told); });
     }
     if (children_.on_message(now, from, *envelope)) {
       ++counts_.reports;
@@ -64,6 +65,7 @@ class Encoder::Core {
   void withhold(Withholding withholding) { inputs_.withhold(withholding); }
 
   void set_voters(const wire::VoterRound& planned) { fence_.follow(planned); }
+  void set_record_switch(Instant now, const RecordSwitch& told) { takes_.follow(now, told); }
 
   std::unique_ptr<Core> successor(Instant now, std::uint64_t seed) {
     if ((producer_ && !producer_->wind_down(now)) || source_.following(now) == Following::kBusy)
@@ -73,6 +75,7 @@ class Encoder::Core {
     config_.peer_may_have_lecture = false;
     auto next = std::make_unique<Core>(now, config_, source_, port_, recorder_);
     next->counts_ = counts_;
+    next->takes_ = takes_;
     next->fence_.inherit(fence_);
     return next;
   }
@@ -189,6 +192,8 @@ class Encoder::Core {
     next_hello_at_ = now + kHelloInterval;
     if (!tenure_.holds(now)) return;
     peer_.say_hello(now, run(), inputs_.own(), standby_ && standby_->was_ready_lately(now));
+    if (const auto told = takes_.word(now); told && config_.peer)
+      send_message(port_, *config_.peer, {}, *told);
     fence_.review(now);
   }
 
@@ -244,9 +249,9 @@ class Encoder::Core {
     if (!inheritance.source_now) cache_ = FrameCache(Epoch{random_.next() | 1U});
 
     const Instant origin = now - inheritance.source_now.value_or(kFirstSourceTime);
-    producer_.emplace(
-        Producer::Parts{source_, cache_, children_, fence_, peer_, inputs_, replica_, recorder_, counts_},
-        config_, inheritance, origin);
+    producer_.emplace(Producer::Parts{source_, cache_, children_, fence_, peer_, inputs_, replica_, recorder_,
+                                      counts_, takes_},
+                      config_, inheritance, origin);
     recent_audience_.update(now, {.members = inheritance.recent_audience});
     producer_->record_term(EventKind::kLed);
     children_.set_welcome({.own_run = run()});
@@ -307,7 +312,8 @@ class Encoder::Core {
   KeyFence fence_;
   Inputs inputs_;
   Replica replica_;
-  SoundFeed sound_{source_, cache_, children_, recorder_};
+  TakeSealer takes_;
+  SoundFeed sound_{source_, cache_, children_, recorder_, takes_};
   RecentAudience recent_audience_;
   EncoderStatus counts_;
   Instant next_hello_at_ = kLongAgo;
@@ -344,6 +350,10 @@ void Encoder::set_witnesses(std::vector<Address> relays) {
 
 void Encoder::set_voters(const wire::VoterRound& planned) {
   core_->set_voters(planned);
+}
+
+void Encoder::set_record_switch(Instant now, const RecordSwitch& told) {
+  core_->set_record_switch(now, told);
 }
 
 std::optional<Address> Encoder::peer() const {

@@ -7,6 +7,7 @@
 
 #include "core/base/event.h"
 #include "core/base/load.h"
+#include "core/base/take.h"
 #include "core/base/terms.h"
 #include "core/fleet/server_port.h"
 #include "core/source/source.h"
@@ -101,6 +102,8 @@ class Encoder {
   void set_witnesses(std::vector<Address> relays);
   // From each plan, in place of the config's.
   void set_voters(const wire::VoterRound& planned);
+  // From then on it seals all that it sends. It passes the word on to the other encoder.
+  void set_record_switch(Instant now, const RecordSwitch& told);
   // Where the fleet has the other encoder, which after a move need not be what its name means here.
   [[nodiscard]] std::optional<Address> peer() const;
   // On the operator's word, it makes keys with no votes until it hears the other encoder again. False if it

@@ -87,6 +87,7 @@ AgentLine::~AgentLine() {
 void AgentLine::run(EncoderServer& server) {
   needed_at_ = current_at_ = monotonic_now();
   server.follow(duty_.lecture().plan, duty_.slot);
+  server.follow(duty_.record_switch());
   server.begin_at(start_of(duty_));
   server.loop().watch(STDIN_FILENO, [&] { answer(server); });
   watch(server);
@@ -124,6 +125,7 @@ void AgentLine::hear(EncoderServer& server) try {
   duty_ = std::move(duty);
   server.begin_at(std::max(start_of(duty_), heard_start_at_ + kOnItsWay));
   server.follow(duty_.lecture().plan, duty_.slot);
+  server.follow(duty_.record_switch());
 } catch (const std::invalid_argument& error) {
   log_event(LogLevel::kError, "duty not read",
             {{"cause", error.what()}, {"effect", "it keeps its last plan"}});

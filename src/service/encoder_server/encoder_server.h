@@ -49,6 +49,7 @@ class EncoderServer {
   [[nodiscard]] RevocationKeeper& revocations() { return revocations_; }
   // Takes the voters and the other encoder from a plan, in which it has `slot`.
   void follow(const LecturePlan& plan, std::uint32_t slot);
+  void follow(const RecordSwitch& told) { encoder_.set_record_switch(basics_.clock().now(), told); }
   // Until then it decodes its source and throws all of it away, so that it waits for no key at the start.
   // Once it has begun, no later word stops it.
   void begin_at(Instant start) {

@@ -27,7 +27,7 @@ void Producer::turn_checkpoint_into_join_key(Instant now) {
 }
 
 void Producer::publish_checkpoint(Instant now, const Encoded& encoded) {
-  const Frame frame = Frame::seal(take_header(encoded), encoded.payload);
+  const Frame frame = seal(encoded);
   recorder_.record({.kind = EventKind::kCheckpointed,
                     .epoch = frame.header().epoch,
                     .frame = frame.header().id,

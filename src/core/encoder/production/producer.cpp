@@ -47,6 +47,7 @@ Producer::Producer(const Parts& parts, const EncoderConfig& config, const Inheri
       replica_(parts.replica),
       recorder_(parts.recorder),
       counts_(parts.counts),
+      takes_(parts.takes),
       inheritance_(inheritance),
       term_(inheritance.term),
       origin_(origin),
@@ -227,6 +228,7 @@ bool Producer::resume(Instant now, const FrameHeader& picture, std::uint64_t che
   const std::uint8_t slot = slot_of(picture);
   if (picture.codec != source_.format().codec || !source_.resume(now, picture.id, slot)) return false;
   slot_checksums_.keep_only(slot, checksum);
+  takes_.resume(picture, slot);
   planner_.resume(picture.id, slot);
   return true;
 }
@@ -408,9 +410,15 @@ FrameHeader Producer::take_header(const Encoded& encoded) {
   return *header;
 }
 
+Frame Producer::seal(const Encoded& encoded) {
+  FrameHeader header = take_header(encoded);
+  takes_.seal(header, origin_ + header.captured, encoded.payload);
+  return Frame::seal(header, encoded.payload);
+}
+
 void Producer::publish(Instant now, const Encoded& encoded) {
-  const FrameHeader header = take_header(encoded);
-  const Frame frame = Frame::seal(header, encoded.payload);
+  const Frame frame = seal(encoded);
+  const FrameHeader& header = frame.header();
   invariant(frame.sealed().size() <= kMaxFrameBytes, "a frame is within the wire's limit");
   recorder_.record({.kind = EventKind::kMade,
                     .view = encoded.modelled_price,

@@ -8,6 +8,7 @@
 #include "core/encoder/leadership/key_fence.h"
 #include "core/encoder/leadership/spine_fetcher.h"
 #include "core/encoder/production/reference_planner.h"
+#include "core/encoder/production/take_sealer.h"
 #include "core/encoder/production/window.h"
 
 namespace holdfast::inline core {
@@ -28,6 +29,7 @@ class Producer {
     const Replica& replica;
     Recorder& recorder;
     EncoderStatus& counts;
+    TakeSealer& takes;
   };
 
   // `origin` is when the source's clock began.
@@ -102,6 +104,7 @@ class Producer {
   void discard(const Encoded& encoded);
   void publish(Instant now, const Encoded& encoded);
   FrameHeader take_header(const Encoded& encoded);
+  Frame seal(const Encoded& encoded);
   void account(Instant now, const Frame& frame);
   void declare_common(Instant now);
   [[nodiscard]] bool is_making_key() const;
@@ -115,6 +118,7 @@ class Producer {
   const Replica& replica_;
   Recorder& recorder_;
   EncoderStatus& counts_;
+  TakeSealer& takes_;
   Inheritance inheritance_;
   Term term_;
   Instant origin_;

@@ -18,7 +18,8 @@ void SoundFeed::lead(Instant now, SourceTime source_now) {
   if (unsent_.empty()) return;
   shown_ = {};
   for (; !unsent_.empty(); unsent_.pop_front()) {
-    const AudioPacket& packet = unsent_.front();
+    AudioPacket& packet = unsent_.front();
+    takes_.seal(packet.opus, packet.at);
     const Duration age = now - packet.at;
     if (!shift_) shift_ = shift_onto_fleets_packets(source_now - age);
     const SourceTime captured = source_now - age + *shift_;

@@ -2,6 +2,7 @@
 
 #include <deque>
 
+#include "core/encoder/production/take_sealer.h"
 #include "core/fleet/children.h"
 #include "core/source/source.h"
 
@@ -11,8 +12,9 @@ namespace holdfast::inline core {
 // leader never did.
 class SoundFeed {
  public:
-  SoundFeed(Source& source, FrameCache& cache, Children& children, Recorder& recorder)
-      : source_(source), cache_(cache), children_(children), recorder_(recorder) {}
+  SoundFeed(Source& source, FrameCache& cache, Children& children, Recorder& recorder,
+            const TakeSealer& takes)
+      : source_(source), cache_(cache), children_(children), recorder_(recorder), takes_(takes) {}
 
   void stand_by(Instant now);
   // What its sender made before that picture has been sent by the last leader.
@@ -27,6 +29,7 @@ class SoundFeed {
   FrameCache& cache_;
   Children& children_;
   Recorder& recorder_;
+  const TakeSealer& takes_;
   std::deque<AudioPacket> unsent_;
   SenderStamp shown_;
   std::optional<Duration> shift_;  // chosen at the first packet that it sends as the leader
