@@ -252,6 +252,7 @@ class Encoder::Core {
     producer_.emplace(Producer::Parts{source_, cache_, children_, fence_, peer_, inputs_, replica_, recorder_,
                                       counts_, takes_},
                       config_, inheritance, origin);
+    sound_.begin_after(inheritance.shown);
     recent_audience_.update(now, {.members = inheritance.recent_audience});
     producer_->record_term(EventKind::kLed);
     children_.set_welcome({.own_run = run()});
