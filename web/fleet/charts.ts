@@ -19,14 +19,9 @@ const CHARTS: Chart[] = [
   { title: "Frame rate", leastTop: 30, lines: [{ series: "fps", label: "a second" }] },
   { title: "Common frame’s age", leastTop: 2000, lines: [{ series: "common_age_ms", label: "ms" }] },
   { title: "On poor links", leastTop: 5, lines: [{ series: "lossy", label: "viewers" }] },
-  {
-    title: "Viewers",
-    leastTop: 5,
-    lines: [
-      { series: "members", label: "members" },
-      { series: "guests", label: "guests" },
-    ],
-  },
+  { title: "Viewers", leastTop: 5, lines: [{ series: "members", label: "keeping up" }] },
+  // On a scale of its own, so that one viewer shows.
+  { title: "Viewers behind", leastTop: 2, lines: [{ series: "guests", label: "stalled, late or joining" }] },
   { title: "Bit rate", leastTop: 1, lines: [{ series: "mbps", label: "Mbit/s" }] },
   {
     title: "Anchors and keys",
@@ -37,14 +32,12 @@ const CHARTS: Chart[] = [
     ],
   },
   {
-    title: "Freezes",
+    title: "Since the start",
     leastTop: 5,
-    lines: [{ series: "freezes", label: "since the start", total: "freezes" }],
-  },
-  {
-    title: "Refused joins",
-    leastTop: 5,
-    lines: [{ series: "refusals", label: "since the start", total: "refusals" }],
+    lines: [
+      { series: "freezes", label: "freezes", total: "freezes" },
+      { series: "refusals", label: "refused joins", total: "refusals" },
+    ],
   },
 ];
 

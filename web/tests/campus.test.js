@@ -82,6 +82,12 @@ scopedTest(
     const art = await campus.book("art", { title: "Fresco", input: "/nonexistent/fresco.mkv" });
     const page = await FleetPage.show(scope, campus.page);
     await page.expect(`lecture-${art.id}`, "^bad ");
+    await page.expectFinding(
+      "lectures",
+      "warning",
+      "Cannot begin: art.*fresco.mkv: No such file or directory.$",
+    );
+    await page.screenshot("campus-cannot-begin");
     await page.page.goto(`http://${campus.page}/lecture?stream=art`);
     await page.expect("freshness", "Fresco.* has no running encoder.*fresco.mkv");
     assert.equal(await page.text("stream"), "art");

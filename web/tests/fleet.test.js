@@ -81,7 +81,11 @@ scopedTest("the demo's buttons cause faults that it shows", async (scope) => {
     await until(`the outcome of ${label}`, async () => outcome.test(await read()), read);
   };
   await tab.expectFinding("links", "\\w+", "of 12 viewers");
-  await press("Stall a viewer", /runs no code/);
+  await tab.expect("charts", "12 keeping up");
+  await press("Stall a viewer", /runs no code.*"Viewers behind"/);
+  await tab.expect("charts", "Viewers behind peak \\d+ [1-9] stalled");
+  await tab.screenshot("fleet-stalled-viewer");
+  await tab.expect("charts", "12 keeping up Viewers behind peak \\d+ 0 stalled");
   await press("Add loss", /loses/);
   await tab.expectFinding("links", "(warning|bad)", "([7-9]|1[0-2]) of 12 viewers on poor");
   await press("join storm", /join/);

@@ -11,7 +11,7 @@ namespace {
 
 constexpr int kAddedLossPercent = 10;
 constexpr auto kLossTime = 20s;
-constexpr auto kStallTime = 4s;
+constexpr auto kStallTime = 8s;
 constexpr AudiencePlan kStorm{.viewers = 100, .taken_ids = kMaxDemoViewers, .joining = 2s, .staying = 20s};
 
 }  // namespace
@@ -69,8 +69,10 @@ std::string Stage::add_loss(const std::string& /*stream*/) {
 std::string Stage::stall_viewer(const std::string& stream) {
   const std::scoped_lock lock(mutex_);
   return regulars_.at(stream).stall_one(kStallTime)
-             ? fmt::format("One viewer runs no code for {} s. It becomes a guest, and then catches up.",
-                           kStallTime.count())
+             ? fmt::format(
+                   "One viewer's computer hangs, and runs no code for {} s. The chart \"Viewers behind\" "
+                   "shows it fall behind and catch up. Nobody else waits for it.",
+                   kStallTime.count())
              : "No simulated viewer is watching.";
 }
 

@@ -73,9 +73,15 @@ Finding judge_lectures(Lectures lectures) {
                   count_in(lectures, State::kWaiting) - std::ranges::count_if(lectures, cannot_begin),
                   count_in(lectures, State::kPlanned))};
   name_lectures(finding, lectures, kWarning, "Cannot begin", cannot_begin);
+  if (const auto first = std::ranges::find_if(lectures, cannot_begin); first != lectures.end()) {
+    const std::string& cause = first->troubles.front().text;
+    add(finding, kWarning,
+        fmt::format("In {}: {}{}", first->lecture->stream, cause, cause.ends_with('.') ? "" : "."));
+  }
   name_lectures(finding, lectures, kWarning, "The source is lost in", is_at("source", kBad));
   name_lectures(finding, lectures, kWarning, "The source needs a look in", is_at("source", kWarning));
-  name_lectures(finding, lectures, kUnknown, "Not heard", std::mem_fn(&LectureVerdict::is_unheard));
+  name_lectures(finding, lectures, kUnknown, "Not heard",
+                [&](const LectureVerdict& each) { return each.is_unheard() && !cannot_begin(each); });
   return finding;
 }
 

@@ -19,6 +19,9 @@ void CampusWatch::observe(Instant now, std::chrono::sys_seconds wall, Roster ros
     auto former = std::exchange(lecture.encoders, {});
     for (const RosterEncoder& encoder : listed.encoders)
       lecture.encoders[encoder.admin] = std::move(former[encoder.admin]);
+    const auto stopped =
+        std::ranges::find_if(listed.encoders, [](const auto& each) { return !each.fault.empty(); });
+    if (stopped != listed.encoders.end()) lecture.stopped = *stopped;
     if (!listed.encoders.empty()) lecture.asked_since = std::min(lecture.asked_since, now);
     const auto* heard = speaker(listed.id);
     const bool is_fed = heard != nullptr && heard->second.summary && heard->second.summary->has_source;
@@ -42,6 +45,7 @@ void CampusWatch::hear(Instant now, const RosterLecture& lecture, const std::str
                   : answer->stream != lecture.stream ? "another stream's encoder answers"
                                                      : "";
   if (!encoder.error.empty()) return;
+  watched->second.stopped.reset();
   // Both encoders count the whole class.
   if (encoder.summary && answer->leads) {
     freezes_ += minus_or_zero(answer->freezes, encoder.summary->freezes);

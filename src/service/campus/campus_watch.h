@@ -23,6 +23,8 @@ class CampusWatch {
     Instant asked_since = kNever;
     bool has_begun = false;
     Instant unfed_since = kNever;  // an ingest host has its presenter's call, and no encoder has a source
+    // Why one last stopped, until any answers. Its successor on another host takes a while to fail likewise.
+    std::optional<RosterEncoder> stopped;
     std::map<std::string, Encoder> encoders;  // by their admin addresses
   };
 

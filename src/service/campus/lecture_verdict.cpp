@@ -28,11 +28,9 @@ bool has_lone_agent(const CampusWatch& watch) {
 
 // A closed admin port says nothing of the lecture, but its agents' silence on top of that does.
 Finding judge_silence(const CampusWatch& watch, const RosterLecture& lecture) {
-  for (const RosterEncoder& encoder : lecture.encoders) {
-    if (!encoder.fault.empty()) {
-      return {"encoder", kBad,
-              fmt::format("Its encoder on agent-{} stops: {}", encoder.agent, encoder.fault)};
-    }
+  if (const std::optional<RosterEncoder>& stopped = watch.lecture(lecture.id)->stopped) {
+    return {"encoder", kBad,
+            fmt::format("Its encoder on agent-{} stops: {}", stopped->agent, stopped->fault)};
   }
   if (!watch.has_listened()) return {"encoder", kUnknown, "Waiting for its encoders."};
   if (!has_running_agent(watch, lecture)) return {"encoder", kBad, "No encoder of it is known to run."};

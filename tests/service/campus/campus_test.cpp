@@ -345,6 +345,18 @@ TEST_F(CampusTest, AWatchedLectureStandsBeforeALargerEmptyOne) {
   EXPECT_EQ(all()["lectures"][0]["stream"], "physics");
 }
 
+TEST_F(CampusTest, WhyALectureCannotBeginIsOnTheCardAlsoWhileItsEncoderMoves) {
+  RosterLecture& art = book("art", State::kOpen);
+  const auto has_the_cause =
+      AllOf(HasSubstr("In art: Its encoder on agent-0 stops: no such file."), Not(HasSubstr("Not heard")));
+  art.encoders = {{0, "127.0.0.1:0", "no such file"}};
+  run(1s);
+  EXPECT_THAT(campus_card("lectures"), has_the_cause);
+  art.encoders = {{2, "127.0.0.2:0"}};
+  run(1s);
+  EXPECT_THAT(campus_card("lectures"), has_the_cause);
+}
+
 TEST_F(CampusTest, ALectureWhoseEncoderStopsWaitsForNoPresenterAndItsPageSaysWhy) {
   RosterLecture& art = book("art", State::kOpen);
   art.title = "Fresco";
