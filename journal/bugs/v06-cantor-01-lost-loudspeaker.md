@@ -20,8 +20,15 @@ Then it had no device from the start. An independent test (`tests/finds/provost/
 
 **Cost.** About a second of sound is lost with the loudspeaker, and from then on a busy computer loses more.
 
-**Test.** `browser.mixer` checks only those calls, in a made-up browser, since CI has no sound server. The find's script shows the effect, and needs PulseAudio.
+## A loudspeaker that hangs
 
-## What remains
+After `pactl suspend-sink` the mixer stays "running" with its clock stopped, so the fix above never began. Students heard nothing, and the page said Live.
 
-A loudspeaker that hangs, as after `pactl suspend-sink`, leaves the mixer "running" with its clock stopped. So students hear nothing until it is back. An independent test of this fix found that, also in the code before it. A mixer with no device from the start would not have it. The page could instead watch the mixer's clock, which was not tried.
+The page now goes by the effect. Its Worker weighs the samples that came against its own rounds of 50 ms. Once 600 ms are owed, the page replaces the mixer with one that has no device, and says "No sound" until that debt is paid.
+At first any sample ended the stall. But a new mixer on a hung device gives about 150 ms before it stops, so the badge said Live for 0.5 s in every 2.
+That covers a loudspeaker that is unplugged too, so the handler of "suspended" is gone. Rounds are counted in place of time, so a Worker that was itself kept from running blames no mixer.
+A new mixer was chosen over `setSinkId`, because that call has to stop the device that hangs. That was reasoned, and not tried.
+
+**Test.** `browser.mixer` runs Chromium on PulseAudio, and suspends or unloads its sink. It replaces a test in a made-up browser. One case hides `sinkId` from the page, as Chrome 109 lacks it.
+
+**Next.** The mixer never returns to the loudspeaker's clock, so after such a fault a busy computer loses more sound until the page is reloaded.

@@ -15,7 +15,7 @@ import {
   untilColour,
 } from "./rig/presenter.js";
 import { until } from "./rig/processes.js";
-import { watchSpeaker } from "./rig/sound.js";
+import { untilSound, watchSpeaker } from "./rig/sound.js";
 
 const scopedTest = sideBySide(3);
 const [red, green, pauseCard] = ["#c03020", "#20a040", "#141b25"];
@@ -23,22 +23,6 @@ const [red, green, pauseCard] = ["#c03020", "#20a040", "#141b25"];
 async function attend(scope, link) {
   const browser = await launch(scope, "chromium", { args: ["--autoplay-policy=no-user-gesture-required"] });
   return Tab.open(browser, link, { inPage: [readScreenClock, watchSpeaker] });
-}
-
-/** The microphone beeps once a second. */
-function untilSound(student, isHeard) {
-  const lastTwoSeconds = () => {
-    const { buffers } = Object.assign(window.speaker, { keepsSamples: true });
-    if (buffers.length < 100) return undefined;
-    return buffers
-      .splice(0)
-      .slice(-100)
-      .some(({ samples }) => samples.some((sample) => sample > 0.01));
-  };
-  return student.until(
-    isHeard ? "sound" : "silence",
-    async () => (await student.page.evaluate(lastTwoSeconds)) === isHeard,
-  );
 }
 
 /** A busy machine is allowed its own gaps, and one stall that is shorter than a new call would take. */

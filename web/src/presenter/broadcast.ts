@@ -1,38 +1,15 @@
 // One spell of presenting: the screen, the microphone, and the Worker that sends them.
-import {
-  framesPerSecond,
-  largest,
-  type Order,
-  pictureConfig,
-  type Report,
-  sampleRate,
-  soundConfig,
-} from "./terms";
+import { type MediaStreamTrackProcessor as Processor, Mixer } from "./mixer";
+import { framesPerSecond, largest, type Order, pictureConfig, type Report, soundConfig } from "./terms";
 
-declare class MediaStreamTrackProcessor<Item> {
-  constructor(options: { track: MediaStreamTrack | undefined; maxBufferSize?: number });
-  readonly readable: ReadableStream<Item>;
-}
+declare const MediaStreamTrackProcessor: typeof Processor;
 
 declare class CaptureController {
   setFocusBehavior(behavior: "no-focus-change"): void;
 }
 
-interface Mixer extends AudioContext {
-  setSinkId?(sink: { type: "none" }): Promise<void>;
-}
-
-// It plays nothing, but only a loudspeaker's thread keeps time on a busy computer. The browser stops it for good
-// when that goes away, so it then does without.
-function createMixer(): AudioContext {
-  const mixer: Mixer = new AudioContext({ sampleRate });
-  mixer.onstatechange = async () => {
-    if (mixer.state !== "suspended") return;
-    await mixer.setSinkId?.({ type: "none" });
-    await mixer.resume();
-  };
-  return mixer;
-}
+// A new mixer may take so long to give its first samples.
+const mixerStartsMs = 2000;
 
 /** Why this browser cannot present, if it cannot. */
 export async function findLack(): Promise<string | undefined> {
@@ -72,7 +49,7 @@ function release(stream: MediaStream | undefined): void {
 }
 
 export class Broadcast {
-  report: Report = { hosts: [], isLive: false, isSlow: false, peak: 0 };
+  report: Report = { hosts: [], isLive: false, isSlow: false, isSoundStalled: false, peak: 0 };
   wasLive = false;
   isPaused = false;
   isMuted = false;
@@ -80,10 +57,9 @@ export class Broadcast {
   private microphone: MediaStream | undefined;
   private isMicrophoneAnswered = false;
   private readonly worker: Worker;
-  // It gives silence when there is nothing to hear, since encoders keep time by the sound.
-  private readonly mixer = createMixer();
-  private readonly all = new GainNode(this.mixer, { channelCount: 1, channelCountMode: "explicit" });
-  private readonly voice = new GainNode(this.mixer);
+  private mixer = new Mixer("loudspeaker");
+  private mixerMadeAt = performance.now();
+  private isStopped = false;
   private readonly name: string;
 
   constructor(script: string, nowMs: number, takesOver: boolean, onChange: () => void) {
@@ -95,19 +71,14 @@ export class Broadcast {
     this.worker.onmessage = ({ data }: MessageEvent<Report>) => {
       this.report = data;
       this.wasLive ||= data.isLive;
+      if (data.isSoundStalled && performance.now() - this.mixerMadeAt > mixerStartsMs) this.replaceMixer();
       onChange();
     };
     this.worker.onerror = ({ message }) => {
       this.report.fault = message;
       onChange();
     };
-    const mixed = new MediaStreamAudioDestinationNode(this.mixer);
-    const silence = new ConstantSourceNode(this.mixer, { offset: 0 });
-    silence.connect(this.voice).connect(this.all).connect(mixed);
-    silence.start();
-    const [track] = mixed.stream.getAudioTracks();
-    const samples = new MediaStreamTrackProcessor<AudioData>({ track, maxBufferSize: 100 }).readable;
-    this.order({ kind: "sound", samples }, [samples]);
+    this.order({ kind: "sound", samples: this.mixer.samples }, [this.mixer.samples]);
   }
 
   get hasScreen(): boolean {
@@ -123,7 +94,8 @@ export class Broadcast {
 
   /** While nobody listens, the browser's question may still be open. */
   get lacksMicrophone(): boolean {
-    return this.microphoneId === undefined && (this.wasLive || this.isMicrophoneAnswered);
+    const isHeard = this.microphoneId !== undefined && !this.microphone?.getAudioTracks()[0]?.muted;
+    return !isHeard && (this.wasLive || this.isMicrophoneAnswered);
   }
 
   setHosts(hosts: string[], query: string): void {
@@ -144,7 +116,7 @@ export class Broadcast {
       const frames = new MediaStreamTrackProcessor<VideoFrame>({ track }).readable;
       this.order({ kind: "screen", frames }, [frames]);
     }
-    if (screen.getAudioTracks().length > 0) this.mixer.createMediaStreamSource(screen).connect(this.all);
+    this.mixer.add("all", screen);
     this.setPaused(staysPaused);
   }
 
@@ -155,26 +127,38 @@ export class Broadcast {
       .finally(() => (this.isMicrophoneAnswered = true));
     release(this.microphone);
     this.microphone = microphone;
-    if (this.mixer.state === "closed") release(microphone);
-    else this.mixer.createMediaStreamSource(microphone).connect(this.voice);
+    if (this.isStopped) release(microphone);
+    else this.mixer.add("voice", microphone);
   }
 
   setPaused(isPaused: boolean): void {
     this.isPaused = isPaused;
-    this.all.gain.value = isPaused ? 0 : 1;
+    this.mixer.setGates(isPaused, this.isMuted);
     this.order({ kind: "pause", isPaused });
   }
 
   setMuted(isMuted: boolean): void {
     this.isMuted = isMuted;
-    this.voice.gain.value = isMuted ? 0 : 1;
+    this.mixer.setGates(this.isPaused, isMuted);
   }
 
   stop(): void {
     this.worker.terminate();
     release(this.screen);
     release(this.microphone);
-    void this.mixer.close();
+    this.mixer.close();
+    this.isStopped = true;
+  }
+
+  /** Its clock stops with a loudspeaker that hangs or goes away, and the browser reports only the latter. */
+  private replaceMixer(): void {
+    this.mixer.close();
+    this.mixer = new Mixer("own");
+    this.mixerMadeAt = performance.now();
+    this.mixer.setGates(this.isPaused, this.isMuted);
+    this.mixer.add("voice", this.microphone);
+    this.mixer.add("all", this.screen);
+    this.order({ kind: "sound", samples: this.mixer.samples }, [this.mixer.samples]);
   }
 
   private order(order: Order, transfer: Transferable[] = []): void {

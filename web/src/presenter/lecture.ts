@@ -7,8 +7,13 @@ export interface News {
   time_ms: number;
   hosts: string[];
   title?: string;
+  starts?: number;
   until?: number;
   opens?: number;
+  /** It opens only when the stream's lecture before it ends. */
+  follows?: boolean;
+  /** It is open, but nothing is shown or recorded before its start. */
+  held?: boolean;
   cancelled?: boolean;
   presented?: boolean;
   viewers?: number;
@@ -25,6 +30,8 @@ async function ask(url: string, method = "GET"): Promise<Response> {
 export class Lecture {
   news: News | undefined;
   trouble: Trouble | undefined;
+  /** It outlasts the lecture. */
+  title: string | undefined;
   /** In an order of this page's own, so that presenters spread over them. */
   hosts: string[] = [];
   readonly id: string;
@@ -50,6 +57,15 @@ export class Lecture {
     return this.until - this.nowMs / 1000;
   }
 
+  /** Students get nothing yet. The start comes by the clock, even while no host can be asked. */
+  get isEarly(): boolean {
+    return this.news?.state === "planned" || (this.news?.held === true && this.secondsToStart > 0);
+  }
+
+  get secondsToStart(): number {
+    return (this.news?.starts ?? Infinity) - this.nowMs / 1000;
+  }
+
   async refresh(): Promise<void> {
     if (!this.id) return;
     if (this.trouble ?? !this.news) await this.findHosts().catch(() => (this.trouble = "unreachable"));
@@ -64,9 +80,9 @@ export class Lecture {
     if (this.hosts.length > 0) this.trouble = trouble;
   }
 
-  /** A later refresh tells whether it has ended. */
-  async askToEnd(): Promise<void> {
-    await Promise.any(this.hosts.map((host) => ask(`${host}/end${this.query}`, "POST"))).catch(
+  /** A later refresh tells whether it has. An early start then shows no hall, which may have the last class. */
+  async askTo(deed: "start" | "end"): Promise<void> {
+    await Promise.any(this.hosts.map((host) => ask(`${host}/${deed}${this.query}&by=page`, "POST"))).catch(
       () => undefined,
     );
   }
@@ -90,7 +106,9 @@ export class Lecture {
       return undefined;
     }
     this.news = (await response.json()) as News;
-    this.until = this.news.until ?? this.until;
+    // Of a lecture that has just ended, a host may still tell the booking from before it opened.
+    if (this.news.state !== "ended" || this.until === Infinity) this.until = this.news.until ?? this.until;
+    this.title = this.news.title ?? this.title;
     this.trouble = undefined;
     this.clockAheadMs = this.news.time_ms - Date.now();
     if (this.news.hosts.length > 0) this.setHosts(this.news.hosts);

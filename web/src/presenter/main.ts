@@ -7,12 +7,17 @@ import { button, draw, listMicrophones, microphones } from "./view";
 import { endWarning, type State, warnings } from "./words";
 
 const newsMs = 1000;
-const endingMs = 8000;
+const confirmationMs = 8000;
 const endWarningSeconds = 300;
+const startWarningSeconds = 60;
 // The hosts' clocks differ by less.
 const clockSlackSeconds = 2;
 // The hosts' news of the encoders may be so many seconds old.
 const looksToBeVacant = 7;
+// For fewer, the presenter whom they tell of may be this tab before it stopped.
+const looksToBeAnothers = 4;
+// A host has to ask control for the title of a lecture that is not open.
+const looksForATitle = 5;
 
 /** What outlasts a reload. */
 interface Memory {
@@ -32,6 +37,9 @@ let broadcast: Broadcast | undefined;
 let offAir: State = memory.isPresenting ? "reloaded" : "ready";
 let mishap = "";
 let vacantLooks = 0;
+let presentedLooks = 0;
+/** When the presenter asked to start before the booked time. */
+let startAskedAt: number | undefined;
 
 /** It takes the key out of the address bar, which a shared screen would show to the class. */
 function remember(change: Partial<Memory>): void {
@@ -41,22 +49,40 @@ function remember(change: Partial<Memory>): void {
 function state(): State {
   const { news, trouble } = lecture;
   if (news?.cancelled) return "cancelled";
-  if (news?.state === "ended" && lecture.secondsLeft < clockSlackSeconds) return "timed-out";
-  if (news?.state === "ended" || news?.state === "own-input") return news.state;
+  const hasEnded = news?.state === "ended" || offAir === "ended";
+  if ((hasEnded || news?.state === "planned") && lecture.secondsLeft < clockSlackSeconds) return "timed-out";
+  if (hasEnded) return "ended";
+  if (news?.state === "own-input") return news.state;
   if (!broadcast) return trouble ?? (news ? offAir : "loading");
-  // A pause reaches the students only as a picture.
-  if (!broadcast.report.isLive && (broadcast.wasLive || trouble)) return "reconnecting";
-  if (broadcast.isPaused) return broadcast.hasScreen ? "paused" : "unshared";
-  if (broadcast.report.isLive) return "live";
-  return news?.state === "planned" ? "early" : "starting";
+  const { isLive, isSoundStalled } = broadcast.report;
+  const pause = broadcast.hasScreen ? "paused" : "unshared";
+  if (lecture.isEarly && !trouble) return broadcast.isPaused ? pause : startAskedAt ? "starting" : "early";
+  if (isSoundStalled && !broadcast.isPaused && !trouble) return "silent";
+  // A pause reaches the students only by way of an encoder.
+  if (!isLive && (broadcast.wasLive || trouble)) return "reconnecting";
+  if (broadcast.isPaused) return pause;
+  return isLive ? (isSoundStalled ? "silent" : "live") : "starting";
 }
 
-function warning(): string {
-  if (mishap) return mishap;
-  if (!broadcast) return state() === "ready" && lecture.news?.presented ? warnings.presented : "";
-  if (broadcast.lacksMicrophone) return warnings.noMicrophone;
-  if (lecture.secondsLeft <= endWarningSeconds) return endWarning(lecture.secondsLeft);
-  return broadcast.report.isSlow && broadcast.report.isLive ? warnings.slow : "";
+function isAnotherPresenting(): boolean {
+  if (state() === "ready") return presentedLooks > 0;
+  return ["reloaded", "slept"].includes(state()) && presentedLooks >= looksToBeAnothers;
+}
+
+/** All that hold, since none may hide another. */
+function activeWarnings(): string[] {
+  const { isSlow, isLive } = broadcast?.report ?? {};
+  const isStartLate = lecture.isEarly && performance.now() - (startAskedAt ?? Infinity) > confirmationMs;
+  const isEndNear = lecture.news?.state === "open" && lecture.secondsLeft <= endWarningSeconds;
+  return [
+    mishap,
+    isAnotherPresenting() && warnings.presented,
+    broadcast?.lacksMicrophone && warnings.noMicrophone,
+    state() === "early" && lecture.secondsToStart <= startWarningSeconds && warnings.startsSoon,
+    isStartLate && warnings.notStarted,
+    isEndNear && endWarning(lecture.secondsLeft),
+    isSlow && isLive && warnings.slow,
+  ].filter((text): text is string => Boolean(text));
 }
 
 function update(): void {
@@ -66,12 +92,13 @@ function update(): void {
     broadcast.stop();
     broadcast = undefined;
     offAir = refusal && refusal !== "busy" ? refusal : hasSlept ? "slept" : "ready";
-    vacantLooks = 0;
+    vacantLooks = presentedLooks = 0;
+    startAskedAt = undefined;
     mishap = fault ? `The browser stopped sending: ${fault}` : "";
     remember({ isPresenting: false });
   }
   wakeLock.want(broadcast !== undefined);
-  draw(state(), broadcast, lecture.news, warning());
+  draw(state(), broadcast, lecture, activeWarnings());
 }
 
 async function useMicrophone(id?: string): Promise<void> {
@@ -99,13 +126,18 @@ async function end(): Promise<void> {
   // Whatever becomes of the request, the instructor now takes the screen and the room for private.
   broadcast?.setPaused(true);
   mishap = "";
-  await lecture.askToEnd();
-  await sleep(endingMs);
+  await lecture.askTo("end");
+  await sleep(confirmationMs);
   if (lecture.news?.state !== "ended") mishap = warnings.notEnded;
 }
 
 function listen(script: string): void {
   button("share").onclick = button("change").onclick = () => void share(script);
+  button("start").onclick = () => {
+    startAskedAt = performance.now();
+    void lecture.askTo("start");
+    update();
+  };
   button("pause").onclick = () => {
     broadcast?.setPaused(!broadcast.isPaused);
     mishap = "";
@@ -147,19 +179,22 @@ async function main(): Promise<void> {
   addEventListener("hashchange", () => location.reload());
   const lack = await findLack();
   if (lack) {
-    draw("unable", undefined, undefined, lack);
+    draw("unable", undefined, lecture, [lack]);
     return;
   }
   remember({});
   listen(await fetchSender());
-  do {
+  for (let looksSinceEnd = 0; looksSinceEnd < (lecture.title ? 1 : looksForATitle);) {
     await lecture.refresh();
     broadcast?.setHosts(lecture.hosts, lecture.query);
     vacantLooks = lecture.news?.presented === false ? vacantLooks + 1 : 0;
+    presentedLooks = lecture.news?.presented ? presentedLooks + 1 : 0;
+    if (lecture.news?.state === "ended") looksSinceEnd += 1;
+    if (startAskedAt && lecture.news?.held) void lecture.askTo("start");
     if (offAir === "taken" && vacantLooks >= looksToBeVacant) offAir = "ready";
     update();
     await sleep(newsMs);
-  } while (lecture.news?.state !== "ended");
+  }
 }
 
 void main();

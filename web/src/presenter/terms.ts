@@ -16,6 +16,8 @@ export interface Report {
   /** An encoder has the picture. */
   isLive: boolean;
   isSlow: boolean;
+  /** The mixer gives no samples, not even silent ones. */
+  isSoundStalled: boolean;
   /** The loudest sample since the last report, from 0 to 1. */
   peak: number;
   refusal?: Refusal;

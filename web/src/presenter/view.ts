@@ -1,38 +1,42 @@
 // Draws the presenter's page.
 import { element, setText } from "../page/dom";
 import type { Broadcast } from "./broadcast";
-import type { News } from "./lecture";
-import { earlyAdvice, receptions, type State, states } from "./words";
+import type { Lecture } from "./lecture";
+import { countdown, describeBooking, earlyAdvice, receptions, type State, states } from "./words";
 
 const quietestDb = -60;
+const statesBeforeSharing: State[] = ["ready", "reloaded", "slept", "taken"];
+const statesOnAir: State[] = ["live", "silent", "paused", "unshared"];
+const statesOfNoLecture: State[] = ["ended", "timed-out", "cancelled", "own-input", "bad-link", "revoked"];
 
 const part = (id: string): HTMLElement => element(id, HTMLElement);
 export const button = (id: string): HTMLButtonElement => element(id, HTMLButtonElement);
 export const microphones = element("microphones", HTMLSelectElement);
 
-function drawLecture(news: News | undefined, isLive: boolean): void {
-  setText(part("title"), news?.title ?? "Present a lecture");
-  const until = news?.until && new Date(1000 * news.until).toLocaleTimeString([], { timeStyle: "short" });
-  const opens =
-    news?.opens &&
-    new Date(1000 * news.opens).toLocaleString([], { dateStyle: "medium", timeStyle: "short" });
-  setText(part("until"), opens ? `Opens ${opens}` : until ? `Booked until ${until}` : "");
+function drawLecture(state: State, lecture: Lecture): void {
+  const { news } = lecture;
+  const isLive = statesOnAir.includes(state) && !lecture.isEarly;
+  setText(part("title"), lecture.title ?? "Present a lecture");
+  setText(part("until"), state === "cancelled" ? "" : describeBooking(lecture));
+  setText(part("countdown"), state === "early" ? countdown(lecture.secondsToStart) : "");
   setText(part("viewers"), news?.viewers?.toLocaleString() ?? "–");
   setText(part("reception"), isLive && news?.viewers ? receptions[news.reception ?? "unknown"] : "");
   part("reception").dataset.level = news?.reception;
-  part("recording").hidden = !news?.recording;
+  part("recording").hidden = !news?.recording || statesOfNoLecture.includes(state);
   part("recording").dataset.tone = !isLive ? "over" : news?.recording === "on" ? "stop" : "warn";
-  setText(
-    part("recording"),
-    !isLive ? "Will be recorded" : news?.recording === "on" ? "Recording" : "No recorder",
-  );
+  const recording = !isLive ? "Will be recorded" : news?.recording === "on" ? "Recording" : "No recorder";
+  setText(part("recording"), part("recording").hidden ? "" : recording);
 }
 
-function drawControls(state: State, broadcast: Broadcast | undefined, news: News | undefined): void {
+function drawControls(state: State, broadcast: Broadcast | undefined, { news, isEarly }: Lecture): void {
   const focused = document.activeElement;
-  const mayShare = ["ready", "reloaded", "slept", "taken"].includes(state) || broadcast?.hasScreen === false;
+  const mayShare = statesBeforeSharing.includes(state) || broadcast?.hasScreen === false;
   button("share").hidden = !mayShare;
-  setText(button("share"), state === "taken" ? "Take over" : "Share screen and go live");
+  setText(
+    button("share"),
+    state === "taken" ? "Take over" : isEarly ? "Share screen" : "Share screen and go live",
+  );
+  button("start").hidden = state !== "early" || news?.held !== true || !broadcast?.report.hosts.length;
   part("desk").hidden = !mayShare && !broadcast;
   for (const id of ["pause", "change"]) button(id).disabled = !broadcast?.hasScreen;
   microphones.disabled = button("mute").disabled = !broadcast;
@@ -44,23 +48,52 @@ function drawControls(state: State, broadcast: Broadcast | undefined, news: News
     button(mayShare ? "share" : "pause").focus();
 }
 
+function adviceFor(state: State, lecture: Lecture): string {
+  const [, , , advice] = states[state];
+  if (lecture.isEarly && (state === "early" || state === "ready"))
+    return earlyAdvice(lecture, state === "early");
+  if (lecture.isEarly && (state === "paused" || state === "unshared"))
+    return "Students get nothing yet, and the lecture will start paused.";
+  if (state !== "reloaded" && state !== "slept") return advice;
+  if (lecture.isEarly) return `${advice} ${earlyAdvice(lecture, false)}`;
+  const { presented, viewers } = lecture.news ?? {};
+  return presented === false && viewers ? `${advice} Your students are waiting.` : advice;
+}
+
+/** A plain "Live" means that students can hear the presenter. */
+function badgeFor(state: State, broadcast: Broadcast | undefined): [badge: string, tone: string] {
+  if (state === "live" && broadcast?.lacksMicrophone) return ["Screen only", "warn"];
+  if (state === "live" && broadcast?.isMuted) return ["Live, muted", "warn"];
+  const [badge, tone] = states[state];
+  return [badge, tone];
+}
+
+/** A line that stays is left alone, so that a screen reader does not read it again. */
+function drawWarnings(warnings: string[]): void {
+  const list = part("warning");
+  const lines = [...list.children];
+  for (const line of lines) if (!warnings.includes(line.textContent)) line.remove();
+  for (const textContent of warnings.filter((text) => !lines.some((line) => line.textContent === text)))
+    list.append(Object.assign(document.createElement("p"), { textContent }));
+}
+
 export function draw(
   state: State,
   broadcast: Broadcast | undefined,
-  news: News | undefined,
-  warning: string,
+  lecture: Lecture,
+  warnings: string[],
 ): void {
-  const [badge, tone, headline, advice] = states[state];
-  const title = `${badge} · ${news?.title ?? "Present a lecture"}`;
+  const [badge, tone] = badgeFor(state, broadcast);
+  const [, , headline] = states[state];
+  const title = `${badge} · ${lecture.title ?? "Present a lecture"}`;
   if (document.title !== title) document.title = title;
   Object.assign(part("presenter").dataset, { state, hosts: broadcast?.report.hosts.join(" ") ?? "" });
   part("badge").dataset.tone = tone;
   setText(part("badge"), badge);
   part("card").hidden = !headline;
   setText(part("headline"), headline);
-  const isEarly = state === "ready" && news?.state === "planned";
-  setText(part("advice"), state === "unable" ? warning : isEarly ? earlyAdvice : advice);
-  setText(part("warning"), state === "unable" ? "" : warning);
+  setText(part("advice"), state === "unable" ? warnings.join(" ") : adviceFor(state, lecture));
+  drawWarnings(state === "unable" || statesOfNoLecture.includes(state) ? [] : warnings);
 
   const preview = element("preview", HTMLVideoElement);
   const screen = broadcast?.hasScreen ? (broadcast.screen ?? null) : null;
@@ -68,8 +101,8 @@ export function draw(
   const level = element("level", HTMLMeterElement);
   const loudness = 1 - (20 * Math.log10(broadcast?.report.peak ?? 0)) / quietestDb;
   level.value = broadcast ? Math.max(0, loudness, level.value - 0.06) : 0;
-  drawLecture(news, broadcast?.report.isLive ?? false);
-  drawControls(state, broadcast, news);
+  drawLecture(state, lecture);
+  drawControls(state, broadcast, lecture);
 }
 
 export async function listMicrophones(chosen: string | undefined): Promise<void> {

@@ -1,6 +1,10 @@
 // All that the page says of its state.
+import type { Lecture } from "./lecture";
 
 type Tone = "live" | "wait" | "warn" | "stop" | "over";
+
+const nextLink =
+  "Each lecture has its own link. Open the next from your course's page, or ask the operator for one.";
 
 /** The badge, its tone, and the headline and the advice that stand in place of the preview. */
 export const states = {
@@ -15,7 +19,7 @@ export const states = {
     "Not live",
     "warn",
     "Share your screen again",
-    "The page was reloaded, so the browser must ask you again. Your students are waiting.",
+    "The page was reloaded, so the browser must ask you again.",
   ],
   slept: [
     "Not live",
@@ -23,26 +27,27 @@ export const states = {
     "Share your screen again",
     "This computer was asleep, so the page has stopped sending.",
   ],
-  early: [
-    "Waiting",
-    "wait",
-    "Your lecture has not opened yet",
-    "Nobody sees your screen. It goes live by itself when the lecture opens, 15 minutes before its booked start.",
-  ],
+  early: ["Waiting", "wait", "Your lecture has not started yet", ""],
   starting: ["Going live", "wait", "", ""],
   live: ["Live", "live", "", ""],
+  silent: [
+    "No sound",
+    "warn",
+    "Students cannot hear you",
+    "This computer's sound has stopped, and students may still see your screen. Unplug or change the loudspeaker. The page keeps trying by itself.",
+  ],
   reconnecting: [
     "Reconnecting",
     "warn",
     "Reconnecting",
     "Students do not hear you, and may still see your last picture. The page keeps trying by itself.",
   ],
-  paused: ["Paused", "warn", "Paused", "Students see a notice in place of your screen, and hear nothing."],
+  paused: ["Paused", "warn", "Paused", "Students are told so, and get neither your screen nor your voice."],
   unshared: [
     "Paused",
     "warn",
     "You have stopped sharing",
-    "Students see a notice in place of your screen, and hear nothing.",
+    "Students are told that the lecture is paused, and get neither your screen nor your voice.",
   ],
   taken: [
     "Not live",
@@ -50,12 +55,12 @@ export const states = {
     "Someone else is presenting",
     "If you take over, students see your screen in place of theirs.",
   ],
-  ended: ["Ended", "over", "The lecture has ended", "You can close this page."],
+  ended: ["Ended", "over", "The lecture has ended", `You can close this page. ${nextLink}`],
   "timed-out": [
     "Ended",
     "over",
     "The booked time is over",
-    "Students no longer see or hear you. To go on, ask the operator to book another lecture.",
+    `Students no longer see or hear you. ${nextLink}`,
   ],
   cancelled: [
     "Not live",
@@ -93,8 +98,37 @@ export const states = {
 
 export type State = keyof typeof states;
 
-export const earlyAdvice =
-  "The lecture opens 15 minutes before its booked start. If you share now, students see and hear you from then on.";
+/** With its date, unless that is today's. */
+function nameTime(seconds: number): string {
+  const time = new Date(1000 * seconds);
+  const isToday = time.toDateString() === new Date().toDateString();
+  return time.toLocaleString([], { dateStyle: isToday ? undefined : "medium", timeStyle: "short" });
+}
+
+export function describeBooking({ news, isEarly, nowMs }: Lecture): string {
+  const { opens, starts, until, follows } = news ?? {};
+  const booked =
+    isEarly && starts ? `Starts ${nameTime(starts)}` : until ? `Booked until ${nameTime(until)}` : "";
+  if (!opens) return booked;
+  const opening = `Opens ${nameTime(opens)}${follows ? ", when the lecture before it ends" : ""}`;
+  return [1000 * opens < nowMs ? "Due to open now" : opening, booked].filter(Boolean).join(" · ");
+}
+
+export function earlyAdvice({ news }: Lecture, isSharing: boolean): string {
+  const { starts, opens, follows, held } = news ?? {};
+  const shown = `Students see and hear nothing ${starts ? `until ${nameTime(starts)}` : "yet"}.`;
+  if (!starts) return `${shown} A shared screen may go live by itself once the lecture opens.`;
+  const then = `${isSharing ? "You" : "If you share now, you"} go live at that time, with no further step.`;
+  if (held) return `${shown} ${then}`;
+  if (follows) return `${shown} ${then} This lecture waits for the one before it.`;
+  return `${shown} ${then} Once the lecture opens${opens ? `, at ${nameTime(opens)}` : ""}, you can start sooner.`;
+}
+
+export function countdown(seconds: number): string {
+  if (seconds <= 0 || seconds >= 3600) return "";
+  const whole = Math.ceil(seconds);
+  return `Live in ${Math.floor(whole / 60)}:${String(whole % 60).padStart(2, "0")}`;
+}
 
 export const receptions = {
   good: "Their picture is smooth.",
@@ -117,6 +151,8 @@ export const warnings = {
     "Students cannot hear you. Allow the microphone beside the address bar, and choose one below.",
   presented: "Someone else is presenting now. Once you have shared, you can choose to take over.",
   slow: "Your connection is slow, so the picture is late. Your voice goes first.",
+  startsSoon: "Students will see your screen and hear you within a minute.",
+  notStarted: "The start has not been confirmed yet. It may take effect at any moment.",
   notEnded:
     "The end has not been confirmed, and may still take effect. The lecture is paused. Try again, or close this page.",
 };

@@ -155,6 +155,11 @@ export class Tab {
     return this.until(`the state ${state}`, async () => (await this.look()).state === state);
   }
 
+  untilText(id, pattern) {
+    const read = () => this.text(id);
+    return until(`${pattern} in #${id}`, async () => pattern.test(await read()), read);
+  }
+
   /** Waits until it has painted `count` more pictures and says that it is live. Returns its status then. */
   async watch(count = 30) {
     const painted = () => this.frame.evaluate(() => window.seen.pictures.length);

@@ -55,7 +55,7 @@ async function book(
     )
   ).split(" ");
   const [presenterLink] = /http\S+/.exec(await run("lecture", "keys", id));
-  return { id, link: await run("ticket", "--lecture", id), presenterLink, from: times[1] };
+  return { id, link: await run("ticket", "--lecture", id), presenterLink, from: times[1], until: times[3] };
 }
 
 /** With `rtmp`, each ingest host has such an address too. */

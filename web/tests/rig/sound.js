@@ -1,4 +1,5 @@
 // What a page really plays, and a sound card for it to play on.
+import { execFileSync } from "node:child_process";
 import { existsSync } from "node:fs";
 import { makeFolder, start, until } from "./processes.js";
 
@@ -16,6 +17,27 @@ export async function startSoundServer(scope) {
   });
   await until("the sound server", () => existsSync(`${folder}/socket`));
   return env;
+}
+
+/** Gives an order to the sound server that `env` leads to. */
+export function pactl(env, ...command) {
+  execFileSync("pactl", command, { env: { ...process.env, ...env } });
+}
+
+/** For a student whose page runs watchSpeaker(), and a microphone that beeps once a second. */
+export function untilSound(student, isHeard) {
+  const lastTwoSeconds = () => {
+    const { buffers } = Object.assign(window.speaker, { keepsSamples: true });
+    if (buffers.length < 100) return undefined;
+    return buffers
+      .splice(0)
+      .slice(-100)
+      .some(({ samples }) => samples.some((sample) => sample > 0.01));
+  };
+  return student.until(
+    isHeard ? "sound" : "silence",
+    async () => (await student.page.evaluate(lastTwoSeconds)) === isHeard,
+  );
 }
 
 /**

@@ -2,15 +2,18 @@
 import type { Order, Report } from "../terms";
 import { PictureCoder } from "./picture_coder";
 import { SoundCoder } from "./sound_coder";
+import { StallWatch } from "./stall_watch";
 import { Uplink } from "./uplink";
 
 const roundMs = 50;
 const slowLagMs = 2000;
 
 let fault: string | undefined;
+let isPaused = false;
+const stalls = new StallWatch();
 const fail = (cause: Error): void => void (fault = cause.message);
 const uplink: Uplink = new Uplink(() => pictures.work());
-const sound = new SoundCoder((chunk) => uplink.sendSound(chunk), fail);
+const sound = new SoundCoder((chunk) => uplink.sendSound(chunk, isPaused), fail);
 const pictures = new PictureCoder(uplink, () => sound.clockMs, fail);
 
 function drain<Item>(stream: ReadableStream<Item>, write: (item: Item) => void): void {
@@ -27,14 +30,19 @@ onmessage = ({ data: order }: MessageEvent<Order>) => {
       drain(order.frames, (frame) => pictures.put(frame));
       break;
     case "sound":
-      drain(order.samples, (samples) => sound.put(samples));
+      drain(order.samples, (samples) => {
+        stalls.onSamples(samples.duration / 1000);
+        sound.put(samples);
+      });
       break;
     case "pause":
-      pictures.setPaused(order.isPaused);
+      ({ isPaused } = order);
+      pictures.setPaused(isPaused);
   }
 };
 
 setInterval(() => {
+  stalls.onRound(roundMs);
   uplink.tend();
   pictures.work();
   const { hosts, isLive, refusal, hasSlept, lagMs } = uplink;
@@ -45,6 +53,7 @@ setInterval(() => {
     fault,
     hasSlept,
     isSlow: lagMs > slowLagMs,
+    isSoundStalled: stalls.isStalled,
     peak: sound.takePeak(),
   };
   postMessage(report);

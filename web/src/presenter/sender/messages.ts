@@ -21,6 +21,7 @@ export function cut(
   chunk: EncodedAudioChunk | EncodedVideoChunk,
   number: number,
   stampMs: number,
+  isPaused = false,
 ): Uint8Array[] {
   const whole = new Uint8Array(chunk.byteLength);
   chunk.copyTo(whole);
@@ -30,7 +31,10 @@ export function cut(
     const message = new Uint8Array(headerBytes + bytes.length);
     const header = new DataView(message.buffer);
     header.setUint8(0, "P".charCodeAt(0));
-    header.setUint8(1, (chunk.type === "key" ? 2 : 0) | (chunk instanceof EncodedAudioChunk ? 1 : 0));
+    header.setUint8(
+      1,
+      (isPaused ? 4 : 0) | (chunk.type === "key" ? 2 : 0) | (chunk instanceof EncodedAudioChunk ? 1 : 0),
+    );
     header.setUint32(2, number, true);
     header.setUint16(6, index, true);
     header.setUint16(8, count, true);

@@ -88,8 +88,8 @@ export class Uplink {
     this.urls = urls;
   }
 
-  sendSound(chunk: EncodedAudioChunk): void {
-    const [message] = cut(chunk, ++this.packets, Math.max(0, Math.round(chunk.timestamp / 1000)));
+  sendSound(chunk: EncodedAudioChunk, isPaused: boolean): void {
+    const [message] = cut(chunk, ++this.packets, Math.max(0, Math.round(chunk.timestamp / 1000)), isPaused);
     if (message && !this.hasSlept) for (const path of this.paths) path.sendSound(message);
   }
 
