@@ -47,6 +47,8 @@ export interface ViewerStatus {
   hasSpare: boolean;
   /** Its relay says that nothing reaches it from the encoder. */
   starved: boolean;
+  /** Its relay says that the presenter has paused the lecture. */
+  paused: boolean;
   relay: number;
   carrier: Carrier;
   roundTripMs: number;

@@ -35,6 +35,7 @@ export class Controls {
   private readonly statistics = element("statistics", HTMLElement);
   private readonly transcript = element("transcript", HTMLElement);
   private readonly read = element("transcript-toggle", HTMLButtonElement);
+  private readonly earlier = element("earlier", HTMLButtonElement);
   private readonly unmute = element("unmute", HTMLButtonElement);
   private readonly mute = element("mute", HTMLButtonElement);
   private readonly volume = element("volume", HTMLInputElement);
@@ -149,6 +150,8 @@ export class Controls {
     else if (y !== 0 && !this.volume.hidden) this.setVolume(this.volume.valueAsNumber - 10 * y);
     else if (factor !== undefined) this.zoom.multiply(factor);
     else if (button && !button.hidden && !event.repeat) button.click();
+    else if (event.key === "Escape" && this.earlier.getAttribute("aria-pressed") === "true")
+      this.earlier.click();
     else if (event.key === "Escape" && !this.statistics.hidden) this.inspect.click();
     else if (event.key === "Escape" && !this.transcript.hidden) this.read.click();
     else return;

@@ -7,6 +7,7 @@ export type PlayerState =
   | Exclude<ViewerState, "refused">
   | Denial
   | "listening"
+  | "paused"
   | "full"
   | "unavailable"
   | "unknownStream"
@@ -23,6 +24,7 @@ export type PlayerState =
   | "updating"
   | "replay"
   | "replayPaused"
+  | "replayEnded"
   | "replayLost"
   | "unsupported";
 
@@ -36,6 +38,12 @@ export interface Situation {
   hasNext?: boolean;
   /** By which a lecture that plays well is late. */
   shiftMs?: number;
+  /** The presenter's pause has just ended. */
+  hasResumed?: boolean;
+  /** It follows the advice. Unlike the aside, it is read out. */
+  note?: string;
+  /** The title and the date of the past lecture that is being played. */
+  recording?: string;
 }
 
 type Tone = "live" | "wait" | "idle" | "trouble" | "warn" | "stop" | "over";
@@ -52,6 +60,7 @@ export const wordings: Record<PlayerState, Wording> = {
     "You are listening with no picture",
     "Press the headphones to see it again.",
   ],
+  paused: ["idle", "Paused", "The instructor has paused the lecture", `${keepOpen} it will go on by itself.`],
   joining: ["wait", "Joining", "Joining the lecture", "This takes a moment."],
   notStarted: [
     "idle",
@@ -109,6 +118,7 @@ export const wordings: Record<PlayerState, Wording> = {
   ],
   replay: ["over", "Not live", "You are watching the recording", ""],
   replayPaused: ["over", "Paused", "You have paused the lecture", ""],
+  replayEnded: ["over", "Ended", "The recording has ended", "Press Play to watch it again."],
   replayLost: ["trouble", "Not live", "The recording cannot be reached", "This page keeps trying."],
   ended: ["over", "Ended", "The lecture has ended", "You can close this page."],
   full: ["idle", "Full", "The lecture is full", `${keepOpen} you will be let in when there is room.`],
@@ -211,7 +221,7 @@ const variants = {
 
 /** Whether pictures arrive in that state, however late. */
 export function isPlaying(state: PlayerState): boolean {
-  return ["live", "listening", "tooSlow", "slowDevice", "stranded"].includes(state);
+  return ["live", "listening", "paused", "tooSlow", "slowDevice", "stranded"].includes(state);
 }
 
 export class Notice {
@@ -224,22 +234,22 @@ export class Notice {
     };
   }
 
-  show(
-    { state, variant, aside = "", hasNext = false, shiftMs = 0 }: Situation,
-    stream: string,
-    supportCode: string,
-  ): void {
-    const [tone, usualBadge, headline, advice] = variant ? variants[variant] : wordings[state];
+  show(situation: Situation, stream: string, supportCode: string): void {
+    const { state, variant, aside = "", hasNext = false, shiftMs = 0, recording = "" } = situation;
+    const [tone, usualBadge, usualHeadline, usualAdvice] = variant ? variants[variant] : wordings[state];
+    const headline = situation.hasResumed ? "The lecture goes on" : usualHeadline;
+    const advice = [usualAdvice, situation.note].filter(Boolean).join(" ");
     const badge = state === "live" && shiftMs > 0 ? `${Math.round(shiftMs / 1000)} s behind` : usualBadge;
     Object.assign(this.player.dataset, { state, tone });
     this.player.classList.toggle("choosing", variant === "choosing");
-    const texts = { badge, headline, advice, aside, stream, "support-code": supportCode };
+    const name = recording || stream;
+    const texts = { badge, headline, advice, aside, stream: name, recording, "support-code": supportCode };
     for (const [id, text] of Object.entries(texts)) setText(element(id, HTMLElement), text);
     element("support", HTMLElement).hidden =
-      supportCode === "" || state === "live" || state.startsWith("replay");
+      supportCode === "" || state === "live" || state === "paused" || state.startsWith("replay");
     this.reload.hidden = state !== "outdated" && !hasNext;
     setText(this.reload, hasNext ? "Go to the next lecture" : "Reload the page");
-    const title = `${badge} · ${stream === "" ? "Holdfast" : stream}`;
+    const title = `${badge} · ${name || "Holdfast"}`;
     if (document.title !== title) document.title = title;
   }
 }

@@ -12,6 +12,7 @@ import { LocalNetwork } from "./local_network";
 import { recall, remember } from "./memory";
 import { isPlaying, Notice } from "./notice";
 import type { PlayerState, Situation } from "./notice";
+import { Pause } from "./pause";
 import { PictureQueue } from "./picture_queue";
 import { Screen } from "./screen";
 import { SoundOnly } from "./sound_only";
@@ -61,6 +62,7 @@ export class Player {
     transcript: this.transcript,
     onSwitch: this.onSightChange.bind(this),
   });
+  private readonly pause = new Pause();
   private readonly joiner = new Joiner();
   private readonly localNetwork = new LocalNetwork();
   private readonly witness = new Witness(this.screen, this.localNetwork);
@@ -202,6 +204,7 @@ export class Player {
 
   private onStatus(status: ViewerStatus, decoder: DecoderName): void {
     this.witness.onStatus(status);
+    this.pause.onStatus(status);
     if (status.framesVerified > 0 && recall().since !== undefined) remember({ since: undefined });
     if (status.seated) this.captions.onSeated();
     if (status.seated && JSON.stringify(status.seat) !== JSON.stringify(recall().seat))
@@ -249,11 +252,16 @@ export class Player {
   }
 
   private describeLive(): Situation {
-    if (!this.soundOnly.isOn) return { state: "live", shiftMs: this.witness.status?.shiftMs ?? 0 };
-    if (performance.now() - this.soundAt > silenceMs) return { state: "listening", variant: "silent" };
+    const phase = this.pause.phase();
+    if (phase === "paused") return { state: "paused" };
+    const hasResumed = phase === "resumed";
+    if (!this.soundOnly.isOn)
+      return { state: "live", hasResumed, shiftMs: this.witness.status?.shiftMs ?? 0 };
+    if (performance.now() - this.soundAt > silenceMs)
+      return { state: "listening", variant: "silent", hasResumed };
     if (this.speaker.isMuted() || this.speaker.needsGesture())
-      return { state: "listening", variant: "muted" };
-    return { state: "listening", aside: this.soundOnly.costs() };
+      return { state: "listening", variant: "muted", hasResumed };
+    return { state: "listening", hasResumed, aside: this.soundOnly.costs() };
   }
 
   private render(): void {
@@ -264,7 +272,7 @@ export class Player {
     );
     this.notice.show(situation, this.invitation?.stream ?? "", this.witness.status?.supportCode ?? "");
     if (["ended", "ticketRevoked"].includes(live.state)) this.screen.clear();
-    this.screen.mark(state);
+    this.screen.mark(situation.state);
     this.controls.update(
       isPlaying(state) || state === "replay",
       this.screen.hasPicture() || this.replay.isOn(),

@@ -12,7 +12,7 @@ import type { Recording } from "./catalogue";
 import { fetchCues } from "./cues";
 import type { Cue } from "./cues";
 import { loadLibrary, Reel } from "./reel";
-import { Shelf } from "./shelf";
+import { nameOf, Shelf } from "./shelf";
 import { Timeline } from "./timeline";
 import type { Moves } from "./timeline";
 
@@ -38,7 +38,10 @@ const placeStepS = 2;
 export class Replay implements Moves {
   private readonly reel = new Reel();
   private readonly timeline = new Timeline(this);
-  private readonly shelf = new Shelf((recording) => this.play(recording, 0));
+  private readonly shelf = new Shelf((recording) => {
+    this.leave();
+    this.play(recording, 0);
+  });
   /** The one that the student is in. With no reel, the live picture has been paused at `heldS`. */
   private watched: Recording | undefined;
   private heldS = 0;
@@ -74,11 +77,13 @@ export class Replay implements Moves {
     this.reflect();
     if (!this.watched) return state;
     if (this.reel.hasFailed && this.reel.isStalled()) return "replayLost";
+    if (this.reel.video.ended) return "replayEnded";
     return this.isPaused ? "replayPaused" : "replay";
   }
 
   withOffer(situation: Situation): Situation {
-    return this.shelf.withOffer(situation);
+    const recording = this.watched && !this.hasLive() ? nameOf(this.watched) : "";
+    return { ...this.shelf.withOffer(situation), recording };
   }
 
   prepare(): void {

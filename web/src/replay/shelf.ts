@@ -20,12 +20,16 @@ const noRecordings: Catalogue = {
 };
 const calendar = new Intl.DateTimeFormat(undefined, { dateStyle: "medium", timeStyle: "short" });
 
+export function nameOf({ title, started }: Recording): string {
+  return [calendar.format(1000 * started), title].filter(Boolean).join(" · ");
+}
+
 export class Shelf {
   private readonly list = element("recordings", HTMLElement);
   private readonly sign = element("recorded", HTMLElement);
   private readonly earlier = element("earlier", HTMLButtonElement);
   /** While the student chooses among earlier lectures, what is to be said of them. */
-  private choice: { aside: string } | undefined;
+  private choice: { note: string } | undefined;
   private catalogue: Catalogue = noRecordings;
   private invitation: Invitation | undefined;
   private phase: "during" | "between" | undefined;
@@ -35,6 +39,7 @@ export class Shelf {
 
   constructor(private readonly onChosen: (recording: Recording) => void) {
     this.earlier.onclick = () => {
+      if (this.list.contains(document.activeElement)) this.earlier.focus();
       if (this.choice) this.choice = undefined;
       else void this.offerEarlier();
     };
@@ -63,16 +68,18 @@ export class Shelf {
   /** Shows the list if that goes with the notice, and gives the notice that goes with it. */
   withOffer(situation: Situation): Situation {
     const { state, hasNext } = situation;
-    const isLive = state === "live" || state === "listening";
+    const isLive = state === "live" || state === "listening" || state === "paused";
     this.earlier.hidden =
       this.phase !== "during" || state.startsWith("replay") || this.catalogue.recorders.length === 0;
     if (this.earlier.hidden) this.choice = undefined;
     this.earlier.setAttribute("aria-pressed", String(this.choice !== undefined));
-    this.list.hidden = !(this.choice ?? statesBetweenLectures.includes(state)) || !this.list.hasChildNodes();
+    const isBetween =
+      statesBetweenLectures.includes(state) || (state === "replayEnded" && this.phase === "between");
+    this.list.hidden = !(this.choice ?? isBetween) || !this.list.hasChildNodes();
     if (this.choice && isLive) return { state, variant: "choosing", ...this.choice };
-    return state === "ended" && (hasNext || !this.list.hidden)
-      ? { ...situation, variant: "endedWithMore" }
-      : situation;
+    const note = isBetween && this.catalogue.isPartial ? this.describeLack() : "";
+    const hasMore = state === "ended" && (hasNext === true || !this.list.hidden || note !== "");
+    return { ...situation, note, ...(hasMore && { variant: "endedWithMore" }) };
   }
 
   isRecording(): boolean {
@@ -88,6 +95,10 @@ export class Shelf {
   async copiesOf({ lecture }: Pick<Recording, "lecture">): Promise<Recording[]> {
     const catalogue = await findRecordings(this.invitation?.contacts ?? [], lecture);
     return catalogue?.copies.filter((each) => each.lecture === lecture) ?? [];
+  }
+
+  private describeLack(): string {
+    return `${this.list.hasChildNodes() ? "Some recordings" : "Recordings"} cannot be reached just now.`;
   }
 
   private async checkSign(): Promise<void> {
@@ -115,13 +126,13 @@ export class Shelf {
   }
 
   private async offerEarlier(): Promise<void> {
-    const choice = (this.choice = { aside: "Looking for recordings…" });
+    const choice = (this.choice = { note: "Looking for recordings…" });
     this.offer([]);
     const found = await findRecordings(this.invitation?.contacts ?? []);
     if (this.choice !== choice) return;
     this.offer(found?.copies.filter(({ lecture }) => lecture !== this.invitation?.lecture) ?? []);
     const none = this.list.hasChildNodes() ? "" : "Your link opens no other recording.";
-    choice.aside = !found || found.isPartial ? "Some recordings cannot be reached just now." : none;
+    choice.note = !found || found.isPartial ? this.describeLack() : none;
   }
 
   private offer(copies: Recording[]): void {
@@ -129,10 +140,9 @@ export class Shelf {
     best.forEach((recording, index) => {
       // A button that stays keeps the focus.
       const button = this.list.children[index] ?? this.list.appendChild(document.createElement("button"));
-      const name = [calendar.format(1000 * recording.started), recording.title].filter(Boolean).join(" · ");
       Object.assign(button, {
         className: "pill",
-        textContent: `Watch the recording: ${name}`,
+        textContent: `Watch the recording: ${nameOf(recording)}`,
         onclick: () => this.onChosen(recording),
       });
     });

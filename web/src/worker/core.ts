@@ -156,6 +156,7 @@ export class Core {
       member: fields.member !== 0,
       hasSpare: fields.hasSpare !== 0,
       starved: fields.starved !== 0,
+      paused: fields.paused !== 0,
       supportCode: this.text(this.wasm.mailbox(), this.wasm.supportCode()),
       seat: {
         holder: hex(this.wasm.passHolder()),
