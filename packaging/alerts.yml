@@ -97,6 +97,11 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.instance }} keeps getting datagrams that its fleet secret does not open."
+      - alert: HoldfastServerStrained
+        expr: holdfast_strained == 1
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} keeps reaching a limit of its host. Its log names the limit and the cure."
       # Clients renew with a third or a half of a certificate's life left. A relay renews a pinned one itself.
       - alert: HoldfastCertificateExpiring
         expr: >
@@ -154,6 +159,11 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.host }} is not heard. Start it, or retire it."
+      - alert: HoldfastHostStrained
+        expr: max by (host) (holdfast_host_strained) == 1
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.host }} keeps reaching a limit of its host. `holdfast status` names the limit and the cure."
       - alert: HoldfastCampusNearlyFull
         expr: max(holdfast_campus_trouble{area="capacity"}) == 1
         for: 10m

@@ -341,3 +341,20 @@ tests:
         exp_alerts:
           - exp_labels: { host: ingest-1, severity: warning }
             exp_annotations: { summary: "The certificate of ingest-1 has under a quarter of its life left." }
+  - interval: 15s
+    input_series:
+      - { series: 'holdfast_strained{instance="a"}', values: 1x8 }
+      - { series: 'holdfast_strained{instance="b"}', values: 0x8 }
+      - { series: 'holdfast_host_strained{host="ingest-1"}', values: 1x8 }
+      - { series: 'holdfast_host_strained{host="ingest-2"}', values: 0x8 }
+    alert_rule_test:
+      - alertname: HoldfastServerStrained
+        eval_time: 1m
+        exp_alerts:
+          - exp_labels: { instance: a, severity: warning }
+            exp_annotations: { summary: "a keeps reaching a limit of its host. Its log names the limit and the cure." }
+      - alertname: HoldfastHostStrained
+        eval_time: 1m
+        exp_alerts:
+          - exp_labels: { host: ingest-1, severity: warning }
+            exp_annotations: { summary: "ingest-1 keeps reaching a limit of its host. `holdfast status` names the limit and the cure." }

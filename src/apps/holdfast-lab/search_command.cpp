@@ -2,9 +2,9 @@
 #include <memory>
 
 #include "apps/cli/commands.h"
-#include "core/base/usable_cores.h"
 #include "lab/search/search.h"
 #include "lab/swarm/warm_up.h"
+#include "transport/net/process_room.h"
 
 namespace holdfast::inline apps {
 namespace {
@@ -18,7 +18,7 @@ void add_choice(CLI::App& app, const std::string& name, std::optional<bool>& cho
 
 std::function<int()> declare(CLI::App& app) {
   const auto options = std::make_shared<SearchOptions>();
-  options->jobs = usable_cores();
+  options->jobs = measure_room().busy_threads();
   app.add_option("--first", options->first_seed, "The first seed; default 1")
       ->check(CLI::Range(std::int64_t{0}, INT64_MAX));
   app.add_option("--seeds", options->seeds, "How many seeds to run; default 100")

@@ -110,6 +110,7 @@ struct HostReport {
   std::chrono::sys_seconds certificate_expires;
   // ControlLink sets these.
   std::string version;
+  std::uint32_t strain = 0;          // the limit of its host that it keeps reaching, counted from 1
   std::uint64_t life = 0;            // drawn at each start
   std::uint64_t revision = 0;        // of its newest bulletin
   std::uint64_t kept = 0;            // of the newest that it both follows and has on its disk

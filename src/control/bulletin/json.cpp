@@ -73,6 +73,7 @@ void fields(auto io, Is<HostReport> auto& self) {
   io("certificate_starts", self.certificate_starts);
   io("certificate_expires", self.certificate_expires);
   io("version", self.version);
+  io("strain", self.strain);
   io("life", self.life);
   io("revision", self.revision);
   io("kept", self.kept);

@@ -99,6 +99,7 @@ struct RelayHeartbeat {
   std::uint32_t freezes = 0;        // since it started
   std::uint32_t refusals = 0;       // the same
   std::uint16_t silent_visits = 0;  // the same, and it wraps: those that ended with no word from the viewer
+  std::uint8_t strain = 0;          // the limit of its host that it keeps reaching, counted from 1
 
   static void fields(auto& io, auto& self) {
     HeartbeatStamp::fields(io, self.stamp);
@@ -128,6 +129,7 @@ struct RelayHeartbeat {
     io.number(self.freezes);
     io.number(self.refusals);
     io.fixed(self.silent_visits);
+    io.tagged(150, self.strain);
   }
 };
 

@@ -7,13 +7,13 @@
 #include "control/bulletin/control_key.h"
 #include "control/timetable/booking.h"
 #include "control/timetable/times.h"
-#include "core/base/usable_cores.h"
 #include "lab/demo/demo_server.h"
 #include "lab/demo/studio.h"
 #include "lab/trial/port_lock.h"
 #include "service/access/secrets.h"
 #include "service/console/control_client.h"
 #include "transport/net/clock.h"
+#include "transport/net/process_room.h"
 #include "transport/net/server_error.h"
 
 namespace holdfast::inline lab {
@@ -61,11 +61,12 @@ class CampusStudio final : public Studio {
     for (std::uint32_t id = 1; id <= kAgents; ++id) {
       agents_.emplace_back(
           fmt::format("Its whole host, agent-{},", id),
-          enlist({.arguments = {"agent", fmt::format("--id={}", id), "--address=" + own_address(id, 7500),
-                                "--site=demo", "--max-leaders=6",
-                                fmt::format("--threads={}", std::clamp(usable_cores(), 4U, 8U)),
-                                "--log-level=error"},
-                  .orphans_signal = SIGINT}),
+          enlist(
+              {.arguments = {"agent", fmt::format("--id={}", id), "--address=" + own_address(id, 7500),
+                             "--site=demo", "--max-leaders=6",
+                             fmt::format("--threads={}", std::clamp(measure_room().busy_threads(), 4U, 8U)),
+                             "--log-level=error"},
+               .orphans_signal = SIGINT}),
           kHostDownTime);
     }
     others_.emplace_back("The ingest", enlist({.arguments = {"ingest", "--id=1", "--log-level=error",

@@ -4,7 +4,6 @@
 #include <map>
 #include <stdexcept>
 
-#include "core/base/usable_cores.h"
 #include "lab/check/check.h"
 #include "lab/sim/control_service.h"
 #include "lab/sim/encoder_station.h"
@@ -12,6 +11,7 @@
 #include "lab/sim/viewer_station.h"
 #include "lab/world/notes.h"
 #include "lab/world/schedule.h"
+#include "transport/net/process_room.h"
 
 namespace holdfast::inline lab {
 namespace sim {
@@ -190,7 +190,7 @@ class Simulation final : Observer {
 
   [[nodiscard]] unsigned choose_threads() const {
     const std::size_t useful =
-        std::min<std::size_t>(world_.viewers().size() / kViewersPerThread, usable_cores());
+        std::min<std::size_t>(world_.viewers().size() / kViewersPerThread, measure_room().busy_threads());
     return std::clamp<std::size_t>(options_.threads > 0 ? options_.threads : useful, 1,
                                    network_.shard_count());
   }

@@ -1,7 +1,8 @@
 #include "media/input/device_thread.h"
 
 #include <atomic>
-#include <thread>
+
+#include "transport/net/thread_start.h"
 
 namespace holdfast::inline media {
 namespace {
@@ -22,11 +23,13 @@ bool DeviceThread::gives_up(const std::stop_token& stop, Duration waited) {
                             : waited < kPatience || left_behind >= kMaxLeftBehind) {
     return false;
   }
+  std::unique_ptr<JobThread> next;
+  if (!try_to_start([&] { next = std::make_unique<JobThread>(); })) return false;
   ++left_behind;
-  std::thread([hung = std::exchange(thread_, std::make_unique<JobThread>())]() mutable {
+  start_detached([hung = std::shared_ptr(std::exchange(thread_, std::move(next)))]() mutable {
     hung.reset();
     --left_behind;
-  }).detach();
+  });
   return true;
 }
 

@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "transport/net/clock.h"
+#include "transport/net/thread_start.h"
 #include "transport/net/wait.h"
 
 namespace holdfast::inline media {
@@ -144,22 +145,32 @@ std::optional<Duration> Reader::play(const std::stop_token& stop, std::unique_pt
   return std::nullopt;
 }
 
+// The same, once it has been opened and played.
+std::optional<Duration> Reader::attempt(const std::stop_token& stop) {
+  auto demuxer = open(stop);
+  if (demuxer) {
+    report_opened({});
+    return play(stop, std::move(*demuxer));
+  }
+  const bool is_idle = demuxer.error().starts_with(kNobodyPublishes);
+  awaits_presenter_ = awaits_presenter_ || is_idle;
+  if (is_idle) report_opened({});
+  if (report_opened(tl::unexpected(place_.label + ": " + demuxer.error()))) return std::nullopt;
+  if (!stop.stop_requested()) tell("cannot be opened yet: " + demuxer.error());
+  return is_idle                                      ? kIdleServerPause
+         : demuxer.error().starts_with(kForeignCodec) ? kUselessStreamPause
+                                                      : kReopenPause;
+}
+
 void Reader::run(const std::stop_token& stop) {
   for (std::optional<Duration> pause = 0s; pause && sleep_until(stop, monotonic_now() + *pause);) {
-    auto demuxer = open(stop);
-    if (demuxer) {
-      report_opened({});
-      pause = play(stop, std::move(*demuxer));
-      continue;
-    }
-    const bool is_idle = demuxer.error().starts_with(kNobodyPublishes);
-    awaits_presenter_ = awaits_presenter_ || is_idle;
-    if (is_idle) report_opened({});
-    if (report_opened(tl::unexpected(place_.label + ": " + demuxer.error()))) return;
-    if (!stop.stop_requested()) tell("cannot be opened yet: " + demuxer.error());
-    pause = is_idle                                      ? kIdleServerPause
-            : demuxer.error().starts_with(kForeignCodec) ? kUselessStreamPause
-                                                         : kReopenPause;
+    if (try_to_start([&] { pause = attempt(stop); })) continue;
+    const std::string cause = "there is no room for its threads";
+    if (report_opened(tl::unexpected(place_.label + ": " + cause))) return;
+    tell("has dropped: " + cause);
+    output_.note_call(kNever);
+    if (wanted_.pictures) output_.disconnect();
+    pause = kReopenPause;
   }
 }
 

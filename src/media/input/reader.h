@@ -24,6 +24,7 @@ class Reader {
   tl::expected<void, std::string> wait_until_open() { return opened_.get_future().get(); }
 
  private:
+  std::optional<Duration> attempt(const std::stop_token& stop);
   void run(const std::stop_token& stop);
   tl::expected<std::unique_ptr<Demuxer>, std::string> open(const std::stop_token& stop);
   tl::expected<std::unique_ptr<Demuxer>, std::string> answer_srt(const std::stop_token& stop);

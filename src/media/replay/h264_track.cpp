@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "transport/net/process_room.h"
+
 namespace holdfast::inline media {
 namespace {
 
@@ -11,6 +13,8 @@ constexpr ReplayTime kLeastSpacing{30};
 constexpr ReplayTime kStillSpacing{250};
 
 // At a constant quantizer a still picture costs nothing after its key, and does not pulse with the keys.
+constexpr unsigned kMostThreads = 32;
+
 PacketCoder open_x264(PictureSize size, int threads) {
   return {"libx264",
           {{"preset", "superfast"},
@@ -29,7 +33,10 @@ PacketCoder open_x264(PictureSize size, int threads) {
             context.pix_fmt = AV_PIX_FMT_YUV420P;
             context.time_base = {1, ReplayTime::period::den};
             context.framerate = {30, 1};
-            context.thread_count = threads;
+            // x264's own count knows of no quota.
+            context.thread_count =
+                threads > 0 ? threads
+                            : static_cast<int>(std::min(measure_room().busy_threads() * 3 / 2, kMostThreads));
             context.thread_type = FF_THREAD_SLICE;
           }};
 }

@@ -304,6 +304,7 @@ Finding diagnose_capacity(const FleetWatch& watch, Verdicts relays) {
 
 // A relay that is overloaded for a moment, as when a class joins, is doing its job.
 bool is_ailing(const RelayVerdict& verdict) {
+  if (verdict.state == "wasteful") return false;
   if (verdict.is_missing) return true;
   if (verdict.finding.level < kWarning || verdict.is_over || !verdict.relay->is_present()) return false;
   return verdict.state != "overloaded" || verdict.relay->timeline.spell(&RelaySample::is_overloaded).is_fault;

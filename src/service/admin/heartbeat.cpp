@@ -7,6 +7,7 @@
 #include "core/fleet/envelope.h"
 #include "core/fleet/timing.h"
 #include "core/wire/lecture_id.h"
+#include "transport/net/host_limits.h"
 
 namespace holdfast::inline service {
 namespace {
@@ -138,6 +139,7 @@ void HeartbeatSender::beat(Instant now, const RelayStatus& status, std::span<con
   heartbeat_.has_spare_parent = status.has_spare_parent;
   heartbeat_.draining = status.draining;
   heartbeat_.overloaded = status.own.overloaded > 0;
+  heartbeat_.strain = strain_number();
   heartbeat_.pause = pauses_.last_pause().as_told(now);
   heartbeat_.starved = starved_.as_told(now);
   heartbeat_.uplink_loss_percent = static_cast<std::uint8_t>(std::lround(100 * status.uplink_loss));

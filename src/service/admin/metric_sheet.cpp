@@ -9,6 +9,7 @@
 
 #include "core/base/ids.h"
 #include "core/base/terms.h"
+#include "transport/net/host_limits.h"
 
 namespace holdfast::inline service {
 namespace {
@@ -27,6 +28,11 @@ MetricSheet::MetricSheet(const std::string& role, const std::string& stream) {
        {"stream", stream},
        {"version", HOLDFAST_VERSION},
        {"protocol", std::to_string(kFleetProtocolVersion)}});
+  for (const HostLimitTerms& each : kHostLimits) {
+    add("limit_reached_total", "What this process has dropped or refused at that limit of its host",
+        times_reached(each.limit), {{"limit", std::string(each.name)}});
+  }
+  add("strained", "1 while it keeps reaching such a limit", current_strain().has_value());
 }
 
 MetricSheet::~MetricSheet() = default;

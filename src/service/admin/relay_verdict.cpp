@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "core/base/saturating.h"
+#include "transport/net/host_limits.h"
 
 namespace holdfast::inline service {
 namespace {
@@ -81,6 +82,12 @@ std::optional<RelayVerdict> judge_whose_link(const FleetWatch& watch, const Watc
                "one that they share.");
 }
 
+std::optional<RelayVerdict> judge_limits(const FleetWatch& watch, const WatchedRelay& relay) {
+  if (relay.heartbeat.strain == 0) return std::nullopt;
+  const HostLimitTerms terms = terms_of_strain(relay.heartbeat.strain);
+  return fault(terms.state(), kWarning, watch.now(), std::string(terms.text));
+}
+
 RelayVerdict choose_verdict(const FleetWatch& watch, const WatchedRelay& relay) {
   const HostWatch& hosts = watch.hosts();
   if (!relay.is_present()) return judge_absence(hosts, relay);
@@ -88,7 +95,7 @@ RelayVerdict choose_verdict(const FleetWatch& watch, const WatchedRelay& relay) 
   for (const std::optional<RelayVerdict>& verdict :
        {judge_host(hosts, relay), judge_feed(watch, relay), judge_hosts_strain(hosts, relay),
         judge_by_viewers(watch, relay), judge_past_loss(watch, relay), judge_past_overload(hosts, relay),
-        judge_whose_link(watch, relay)}) {
+        judge_whose_link(watch, relay), judge_limits(watch, relay)}) {
     if (verdict) return *verdict;
   }
   if (const Census& own = relay.heartbeat.census; own.on_poor_links * 2 > own.viewers)

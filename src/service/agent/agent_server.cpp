@@ -5,22 +5,31 @@
 #include <csignal>
 #include <set>
 
-#include "core/base/usable_cores.h"
 #include "service/server/own_address.h"
+#include "transport/net/process_room.h"
 
 namespace holdfast::inline service {
 namespace {
 
 // Slides at 1440p take under one, and scrolling takes several for as long as it lasts.
 constexpr std::uint32_t kCoresOfALeader = 2;
+// One has been seen to take 740 MB, and under 30 threads. Standbys and those that wait take theirs too.
+constexpr std::size_t kBytesOfALeader = 900'000'000;
+constexpr std::size_t kTasksOfALeader = 64;
 // A control host that has just started too may listen for 5 s before it tells the time.
 constexpr Duration kLongestWaitForTheTime = 7s;
+
+std::uint32_t leaders_that_fit(const ProcessRoom& room) {
+  return std::max<std::size_t>(1,
+                               std::min({static_cast<std::size_t>(room.cores / kCoresOfALeader),
+                                         room.memory_bytes / kBytesOfALeader, room.tasks / kTasksOfALeader}));
+}
 
 HostOffer offer_of(const AgentSettings& settings) {
   return {.id = {HostKind::kAgent, settings.id.value()},
           .site = settings.site,
           .address = own_address("agent.address", settings.address, settings.server),
-          .encoders = settings.max_leaders.value_or(std::max(1U, usable_cores() / kCoresOfALeader)),
+          .encoders = settings.max_leaders.value_or(leaders_that_fit(measure_room())),
           .ports = settings.ports};
 }
 
@@ -76,7 +85,7 @@ void AgentServer::keep_posts(Instant now) {
 
 HostReport AgentServer::report() const {
   HostReport report{.offer = offer_};
-  getloadavg(&report.used, 1);
+  report.used = cpu_.cores_in_use();
   if (!self_test_.fault().empty()) report.fault = "It can start no encoder: " + self_test_.fault();
   for (const auto& [name, post] : posts_) {
     if (const std::optional<EncoderReport> encoder = post.report()) report.encoders.push_back(*encoder);
@@ -106,6 +115,7 @@ void AgentServer::run() {
     next_round = std::min(next_round, now + Post::kRound);
     if (now < next_round) return next_round;
     keep_posts(now);
+    cpu_.measure(now);
     reap_children();
     self_test_.keep(now);
     HostReport said = report();

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "service/agent/cpu_meter.h"
 #include "service/agent/self_test.h"
 #include "service/control_link/control_link.h"
 #include "service/server/server_basics.h"
@@ -24,6 +25,7 @@ class AgentServer {
 
   AgentSettings settings_;
   HostOffer offer_;
+  CpuMeter cpu_;
   ServerBasics basics_;
   Post::Host host_;
   SelfTest self_test_{host_, offer_.address};

@@ -84,6 +84,8 @@ void add_host(MetricSheet& sheet, const HostVerdict& verdict) {
       {"host", name_of(host)}, {"role", std::string(kRoleNames.at(raw(host.role)))}, {"site", host.site}};
   sheet.add("host_missing", "1 if the campus should have the host, and it is not heard", verdict.is_missing(),
             labels);
+  sheet.add("host_strained", "1 while it keeps reaching a limit of its host",
+            verdict.is_present && host.strain != 0, labels);
   sheet.add("host_trouble", "The verdict on the host", verdict.level, labels);
   if (host.certificate_expires > host.certificate_starts && !host.is_retired) {
     sheet.add("host_certificate_start_timestamp_seconds",

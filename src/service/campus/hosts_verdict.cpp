@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "service/campus/campus_verdict.h"
+#include "transport/net/host_limits.h"
 
 namespace holdfast::inline service {
 namespace {
@@ -84,6 +85,13 @@ HostVerdict judge_present(const CampusWatch& watch, const RosterHost& host, cons
                               said.worst->finding.text));
   }
   if (host.is_overloaded) return ailing("overloaded", kWarning, "It lacks CPU, so frames are left out.");
+  if (host.strain != 0) {
+    const HostLimitTerms terms = terms_of_strain(host.strain);
+    return {.state = std::string(terms.state()),
+            .level = kWarning,
+            .text = std::string(terms.text),
+            .is_ailing = !terms.only_wastes};
+  }
   // An agent's encoders outlive it.
   if (const Duration since = watch.now() - std::max(watch.crashed_at(host), watch.now() - kFaultMemory);
       since < kFaultMemory && host.role == Role::kRelay) {

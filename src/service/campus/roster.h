@@ -29,7 +29,8 @@ struct RosterHost {
   std::uint64_t revision = 0;  // of its plans
   bool is_draining = false;
   bool is_overloaded = false;
-  std::string fault;  // a sentence, if it cannot do its work
+  std::string fault;         // a sentence, if it cannot do its work
+  std::uint32_t strain = 0;  // as in its report
   // A relay's seats at its lectures' rates, or an agent's leaders, of which a standby is a part.
   double capacity = 0;
   double booked = 0;  // for the lectures that are open

@@ -14,6 +14,7 @@
 #include "transport/net/places.h"
 #include "transport/net/quoting.h"
 #include "transport/net/renewal.h"
+#include "transport/net/socket_buffers.h"
 #include "transport/srt/srt_splitter.h"
 
 namespace holdfast::inline service {
@@ -265,6 +266,10 @@ Checkup check_relay(const Sources& sources, const RelaySettings& relay, const Se
   if (is_selected && !is_loopback(listen)) {
     const std::string interface = interface_of_default_route();
     check_card(checkup, interface, batch_offload_of(interface));
+    if (const int granted = granted_udp_buffer_bytes(); granted < kWantedUdpBufferBytes) {
+      checkup.warn("buffers", fmt::format("UDP buffers of {} KiB overflow at a new slide; {}", granted >> 10,
+                                          kCureForSmallBuffers));
+    }
   }
   const HostPort place =
       relay.advertise.empty() ? listen : parse_advertised(relay.advertise, listen.port).value();

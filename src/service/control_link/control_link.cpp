@@ -14,6 +14,7 @@
 #include "service/server/log.h"
 #include "service/server/server_basics.h"
 #include "transport/net/clock.h"
+#include "transport/net/host_limits.h"
 
 namespace holdfast::inline service {
 namespace {
@@ -321,6 +322,7 @@ void ControlLink::follow() {
 }
 
 void ControlLink::report(HostReport report) {
+  report.strain = strain_number();
   std::unique_lock lock(shared_->mutex);
   const bool is_news = !shared_->report || shared_->report->is_draining != report.is_draining ||
                        shared_->report->encoders != report.encoders ||

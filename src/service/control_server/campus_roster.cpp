@@ -3,6 +3,7 @@
 #include "control/placement/seats.h"
 #include "control/pool/pool_ledger.h"
 #include "transport/net/addresses.h"
+#include "transport/net/host_limits.h"
 
 namespace holdfast::inline service {
 namespace {
@@ -83,6 +84,7 @@ RosterHost describe(const HeardHost& host, const Taken& taken) {
           .is_draining = report.is_draining,
           .is_overloaded = report.is_overloaded,
           .fault = host.has_twin ? "Two processes run with its id." : host.fault(),
+          .strain = report.strain,
           .capacity = offer.id.kind == HostKind::kRelay ? seats : offer.encoders,
           .booked = taken.amount,
           .used = report.used,
@@ -146,7 +148,10 @@ Roster roster_of(sys_seconds now, const ControlSettings& settings, const CampusV
                             .version = HOLDFAST_VERSION});
   }
   // Of several it does not know which it is.
-  if (roster.hosts.size() == 1) roster.hosts.front().silence = 0s;
+  if (roster.hosts.size() == 1) {
+    roster.hosts.front().silence = 0s;
+    roster.hosts.front().strain = strain_number();
+  }
   std::map<HostId, Taken> taken = take_bookings(now, view);
   for (const auto& [id, host] : view.hosts) roster.hosts.push_back(describe(host, taken[id]));
 

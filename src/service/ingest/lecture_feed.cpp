@@ -5,6 +5,7 @@
 #include "service/access/secrets.h"
 #include "service/server/log.h"
 #include "transport/net/clock.h"
+#include "transport/net/thread_start.h"
 
 namespace holdfast::inline service {
 namespace {
@@ -18,10 +19,6 @@ std::optional<Reception::Refusal> refusal_by(const Bulletin& bulletin, LectureId
   const auto open = bulletin.lectures.find(lecture);
   if (open != bulletin.lectures.end() && !open->second.booking.input.empty()) return kHasOwnInput;
   return std::nullopt;
-}
-
-bool is_full(const std::multiset<LectureId>& calls, LectureId lecture) {
-  return calls.size() >= Reception::kMaxCalls || calls.count(lecture) >= Reception::kMaxCallsOfALecture;
 }
 
 }  // namespace
@@ -63,9 +60,17 @@ std::string Reception::key_of(LectureId lecture) const {
   return presenter_key(presenters_secret_, lecture);
 }
 
+bool Reception::is_full_for(LectureId lecture) const {
+  const std::optional<HostLimit> limit = calls_.size() >= kMaxCalls
+                                             ? HostLimit::kCalls
+                                             : room_.limit_on_one_more(monotonic_now(), calls_.size());
+  if (limit) note_reached(*limit);
+  return limit || calls_.count(lecture) >= kMaxCallsOfALecture;
+}
+
 std::optional<Reception::Refusal> Reception::screen(LectureId lecture) const {
   const std::scoped_lock lock(mutex_);
-  return is_full(calls_, lecture) ? kTooManyCalls : refusal_by(*bulletin_, lecture);
+  return is_full_for(lecture) ? kTooManyCalls : refusal_by(*bulletin_, lecture);
 }
 
 tl::expected<CalledName, std::string> Reception::admit(std::string_view name, const std::string& key) const {
@@ -95,7 +100,7 @@ LectureFeed::LectureFeed(Reception& reception, LectureId lecture, const Address&
       copies_({presenter, std::bind_front(log_call, lecture), reception.copier_, kind, &reception.places_,
                format_lecture_id(lecture) + '/', latency_ms * 1ms}) {
   const std::scoped_lock lock(reception_.mutex_);
-  if (is_full(reception_.calls_, lecture)) refusal_ = kTooManyCalls;
+  if (reception_.is_full_for(lecture)) refusal_ = kTooManyCalls;
   reception_.calls_.insert(lecture);
 }
 
@@ -170,7 +175,10 @@ void LectureFeed::aim(const Bulletin& bulletin) {
 void FeedEndings::add(std::unique_ptr<LectureFeed> feed) {
   if (!feed) return;
   endings_.remove_if([](const auto& ending) { return ending.wait_for(0s) == std::future_status::ready; });
-  endings_.push_back(std::async(std::launch::async, [feed = std::move(feed)]() mutable { feed.reset(); }));
+  // With no room for a thread, it ends here.
+  std::ignore = try_to_start([&] {
+    endings_.push_back(std::async(std::launch::async, [last = std::move(feed)]() mutable { last.reset(); }));
+  });
 }
 
 }  // namespace holdfast::inline service

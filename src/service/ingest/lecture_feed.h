@@ -4,6 +4,7 @@
 #include <set>
 
 #include "control/bulletin/bulletin.h"
+#include "service/ingest/call_room.h"
 #include "transport/srt/call_copies.h"
 
 namespace holdfast::inline service {
@@ -48,6 +49,9 @@ class Reception {
  private:
   friend class LectureFeed;
 
+  // It needs the lock.
+  [[nodiscard]] bool is_full_for(LectureId lecture) const;
+
   std::string copier_;
   std::string presenters_secret_;
   mutable std::mutex mutex_;
@@ -55,6 +59,7 @@ class Reception {
   std::multiset<LectureId> calls_;
   std::multiset<LectureId> lapsed_;  // of those
   CallPlaces places_;
+  mutable CallRoom room_;
   std::atomic<sys_seconds> time_;
 };
 

@@ -9,7 +9,8 @@
 
 namespace holdfast::inline service {
 
-// A port for RTMP or RTMPS. A presenter publishes to LECTURE_ID?key=KEY. Each call has a thread of its own.
+// A port for RTMP or RTMPS. A presenter publishes to LECTURE_ID?key=KEY.
+// A call gets a thread of its own once it has shown its key.
 class RtmpEntrance {
  public:
   // Of callers who have shown no key yet. Beyond this, the oldest of the address that has most is hung up on.

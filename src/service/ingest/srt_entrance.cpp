@@ -3,6 +3,8 @@
 #include <future>
 #include <list>
 
+#include "transport/net/thread_start.h"
+
 namespace holdfast::inline service {
 namespace {
 
@@ -41,8 +43,13 @@ void SrtEntrance::run(const std::stop_token& stop) {
   std::list<std::future<void>> calls;
   while (!stop.stop_requested()) {
     calls.remove_if([](const auto& call) { return call.wait_for(0s) == std::future_status::ready; });
-    if (const std::optional<SrtPort::Caller> caller = port_->accept(50ms))
+    const std::optional<SrtPort::Caller> caller = port_->accept(50ms);
+    const auto start = [&] {
       calls.push_back(std::async(std::launch::async, &SrtEntrance::serve, this, stop, *caller));
+    };
+    if (caller && !try_to_start(start))
+      log_refused_call(caller->peer, "SRT",
+                       std::string(Reception::explain(Reception::Refusal::kTooManyCalls)));
   }
 }
 

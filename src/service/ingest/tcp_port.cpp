@@ -1,11 +1,10 @@
 #include "service/ingest/tcp_port.h"
 
-#include <poll.h>
-
 #include <thread>
 
 #include "transport/http/tls_socket.h"
 #include "transport/net/addresses.h"
+#include "transport/net/host_limits.h"
 #include "transport/net/keep_alive.h"
 
 namespace holdfast::inline service {
@@ -13,14 +12,8 @@ namespace {
 
 using boost::asio::ip::tcp;
 
-constexpr int kWaitMs = 50;
+constexpr Duration kPauseAfterAnError = 50ms;
 constexpr Duration kCallersAbsence = 5s;
-
-bool becomes_ready(int socket, tcp::socket::wait_type awaited) {
-  pollfd watched{.fd = socket,
-                 .events = static_cast<short>(awaited == tcp::socket::wait_read ? POLLIN : POLLOUT)};
-  return poll(&watched, 1, kWaitMs) > 0;
-}
 
 }  // namespace
 
@@ -31,8 +24,10 @@ std::optional<std::size_t> TcpCall::read(std::span<std::uint8_t> into) {
                                          ? socket_->read({reinterpret_cast<char*>(into.data()), into.size()})
                                          : socket_->handshake();
   if (outcome.error) return std::nullopt;
+  awaited_.reset();
   if (outcome.awaits) {
-    becomes_ready(socket_->plain().native_handle(), *outcome.awaits);
+    awaited_ = {.fd = socket_->plain().native_handle(),
+                .events = static_cast<short>(outcome.awaits == tcp::socket::wait_read ? POLLIN : POLLOUT)};
   } else {
     has_shaken_hands_ = true;
   }
@@ -58,12 +53,17 @@ TcpPort::TcpPort(const Address& place) try : listener_(std::make_unique<Listener
 
 TcpPort::~TcpPort() = default;
 
+pollfd TcpPort::awaited() const {
+  return {.fd = listener_->acceptor.native_handle(), .events = POLLIN};
+}
+
 std::optional<TcpCall> TcpPort::accept(HttpsIdentity identity) {
-  if (!becomes_ready(listener_->acceptor.native_handle(), tcp::socket::wait_read)) return std::nullopt;
   boost::system::error_code error;
   TlsSocket::Plain socket = listener_->acceptor.accept(listener_->unrun.get_executor(), error);
+  if (error == boost::asio::error::would_block) return std::nullopt;
   if (error) {
-    std::this_thread::sleep_for(kWaitMs * 1ms);  // descriptors may have run out
+    if (error == boost::asio::error::no_descriptors) note_reached(HostLimit::kFiles);
+    std::this_thread::sleep_for(kPauseAfterAnError);
     return std::nullopt;
   }
   keep_tcp_alive(socket.native_handle(), kCallersAbsence);

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <poll.h>
+
 #include <memory>
 #include <optional>
 
@@ -13,20 +15,23 @@ class TlsSocket;
 
 namespace holdfast::inline service {
 
-// A connection that has a thread to itself. It breaks once the caller's host has answered nothing for 5 s.
+// No call of it waits. It breaks once the caller's host has answered nothing for 5 s.
 class TcpCall {
  public:
   explicit TcpCall(std::shared_ptr<TlsSocket> socket);
 
   [[nodiscard]] const Address& peer() const { return peer_; }
-  // As SrtCall::read().
+  // Nothing once it has ended.
   std::optional<std::size_t> read(std::span<std::uint8_t> into);
-  // It does not wait, so it fails for a caller who has long read nothing.
+  // What the next read should wait for. Nothing if it need not wait.
+  [[nodiscard]] std::optional<pollfd> awaited() const { return awaited_; }
+  // It fails for a caller who has long read nothing.
   bool write(ByteView bytes);
 
  private:
   std::shared_ptr<TlsSocket> socket_;
   Address peer_;
+  std::optional<pollfd> awaited_;
   bool has_shaken_hands_ = false;
 };
 
@@ -37,7 +42,9 @@ class TcpPort {
   explicit TcpPort(const Address& place);
   ~TcpPort();
 
-  // Waits up to 50 ms. With no `identity` the call has no TLS.
+  // For a new call.
+  [[nodiscard]] pollfd awaited() const;
+  // It does not wait for one. With no `identity` the call has no TLS.
   std::optional<TcpCall> accept(HttpsIdentity identity);
 
  private:

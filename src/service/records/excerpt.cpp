@@ -5,8 +5,8 @@
 #include <future>
 #include <unordered_map>
 
-#include "core/base/usable_cores.h"
 #include "service/records/event_codec.h"
+#include "transport/net/process_room.h"
 
 namespace holdfast::inline service {
 namespace {
@@ -85,7 +85,7 @@ void write_excerpt(const Records& records, const std::set<ViewerNumber>& traced,
       }
     }
   };
-  std::vector<std::future<void>> threads(usable_cores());
+  std::vector<std::future<void>> threads(measure_room().busy_threads());
   for (std::future<void>& thread : threads) thread = std::async(std::launch::async, copy_logs);
   for (std::future<void>& thread : threads) thread.get();
 }

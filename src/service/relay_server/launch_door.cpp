@@ -1,13 +1,17 @@
 #include "service/relay_server/launch_door.h"
 
+#include <boost/asio/executor_work_guard.hpp>
+#include <boost/asio/io_context.hpp>
 #include <boost/asio/post.hpp>
-#include <boost/asio/thread_pool.hpp>
 #include <nlohmann/json.hpp>
+#include <thread>
+#include <vector>
 
 #include "service/control_link/any_control.h"
 #include "service/server/once_ready.h"
 #include "service/server/server_basics.h"
 #include "transport/net/clock.h"
+#include "transport/net/thread_start.h"
 
 namespace holdfast::inline service {
 namespace {
@@ -25,13 +29,14 @@ HttpResponse unavailable() {
 class LaunchDoor {
  public:
   explicit LaunchDoor(ServerSettings settings) : settings_(std::move(settings)) {}
+  ~LaunchDoor() { calls_.stop(); }
 
   HttpResponse answer(const HttpRequest& request) {
     const std::string step(request.path().substr(std::string_view("/lti/").size()));
     // Platforms ask for a tool's keys, though this one signs nothing for them.
     if (step == "keys") return {.content_type = "application/json", .body = R"({"keys":[]})"};
     if (step != "login" && step != "launch") return {.status = 404, .body = "not found\n"};
-    if (waiting_ >= kMostSignInsWaiting) return unavailable();
+    if (waiting_ >= kMostSignInsWaiting || !hire_callers()) return unavailable();
     const std::string form = request.method == "POST" || step == "launch"
                                  ? request.body
                                  : request.target.substr(request.target.find('?') + 1);
@@ -42,12 +47,23 @@ class LaunchDoor {
         });
     HttpResponse response = once_ready(task.get_future());
     ++waiting_;
-    if (!callers_) callers_.emplace(kCallsAtOnce);
-    boost::asio::post(*callers_, [own = std::move(task)]() mutable { own(); });
+    boost::asio::post(calls_, [own = std::move(task)]() mutable { own(); });
     return response;
   }
 
  private:
+  // As many as there is room for. False if that is none.
+  bool hire_callers() {
+    const auto hire = [this] {
+      callers_.emplace_back([this] {
+        const auto stays = boost::asio::make_work_guard(calls_);
+        calls_.run();
+      });
+    };
+    while (std::cmp_less(callers_.size(), kCallsAtOnce) && try_to_start(hire)) continue;
+    return !callers_.empty();
+  }
+
   [[nodiscard]] HttpResponse pass_on(const std::string& step, const std::string& call, Instant deadline) const
       try {
     thread_local AnyControl control(settings_);
@@ -68,7 +84,8 @@ class LaunchDoor {
 
   const ServerSettings settings_;
   std::atomic<int> waiting_ = 0;
-  std::optional<boost::asio::thread_pool> callers_;
+  boost::asio::io_context calls_;
+  std::vector<std::jthread> callers_;
 };
 
 }  // namespace

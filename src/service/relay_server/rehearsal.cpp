@@ -6,9 +6,8 @@
 #include <system_error>
 
 #include "core/base/terms.h"
-#include "core/base/usable_cores.h"
-#include "service/relay_server/cpu_quota.h"
 #include "transport/net/addresses.h"
+#include "transport/net/process_room.h"
 #include "transport/net/udp_socket.h"
 #include "transport/quic/packet_keys.h"
 
@@ -59,7 +58,7 @@ double rehearse_slowness(std::uint32_t threads) try {
     seconds = (thread_seconds() - began) / kFramesInRound;
   }
   std::ranges::sort(rounds);
-  const double threads_on_a_core = std::max(1.0, threads / std::min<double>(usable_cores(), cpu_quota()));
+  const double threads_on_a_core = std::max(1.0, threads / measure_room().cores);
   return rounds[rounds.size() / 2] / kUsualFrameSeconds * threads_on_a_core;
 } catch (const std::system_error&) {
   return 1;  // a network namespace need have no loopback

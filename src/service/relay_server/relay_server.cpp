@@ -5,14 +5,14 @@
 #include <algorithm>
 #include <stdexcept>
 
-#include "core/base/usable_cores.h"
 #include "core/wire/lecture_id.h"
-#include "service/relay_server/cpu_quota.h"
 #include "service/relay_server/rehearsal.h"
 #include "service/server/log.h"
 #include "transport/net/contact.h"
+#include "transport/net/host_limits.h"
 #include "transport/net/link_speed.h"
 #include "transport/net/places.h"
+#include "transport/net/process_room.h"
 
 namespace holdfast::inline service {
 namespace {
@@ -23,6 +23,21 @@ constexpr std::uint32_t kDrawnIds = 900'000'000;
 constexpr double kLeastDownloadShare = 0.05;
 constexpr double kLeastDownloadMbps = 1;
 constexpr Duration kHungAfter = 2s;
+// Measured, they are 60 MB, and 60 kB. The rest is for the lectures' caches, spare connections and the
+// kernel.
+constexpr std::size_t kOwnBytes = 64 << 20;
+constexpr std::size_t kBytesOfAViewer = 200'000;
+
+std::uint32_t viewers_that_memory_holds() {
+  const std::size_t spare = std::max(measure_room().memory_bytes, kOwnBytes) - kOwnBytes;
+  return std::clamp<std::size_t>(spare / kBytesOfAViewer, 1, WebTransportLimits().max_sessions);
+}
+
+// What a quota leaves to each of so many threads.
+double core_share_of_each(std::uint32_t threads) {
+  const ProcessRoom room = measure_room();
+  return std::min(room.cores / std::min(threads, room.cpus), 1.0);
+}
 
 std::filesystem::path figures_file(const RelaySettings& settings) {
   if (settings.server.state_dir.empty()) return {};
@@ -69,10 +84,10 @@ RelayServer::RelayServer(const RelaySettings& settings, ServerClock& clock, Rere
     : id_(RelayId{settings.id.value_or(kFirstDrawnId + draw_seed() % kDrawnIds)}),
       drain_timeout_(from_seconds(settings.drain_timeout_s)),
       egress_mbps_(own_egress_mbps(settings)),
-      max_viewers_(settings.max_viewers.value_or(WebTransportLimits().max_sessions)),
-      threads_(
-          settings.threads.value_or(default_threads(egress_mbps_, settings.max_viewers, usable_cores()))),
-      core_share_(quota_for_each(threads_)),
+      max_viewers_(settings.max_viewers.value_or(viewers_that_memory_holds())),
+      threads_(settings.threads.value_or(
+          default_threads(egress_mbps_, settings.max_viewers, measure_room().busy_threads()))),
+      core_share_(core_share_of_each(threads_)),
       basics_(settings.server, clock, {NodeRole::kRelay, id_}, [this](int signal) { on_signal(signal); }),
       certificate_(settings, basics_.loop(), basics_.clock().wall(), [this] { use_new_certificate(); }),
       streams_(settings, {id_, basics_, *this, host_, ports_}),
@@ -354,7 +369,10 @@ void RelayServer::publish(RelayStatus status) {
        {"relay_shed_handshakes_total", "QUIC handshakes dropped in a storm",
         static_cast<double>(all_threads_.shed_handshakes)},
        {"relay_unsent_packets_total", "Packets to viewers that the kernel would not take",
-        static_cast<double>(all_threads_.unsent_packets)}});
+        static_cast<double>(all_threads_.unsent_packets)},
+       {"relay_host_dropped_packets_total",
+        "UDP sends that its host dropped on their way out; a batch counts once",
+        static_cast<double>(times_reached(HostLimit::kSendQueue))}});
   std::ranges::move(streams_.figures(), std::back_inserter(figures));
   const Duration drain_left =
       host_->drain().has_begun() ? host_->drain().ends_at() - basics_.clock().now() : drain_timeout_;

@@ -84,7 +84,7 @@ HttpResponse page_file(const HttpRequest& request) {
   if (!asset) {
     return not_found();
   }
-  const bool cached = request.header("if-none-match") == asset->etag;
+  const bool cached = request.already_has(asset->etag);
   HttpResponse response{
       .status = cached ? 304 : 200,
       .content_type = std::string(asset->content_type),

@@ -2,13 +2,12 @@
 
 #include <algorithm>
 #include <system_error>
-#include <thread>
 
 #include "service/server/log.h"
 #include "service/server/server_basics.h"
 #include "transport/endpoint/steering.h"
-#include "transport/net/file_limit.h"
 #include "transport/net/places.h"
+#include "transport/net/process_room.h"
 
 namespace holdfast::inline service {
 namespace {
@@ -17,11 +16,6 @@ constexpr int kFreePortTries = 20;
 // Four serve pages faster than half of a 10 Gbit/s link takes them.
 constexpr unsigned kMostDoors = 4;
 constexpr std::size_t kMaxTcpConnections = 8192;
-
-// Leaves descriptors for the admin listener and for files.
-std::size_t tcp_connection_cap() {
-  return std::min(kMaxTcpConnections, raise_file_limit() / 2);
-}
 
 }  // namespace
 
@@ -50,9 +44,9 @@ void ViewerPorts::listen(const std::vector<WorkerPorts::Thread>& threads, const 
           .handler = [this](const HttpRequest& request) { return commons_.router.answer(request); },
           .websockets = this,
           .identity = served.https,
-          .max_connections = tcp_connection_cap(),
+          .max_connections = kMaxTcpConnections,
           .senders = threads.size(),
-          .doors = std::clamp(std::thread::hardware_concurrency(), 1U, kMostDoors)});
+          .doors = std::min(measure_room().busy_threads(), kMostDoors)});
     } catch (const std::system_error&) {
       // A port that is free for UDP may be taken for TCP.
       if (wanted.port != 0 || tries == kFreePortTries) {

@@ -4,6 +4,7 @@
 #include <cstring>
 #include <utility>
 
+#include "service/server/limit_watch.h"
 #include "service/server/log.h"
 #include "transport/net/addresses.h"
 #include "transport/net/clock.h"
@@ -34,6 +35,7 @@ std::optional<Seal::Mark> read_greeting(ByteView message) {
 FleetSocket::FleetSocket(EventLoop& loop, const Address& local, const std::string& secret,
                          UdpSocket::Receiver receiver)
     : loop_(loop), socket_(bindable(local)), seal_(secret), receiver_(std::move(receiver)) {
+  check_udp_buffers();
   loop_.watch(socket_.descriptor(), [this] {
     socket_.receive([this](const Address& from, ByteView packet) { on_packet(from, packet); });
   });

@@ -10,6 +10,10 @@
 #include <future>
 #include <nlohmann/json.hpp>
 
+#include "service/server/log_budget.h"
+#include "transport/net/clock.h"
+#include "transport/net/thread_start.h"
+
 namespace holdfast::inline service {
 namespace {
 
@@ -40,9 +44,10 @@ class Output final : public spdlog::sinks::base_sink<std::mutex> {
 // spdlog's thread, whose own destructor would wait for ever for a reader.
 struct Writer {
   ~Writer() {
-    std::packaged_task<void()> finish([last = std::move(pool)]() mutable { last.reset(); });
-    const std::future<void> finished = finish.get_future();
-    std::thread(std::move(finish)).detach();
+    const auto finish =
+        std::make_shared<std::packaged_task<void()>>([last = std::move(pool)]() mutable { last.reset(); });
+    const std::future<void> finished = finish->get_future();
+    start_detached([finish] { (*finish)(); });
     finished.wait_for(kLongestLastWrite);
   }
 
@@ -71,6 +76,12 @@ spdlog::logger& logger() {
 std::string& common_members() {
   static auto* const members = new std::string;  // NOLINT(*-owning-memory): threads may log during exit
   return *members;
+}
+
+std::optional<std::uint64_t> admit(std::string_view event, std::string_view line) {
+  static auto* const shared = new std::pair<std::mutex, LogBudget>;  // NOLINT(*-owning-memory): as above
+  const std::scoped_lock lock(shared->first);
+  return shared->second.admit(monotonic_now(), event, line);
 }
 
 std::string join(std::string text, Fields fields) {
@@ -107,10 +118,12 @@ void add_to_every_log_line(Fields fields) {
 
 void log_event(LogLevel level, std::string_view event, Fields fields) {
   const Level& chosen = kLevels.at(static_cast<std::size_t>(level));
-  if (logger().should_log(chosen.value)) {
-    logger().log(chosen.value,
-                 join(join({}, {{"level", chosen.name}, {"event", event}}) + common_members(), fields));
-  }
+  if (!logger().should_log(chosen.value)) return;
+  const std::string line =
+      join(join({}, {{"level", chosen.name}, {"event", event}}) + common_members(), fields);
+  const std::optional<std::uint64_t> left_out = level == LogLevel::kDebug ? 0 : admit(event, line);
+  if (!left_out) return note_reached(HostLimit::kLogLines);
+  logger().log(chosen.value, *left_out == 0 ? line : join(line, {{"left_out", *left_out}}));
 }
 
 void announce(Fields fields) {

@@ -35,6 +35,7 @@ void set_log_level(const std::string& level);
 void add_to_every_log_line(Fields fields);
 
 // One JSON line on standard error. It never waits: if nobody reads the log, the oldest lines are lost.
+// But for debugging, lines that come too often are left out, as LogBudget says.
 void log_event(LogLevel level, std::string_view event, Fields fields = {});
 
 // One JSON line on standard output, for whatever started this process. It never waits either.

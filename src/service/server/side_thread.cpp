@@ -3,8 +3,9 @@
 #include <condition_variable>
 #include <mutex>
 #include <optional>
-#include <thread>
 #include <utility>
+
+#include "transport/net/thread_start.h"
 
 namespace holdfast::inline service {
 namespace {
@@ -43,12 +44,12 @@ struct SideThread::Shared {
 SideThread::SideThread(EventLoop& loop, std::optional<Duration> period, Job job)
     : shared_(std::make_shared<Shared>()) {
   shared_->loop = &loop;
-  std::thread([shared = shared_, period, job = std::move(job)]() mutable {
+  start_detached([shared = shared_, period, job = std::move(job)]() mutable {
     shared->work(period, std::exchange(job, nullptr));
     const std::scoped_lock lock(shared->mutex);
     shared->has_ended = true;
     shared->changed.notify_all();
-  }).detach();
+  });
 }
 
 SideThread::~SideThread() {

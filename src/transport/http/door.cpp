@@ -7,6 +7,7 @@
 
 #include "transport/http/link.h"
 #include "transport/net/host_limits.h"
+#include "transport/net/process_room.h"
 
 namespace holdfast::inline transport {
 namespace {
@@ -23,7 +24,9 @@ constexpr std::size_t kPartOfOneHost = 16;
 }  // namespace
 
 Door::Door(HttpCommons& commons)
-    : commons_(commons), input_(commons.config.doors), downloads_(thread_.io(), commons.downloads) {
+    : commons_(commons),
+      input_(commons.config.doors, measure_room().memory_bytes),
+      downloads_(thread_.io(), commons.downloads) {
   thread_.start([this] {
     // On Linux each thread has its own.
     if (commons_.config.websockets != nullptr)

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstddef>
 #include <functional>
 #include <list>
@@ -45,12 +46,17 @@ class InputBudget {
 
 // Apart, so that a flood of what is cheap to send does not displace those who have come further.
 struct InputBudgets {
-  // Each of a server's `threads` has its part.
-  explicit InputBudgets(std::size_t threads)
-      : hellos((32 << 20) / threads),
-        tls((96 << 20) / threads),
+  // Each of a server's `threads` has its part. With under 2 GiB of memory the large ones shrink in
+  // proportion.
+  InputBudgets(std::size_t threads, std::size_t memory_bytes)
+      : hellos(part_of(32, memory_bytes) / threads),
+        tls(part_of(96, memory_bytes) / threads),
         requests((4 << 20) / threads),
-        trusted_bodies((256 << 20) / threads) {}
+        trusted_bodies(part_of(256, memory_bytes) / threads) {}
+
+  static std::size_t part_of(std::size_t mebibytes, std::size_t memory_bytes) {
+    return mebibytes * std::clamp<std::size_t>(memory_bytes / 2048, 64 << 10, 1 << 20);
+  }
 
   InputBudget hellos;  // a browser is here only between two packets
   InputBudget tls;     // 1,500 handshakes, each of which lasts a round trip

@@ -25,6 +25,11 @@ std::optional<HostLimit> current_strain() {
   return strain;
 }
 
+std::uint8_t strain_number() {
+  const std::optional<HostLimit> limit = strain;
+  return limit ? raw(*limit) + 1 : 0;
+}
+
 void set_current_strain(std::optional<HostLimit> limit) {
   strain = limit;
 }

@@ -8,7 +8,7 @@
 
 namespace holdfast::inline transport {
 
-// What any server can run out of on its host. A heartbeat gives the position, so add only at the end.
+// What any server can run out of on its host. Reports give the position, so add only at the end.
 enum class HostLimit : std::uint8_t {
   kThreads,
   kFiles,
@@ -27,6 +27,9 @@ struct HostLimitTerms {
   std::string_view name;
   std::size_t lasting_seconds;  // it is a strain once it has been reached in so many of the last 60
   std::string_view text;        // what happens, and the cure
+  bool only_wastes = false;     // nobody is served worse yet, so it holds up no upgrade
+
+  [[nodiscard]] constexpr std::string_view state() const { return only_wastes ? "wasteful" : "strained"; }
 };
 
 inline constexpr auto kHostLimits = std::to_array<HostLimitTerms>({
@@ -46,12 +49,20 @@ inline constexpr auto kHostLimits = std::to_array<HostLimitTerms>({
     {HostLimit::kReceiveBuffer, "receive_buffer", 5,
      "Packets overflow its UDP receive buffer. Check net.core.rmem_max, and its CPU."},
     {HostLimit::kBatches, "batches", 5,
-     "Its host refuses batches of UDP packets, so sending takes up to three times the CPU."},
-    {HostLimit::kLogLines, "log_lines", 10, "Some lines come so often that its log leaves most of them out."},
+     "Its host refuses batches of UDP packets, so sending takes up to three times the CPU.", true},
+    {HostLimit::kLogLines, "log_lines", 10, "Some lines come so often that its log leaves most of them out.",
+     true},
 });
 
 constexpr const HostLimitTerms& terms_of(HostLimit limit) {
   return kHostLimits.at(static_cast<std::size_t>(limit));
+}
+
+// A later release may report one that this one does not know.
+constexpr HostLimitTerms terms_of_strain(std::size_t number) {
+  return number - 1 < kHostLimits.size()
+             ? kHostLimits.at(number - 1)
+             : HostLimitTerms{.text = "Its log names a limit that it keeps reaching."};
 }
 
 // These are of the whole process, and any thread may call them.
@@ -59,6 +70,8 @@ void note_reached(HostLimit limit, std::uint64_t times = 1);
 std::uint64_t times_reached(HostLimit limit);
 // The limit that operators are told of, if any.
 std::optional<HostLimit> current_strain();
+// Its position counted from 1, or 0, for a report.
+std::uint8_t strain_number();
 void set_current_strain(std::optional<HostLimit> limit);
 
 // Tells a limit that holds the process back from one that a single burst has touched.

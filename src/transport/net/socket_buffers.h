@@ -5,6 +5,8 @@
 namespace holdfast::inline transport {
 
 inline constexpr int kWantedUdpBufferBytes = 4 << 20;
+inline constexpr const char* kCureForSmallBuffers =
+    "set net.core.rmem_max and net.core.wmem_max to 4194304, on the host if this is a container";
 
 // Asks for that much each way.
 void enlarge_buffers(int socket);

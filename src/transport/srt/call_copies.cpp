@@ -4,6 +4,7 @@
 
 #include "transport/net/addresses.h"
 #include "transport/net/clock.h"
+#include "transport/net/thread_start.h"
 
 namespace holdfast::inline transport {
 namespace {
@@ -94,9 +95,10 @@ void CallCopies::aim_at(std::span<const EncoderInlet> inlets) {
     if (std::ranges::any_of(copies_,
                             [&](const EncoderCopy& copy) { return copy.is_aimed_at(inlet.address); }))
       continue;
-    const auto idle = std::ranges::find_if(copies_, &EncoderCopy::is_idle);
-    (idle == copies_.end() ? copies_.emplace_back(call_, [this] { return start(); }) : *idle)
-        .aim_at(inlet, /*is_late=*/heard_at_ != kLongAgo);
+    auto idle = std::ranges::find_if(copies_, &EncoderCopy::is_idle);
+    // With no room for its thread, the next call tries again.
+    const auto add = [&] { idle = copies_.emplace(idle, call_, [this] { return start(); }); };
+    if (idle != copies_.end() || try_to_start(add)) idle->aim_at(inlet, /*is_late=*/heard_at_ != kLongAgo);
   }
 }
 

@@ -9,12 +9,12 @@
 #include <set>
 
 #include "core/base/load.h"
-#include "core/base/usable_cores.h"
 #include "rig.h"
 #include "service/access/secrets.h"
 #include "service/access/ticket.h"
 #include "service/console/probes.h"
 #include "service/relay_server/worker_thread.h"
+#include "transport/net/process_room.h"
 #include "transport/net/udp_socket.h"
 
 namespace holdfast {
@@ -107,7 +107,8 @@ TEST(Servers, HaveAsManyThreadsAsTheirLinksSeatsAndCoresCallFor) {
   const Server encoder = start_encoder();
   const Server relay = start_relay(encoder, {"--egress-mbps=10000"});
   ASSERT_TRUE(eventually([&] { return !relay.logged("relay started").empty(); }));
-  EXPECT_EQ(relay.logged("relay started").at(0)["threads"], default_threads(10'000, {}, usable_cores()));
+  EXPECT_EQ(relay.logged("relay started").at(0)["threads"],
+            default_threads(10'000, {}, measure_room().busy_threads()));
 }
 
 TEST(Servers, NameAPortThatIsTaken) {
