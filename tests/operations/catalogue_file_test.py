@@ -62,6 +62,32 @@ class CatalogueFileTest(CourseTest):
         self.assertEqual(backup.wait(), 0, backup.log.read_text())
         self.assertEqual(self.run_to_end("sqlite3", copy, "SELECT student FROM revocations"), "ada\n")
 
+    def test_an_outside_reader_holds_up_no_change(self):
+        self.serve_control()
+        self.api("/revocations")
+        with contextlib.closing(sqlite3.connect(self.database(), timeout=60)) as reader:
+            reader.execute("BEGIN")
+            reader.execute("SELECT * FROM revisions")
+            self.api("/revocations", {"students": ["ada"]})
+
+    def test_a_copy_of_the_stopped_file_is_whole_and_takes_nothing_from_the_log_of_a_crash(self):
+        control = self.serve_control()
+        self.api("/revocations", {"students": ["ada"]})
+        control.terminate()
+        control.wait()
+        copy = Path(self.database()).read_bytes()
+        control = self.serve_control()
+        reader = self.start("sqlite3", self.database(), "BEGIN", "SELECT count(*) FROM revocations",
+                            ".shell echo reading; sleep 9")
+        self.assertTrue(reader.stdout.readline())
+        self.api("/revocations", {"students": list(range(1000))})
+        self.kill(control)
+        self.kill(reader)
+        self.assertGreater(Path(f"{self.database()}-wal").stat().st_size, 0)
+        Path(self.database()).write_bytes(copy)
+        self.serve_control()
+        self.assertEqual([each["student"] for each in self.api("/revocations")["revocations"]], ["ada"])
+
     def test_a_mistyped_url_is_refused_and_its_password_is_not_quoted(self):
         for place in ("postgresql://holdfast:W@hunter2@127.0.0.1/db", "postgresql://holdfast:hunter2/w@127.0.0.1/db",
                       "jdbc:postgresql://127.0.0.1/db?password=hunter2", "postgresql:/holdfast:hunter2@127.0.0.1/db",

@@ -2,6 +2,8 @@
 
 import os
 import re
+import signal
+import subprocess
 import unittest
 
 from control_rig import ControlTest, WithPostgresql
@@ -31,6 +33,40 @@ class ControlHostsTest(WithPostgresql, ControlTest):
         self.kill(relays[1])
         output = self.holdfast("revoke", "--student", "grace", code=1)
         self.assertEqual(re.findall(r"relay-\d", output), ["relay-2"])
+
+
+class PoolerTest(WithPostgresql, ControlTest):
+    CONTROL_HOSTS = 2
+
+    def database(self):
+        self.direct, port = super().database(), free_port()
+        (self.data / "users").write_text('"holdfast" ""\n')
+        (self.data / "pool.ini").write_text(
+            f"[databases]\npostgres = host={self.data}\n[pgbouncer]\nlisten_addr = 127.0.0.1\nlisten_port = {port}\n"
+            f"unix_socket_dir =\nauth_type = trust\nauth_file = {self.data}/users\nadmin_users = holdfast\n"
+            "pool_mode = transaction\n")
+        user = self.command[:self.command.index("-D") - 1]
+        self.start(*user, "/usr/sbin/pgbouncer", self.data / "pool.ini", cwd="/")
+        self.pooler = f"postgresql://holdfast@127.0.0.1:{port}"
+        until("the pooler", lambda: subprocess.run(["pg_isready", "-q", "-d", self.pooler]).returncode == 0)
+        return f"{self.pooler}/postgres"
+
+    def test_a_host_that_stops_in_a_transaction_holds_nobody_up_after_the_sessions_are_renewed(self):
+        stopped = self.serve_control(1)
+        self.run_to_end("psql", f"{self.pooler}/pgbouncer", "-c", "RECONNECT")
+        holder = self.start("psql", self.direct, "-c", "SELECT pg_advisory_lock(7525352680829580148), pg_sleep(90)")
+
+        def locks(condition):
+            return self.run_to_end("psql", self.direct, "-XAtc",
+                                   f"SELECT pid FROM pg_locks WHERE locktype = 'advisory' AND {condition}")
+        until("the lock", lambda: locks("granted"))
+        self.start(HOLDFAST, "revoke", "--student", "ada", "--config", self.config)
+        until("its wait", lambda: locks("NOT granted"))
+        stopped.send_signal(signal.SIGSTOP)
+        holder.send_signal(signal.SIGINT)
+        holder.wait()
+        self.serve_control(0)
+        self.assertEqual(self.call("/revocations", {"students": ["grace"]}, timeout=10)[0], 200)
 
 
 class MoveTest(WithPostgresql, ControlTest):

@@ -30,6 +30,8 @@ constexpr std::array kSchema{
     "CREATE TABLE IF NOT EXISTS requests (name TEXT PRIMARY KEY, made_at BIGINT NOT NULL, answer TEXT NOT "
     "NULL)",
     "CREATE INDEX IF NOT EXISTS requests_by_time ON requests (made_at)",
+    "CREATE INDEX IF NOT EXISTS bookings_by_stream ON bookings (stream, starts_at, id)",
+    "CREATE INDEX IF NOT EXISTS closed_bookings ON bookings (starts_at, id) WHERE state > 0",
     "CREATE INDEX IF NOT EXISTS bookings_by_start ON bookings (starts_at, id)"};
 constexpr std::string_view kFormat = "2";
 constexpr const char* kColumns =
@@ -248,12 +250,12 @@ bool Catalogue::has_stream(const std::string& name) {
 std::vector<BookedLecture> Catalogue::list(const Selection& selection) {
   const BookedLecture after =
       find(selection.after).value_or(BookedLecture{.from = selection.ends_after - kLongestLecture});
-  return select(
-      "(starts_at, id) > ($1, $2) AND starts_at < $3 AND ends_at > $4 AND ($5 = '' OR stream = $5) AND state "
-      "< $6 ORDER BY starts_at, id LIMIT $7",
-      {text_of(after.from), format_lecture_id(after.id), text_of(selection.starts_before),
-       text_of(selection.ends_after), selection.stream, selection.has_removed ? "3" : "2",
-       to_string(selection.most)});
+  return select(std::string(selection.stream.empty() ? "$5 = ''" : "stream = $5") +
+                    " AND (starts_at, id) > ($1, $2) AND starts_at < $3 AND ends_at > $4 AND state < $6 "
+                    "ORDER BY starts_at, id LIMIT $7",
+                {text_of(after.from), format_lecture_id(after.id), text_of(selection.starts_before),
+                 text_of(selection.ends_after), selection.stream, selection.has_removed ? "3" : "2",
+                 to_string(selection.most)});
 }
 
 std::vector<BookedLecture> Catalogue::during(sys_seconds from, sys_seconds until) {

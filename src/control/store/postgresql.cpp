@@ -16,11 +16,12 @@ namespace holdfast::inline control {
 namespace {
 
 // A control host that stands still in a transaction must not lock the others out. No server's own setting may
-// have a commit confirmed before it is on disk, but a stronger one stays.
-constexpr const char* kSession =
-    "SET statement_timeout = '15s'; SET idle_in_transaction_session_timeout = '2s'; "
-    "SET client_min_messages = error; SELECT set_config('synchronous_commit', 'on', false) "
-    "WHERE current_setting('synchronous_commit') = 'off'";
+// have a commit confirmed before it is on disk, but a stronger one stays. Behind a pooler each transaction
+// may get another session, so these are set in every one.
+constexpr const char* kSettings =
+    "SELECT set_config('statement_timeout', '15s', true), "
+    "set_config('idle_in_transaction_session_timeout', '2s', true), "
+    "set_config('synchronous_commit', replace(current_setting('synchronous_commit'), 'off', 'on'), true)";
 
 constexpr const char* kHasCommitWaited =
     "SELECT current_setting('synchronous_standby_names') <> '' AND "
@@ -116,6 +117,7 @@ class Postgresql final : public Database {
     run("BEGIN ISOLATION LEVEL READ COMMITTED", {});
     is_in_transaction_ = true;
     try {
+      run(kSettings, {});
       // As in SQLite, one transaction runs at a time. The number is "holdfast" in ASCII.
       run("SELECT pg_advisory_xact_lock(7525352680829580148)", {});
       with_pulse(statements);
@@ -292,8 +294,6 @@ class Postgresql final : public Database {
     PQsetNoticeProcessor(connection_.get(), [](void* /*own*/, const char* /*notice*/) {}, nullptr);
     require_any_text();
     PQsetnonblocking(connection_.get(), 1);
-    PQsendQuery(connection_.get(), kSession);
-    if (!is_success(await(kLongestChore))) fail();
     checked_at_ = Clock::now();
   }
 

@@ -1,7 +1,12 @@
 #include <sqlite3.h>
 
+#include <array>
+#include <condition_variable>
 #include <filesystem>
+#include <fstream>
+#include <list>
 #include <map>
+#include <mutex>
 #include <stdexcept>
 
 #include "control/store/database.h"
@@ -9,22 +14,118 @@
 namespace holdfast::inline control {
 namespace {
 
+using Clock = std::chrono::steady_clock;
+
+constexpr std::chrono::seconds kLongestWait{10};
+constexpr std::chrono::milliseconds kLongestWaitForReaders{10};
+
+// SQLite's writers poll for its lock, so one that asks often starves the rest. Those of this process queue.
+class Turns {
+ public:
+  bool take(Clock::time_point deadline) {
+    std::unique_lock lock(mutex_);
+    const auto place = queue_.insert(queue_.end(), 0);
+    if (moved_.wait_until(lock, deadline, [&] { return place == queue_.begin(); })) return true;
+    queue_.erase(place);
+    return false;
+  }
+
+  void pass() {
+    const std::scoped_lock lock(mutex_);
+    queue_.pop_front();
+    moved_.notify_all();
+  }
+
+ private:
+  std::mutex mutex_;
+  std::condition_variable moved_;
+  std::list<int> queue_;
+};
+
+std::shared_ptr<Turns> turns_at(const std::string& path) {
+  static std::mutex mutex;
+  static std::map<std::string, std::shared_ptr<Turns>> all;
+  const std::scoped_lock lock(mutex);
+  return all.try_emplace(path, std::make_shared<Turns>()).first->second;
+}
+
+// A backup that was put in a crashed catalogue's place must not get that one's last changes written into it.
+// Its header says that it has no log.
+void drop_foreign_log(const std::string& path) {
+  constexpr std::size_t kWriteVersionAt = 18;
+  std::array<char, kWriteVersionAt + 1> header{};
+  if (!std::filesystem::exists(path + "-wal")) return;
+  if (!std::ifstream(path, std::ios::binary).read(header.data(), header.size()) || header.back() != 1) return;
+  for (const char* ending : {"-wal", "-shm"}) std::filesystem::remove(path + ending);
+}
+
 class Sqlite final : public Database {
  public:
-  explicit Sqlite(const std::string& path) : path_(path), connection_(nullptr, sqlite3_close) {
+  explicit Sqlite(const std::string& path)
+      : path_(path), turns_(turns_at(path)), connection_(nullptr, sqlite3_close) {
+    // Closing any descriptor of the file would drop the locks of this process's other connections.
+    if (turns_.use_count() == 2) drop_foreign_log(path);
     sqlite3* opened = nullptr;
     const int outcome = sqlite3_open(path.c_str(), &opened);
     connection_.reset(opened);
     check(outcome == SQLITE_OK);
     close_to_others();
-    run("PRAGMA busy_timeout = 10000", {});
-    // With the plain journal the one file is the whole database, so a copy of it is a backup.
-    run("PRAGMA synchronous = EXTRA", {});
+    wait_for(kLongestWait);
+    // With a log, no reader holds a writer up, nor a writer a reader.
+    step("PRAGMA journal_mode = WAL", {});
+    step("PRAGMA synchronous = EXTRA", {});
     // Under its unit, control can write in no folder for temporary files.
-    run("PRAGMA temp_store = MEMORY", {});
+    step("PRAGMA temp_store = MEMORY", {});
   }
 
+  // The last one leaves a single file, which can be read with no right to write beside it.
+  ~Sqlite() override {
+    prepared_.clear();
+    wait_for({});
+    sqlite3_exec(connection_.get(), "PRAGMA journal_mode = DELETE", nullptr, nullptr, nullptr);
+  }
+  Sqlite(const Sqlite&) = delete;
+  Sqlite& operator=(const Sqlite&) = delete;
+
   std::vector<Row> run(const std::string& statement, const Row& values) override {
+    if (sqlite3_stmt_readonly(prepare(statement)) != 0) return step(statement, values);
+    std::vector<Row> rows;
+    transact([&] { rows = step(statement, values); });
+    return rows;
+  }
+
+  void transact(const std::function<void()>& statements) override {
+    if (sqlite3_get_autocommit(connection_.get()) == 0) return statements();
+    const Clock::time_point deadline = Clock::now() + kLongestWait;
+    if (!turns_->take(deadline)) throw std::runtime_error(path_ + ": database is locked");
+    const std::unique_ptr<Turns, void (*)(Turns*)> turn(turns_.get(), [](Turns* own) { own->pass(); });
+    wait_for(deadline - Clock::now());
+    step("BEGIN IMMEDIATE", {});
+    try {
+      statements();
+      step("COMMIT", {});
+    } catch (...) {
+      sqlite3_exec(connection_.get(), "ROLLBACK", nullptr, nullptr, nullptr);
+      throw;
+    }
+    // So the one file is the whole database, as its backups expect, unless a reader is in the way.
+    wait_for(kLongestWaitForReaders);
+    sqlite3_wal_checkpoint_v2(connection_.get(), nullptr, SQLITE_CHECKPOINT_TRUNCATE, nullptr, nullptr);
+    wait_for(kLongestWait);
+  }
+
+  void set_up(std::function<void(Database&)> statements) override {
+    transact([&] { statements(*this); });
+  }
+
+ private:
+  using Statement = std::unique_ptr<sqlite3_stmt, int (*)(sqlite3_stmt*)>;
+
+  void wait_for(Clock::duration patience) {
+    sqlite3_busy_timeout(connection_.get(), static_cast<int>(patience / std::chrono::milliseconds(1)));
+  }
+
+  std::vector<Row> step(const std::string& statement, const Row& values) {
     const Statement use(prepare(statement), sqlite3_reset);
     for (std::size_t place = 0; place < values.size(); ++place) {
       const int index = sqlite3_bind_parameter_index(use.get(), ('$' + std::to_string(place + 1)).c_str());
@@ -43,25 +144,6 @@ class Sqlite final : public Database {
     check(outcome == SQLITE_DONE);
     return rows;
   }
-
-  void transact(const std::function<void()>& statements) override {
-    if (sqlite3_get_autocommit(connection_.get()) == 0) return statements();
-    run("BEGIN IMMEDIATE", {});
-    try {
-      statements();
-      run("COMMIT", {});
-    } catch (...) {
-      sqlite3_exec(connection_.get(), "ROLLBACK", nullptr, nullptr, nullptr);
-      throw;
-    }
-  }
-
-  void set_up(std::function<void(Database&)> statements) override {
-    transact([&] { statements(*this); });
-  }
-
- private:
-  using Statement = std::unique_ptr<sqlite3_stmt, int (*)(sqlite3_stmt*)>;
 
   // An earlier release or a restore may have left it open. The mode of another user's file is that user's
   // choice.
@@ -84,6 +166,7 @@ class Sqlite final : public Database {
   }
 
   std::string path_;
+  std::shared_ptr<Turns> turns_;
   std::unique_ptr<sqlite3, int (*)(sqlite3*)> connection_;
   std::map<std::string, Statement> prepared_;
 };

@@ -17,10 +17,18 @@ constexpr std::array kStudentSchema{
     "CREATE TABLE IF NOT EXISTS students (id TEXT PRIMARY KEY, name TEXT NOT NULL, email TEXT NOT NULL, "
     "seen_at BIGINT NOT NULL)",
     "CREATE INDEX IF NOT EXISTS students_by_time ON students (seen_at)",
+    "CREATE TABLE IF NOT EXISTS folded_students (student TEXT PRIMARY KEY, folded_id TEXT NOT NULL, "
+    "folded_name TEXT NOT NULL, folded_email TEXT NOT NULL, folded_at BIGINT NOT NULL)",
+    "CREATE INDEX IF NOT EXISTS folded_ids ON folded_students (folded_id)",
+    "CREATE INDEX IF NOT EXISTS folded_names ON folded_students (folded_name)",
+    "CREATE INDEX IF NOT EXISTS folded_emails ON folded_students (folded_email)",
     "CREATE TABLE IF NOT EXISTS stays (lecture TEXT NOT NULL, student TEXT NOT NULL, "
     "starts_at BIGINT NOT NULL, ends_at BIGINT NOT NULL, PRIMARY KEY (lecture, student, starts_at))",
     "CREATE INDEX IF NOT EXISTS stays_by_start ON stays (starts_at)"};
 constexpr std::chrono::days kNameKeptFor{400};
+// Others wait for a step, which takes some tens of milliseconds.
+constexpr std::size_t kRowsInAStep = 2000;
+constexpr std::size_t kLecturesInAStep = 50;
 
 std::string text_of(sys_seconds time) {
   return std::to_string(time.time_since_epoch().count());
@@ -44,6 +52,29 @@ std::string folded(const std::string& text) {
 
 void StudentTables::create() {
   for (const char* statement : kStudentSchema) database_.run(statement, {});
+  fold_the_rest();
+}
+
+void StudentTables::fold(const std::vector<Database::Row>& students) {
+  std::vector<Database::Row> rows;
+  for (const Database::Row& row : students)
+    rows.push_back({row[0], folded(row[0]), folded(row[1]), folded(row[2]), row[3]});
+  database_.insert("folded_students", std::move(rows),
+                   "ON CONFLICT (student) DO UPDATE SET folded_name = excluded.folded_name, "
+                   "folded_email = excluded.folded_email, folded_at = excluded.folded_at");
+}
+
+// What release 0.7.0 has written or deleted, before an upgrade or beside this one.
+void StudentTables::fold_the_rest() {
+  if (database_.run("SELECT count(*), sum(seen_at) FROM students", {}) ==
+      database_.run("SELECT count(*), sum(folded_at) FROM folded_students", {}))
+    return;
+  database_.run("DELETE FROM folded_students WHERE NOT EXISTS (SELECT 1 FROM students WHERE id = student)",
+                {});
+  fold(
+      database_.run("SELECT id, name, email, seen_at FROM students LEFT JOIN folded_students ON student = id "
+                    "WHERE COALESCE(folded_at, -1) <> seen_at",
+                    {}));
 }
 
 void StudentTables::note_sign_ins(sys_seconds now, const std::function<void()>& statements) {
@@ -72,11 +103,14 @@ std::vector<std::string> StudentTables::used_nonces() {
 }
 
 void StudentTables::note_student(sys_seconds now, const KnownStudent& student) {
-  database_.insert(
-      "students", {{student.id, student.name, student.email, text_of(now)}},
-      "ON CONFLICT (id) DO UPDATE SET name = COALESCE(NULLIF(excluded.name, ''), students.name), "
-      "email = COALESCE(NULLIF(excluded.email, ''), students.email), "
-      "seen_at = excluded.seen_at");
+  database_.transact([&] {
+    fold(database_.run(
+        "INSERT INTO students VALUES ($1, $2, $3, $4) "
+        "ON CONFLICT (id) DO UPDATE SET name = COALESCE(NULLIF(excluded.name, ''), students.name), "
+        "email = COALESCE(NULLIF(excluded.email, ''), students.email), "
+        "seen_at = excluded.seen_at RETURNING id, name, email, seen_at",
+        {student.id, student.name, student.email, text_of(now)}));
+  });
 }
 
 std::string StudentTables::note_course(const std::string& id, const std::string& title) {
@@ -101,33 +135,40 @@ std::vector<PlatformCourse> StudentTables::courses() {
   return all;
 }
 
-std::vector<Database::Row> StudentTables::known_students(const std::string& order) {
-  return database_.run("SELECT id, name, email FROM students WHERE seen_at >= $1 ORDER BY " + order,
-                       {text_of(now_ - kNameKeptFor)});
-}
-
 std::vector<KnownStudent> StudentTables::find_students(const std::string& text, std::size_t most) {
-  const std::string part = folded(text);
-  std::vector<KnownStudent> found;
-  for (const Database::Row& row : known_students("name, id")) {
-    if (found.size() < most && folded(row[0] + ' ' + row[1] + ' ' + row[2]).find(part) != std::string::npos)
-      found.push_back({row[0], row[1], row[2]});
+  std::string pattern = "%";
+  for (const char letter : folded(text)) {
+    if (letter == '%' || letter == '_' || letter == '!') pattern += '!';
+    pattern += letter;
   }
+  // No index that both databases have finds a part of a text, so the database reads the folded names.
+  std::vector<KnownStudent> found;
+  for (const Database::Row& row : database_.run(
+           "SELECT id, name, email FROM students WHERE id IN (SELECT student FROM folded_students WHERE "
+           "folded_id || ' ' || folded_name || ' ' || folded_email LIKE $1 ESCAPE '!' AND folded_at >= $2) "
+           "ORDER BY name, id LIMIT $3",
+           {pattern + '%', text_of(now_ - kNameKeptFor), std::to_string(most)}))
+    found.push_back({row[0], row[1], row[2]});
   return found;
 }
 
 std::vector<std::string> StudentTables::ids_behind(const std::vector<std::string>& texts) {
-  const std::set<std::string> given(texts.begin(), texts.end());
-  std::set<std::string> wanted;
-  for (const std::string& text : texts) wanted.insert(folded(text));
-  std::vector<std::string> ids;
-  if (texts.empty()) return ids;
-  for (const Database::Row& row : known_students("id")) {
-    if (!given.contains(row[0]) &&
-        std::ranges::any_of(row, [&](const std::string& cell) { return wanted.contains(folded(cell)); }))
-      ids.push_back(row[0]);
+  constexpr std::size_t kTextsInAStatement = 100;
+  std::string list = "($2";
+  for (std::size_t place = 3; place <= kTextsInAStatement + 1; ++place) list += ", $" + std::to_string(place);
+  list += ')';
+  const std::string statement =
+      "SELECT student FROM folded_students WHERE folded_at >= $1 AND (folded_id IN " + list +
+      " OR folded_name IN " + list + " OR folded_email IN " + list + ')';
+  std::set<std::string> ids;
+  for (std::size_t first = 0; first < texts.size(); first += kTextsInAStatement) {
+    Database::Row values{text_of(now_ - kNameKeptFor)};
+    for (std::size_t at = first; at < first + kTextsInAStatement; ++at)
+      values.push_back(folded(texts[std::min(at, texts.size() - 1)]));
+    for (const Database::Row& row : database_.run(statement, values)) ids.insert(row[0]);
   }
-  return ids;
+  for (const std::string& text : texts) ids.erase(text);
+  return {ids.begin(), ids.end()};
 }
 
 void StudentTables::add_stays(std::vector<Stay> stays) {
@@ -147,22 +188,61 @@ std::chrono::days StudentTables::attendance_period() {
   return std::chrono::days(rows.empty() ? 0 : std::stoi(rows[0][0]));
 }
 
-void StudentTables::forget_expired(sys_seconds now, std::chrono::days keeps_attendance) {
-  database_.run("DELETE FROM students WHERE seen_at < $1", {text_of(now - kNameKeptFor)});
+std::size_t StudentTables::forget_some_names(sys_seconds before) {
+  const Database::Row values{text_of(before), std::to_string(kRowsInAStep)};
+  const std::string oldest = " IN (SELECT id FROM students WHERE seen_at < $1 ORDER BY seen_at, id LIMIT $2)";
+  database_.run("DELETE FROM folded_students WHERE student" + oldest, values);
+  return database_.run("DELETE FROM students WHERE id" + oldest + " RETURNING 1", values).size();
+}
+
+std::size_t StudentTables::forget_some_stays(sys_seconds before, Database::Row& after) {
+  std::size_t deleted = 0;
+  for (std::size_t lectures = 0; deleted < kRowsInAStep && lectures < kLecturesInAStep; ++lectures) {
+    const auto oldest = database_.run(
+        "SELECT starts_at, lecture FROM stays WHERE starts_at >= $1 AND starts_at < $3 AND "
+        "(starts_at > $1 OR lecture > $2) ORDER BY starts_at, lecture LIMIT 1",
+        {after[0], after[1], text_of(before)});
+    if (oldest.empty()) {
+      after.clear();
+      break;
+    }
+    const std::string& lecture = oldest[0][1];
+    // By its last stay, since the first may be that of a relay with a wrong clock.
+    const auto last = database_.run("SELECT max(starts_at + 0) FROM stays WHERE lecture = $1", {lecture});
+    if (time_of(last[0][0]) >= before) {
+      after = oldest[0];
+      continue;
+    }
+    deleted += database_
+                   .run(
+                       "DELETE FROM stays WHERE lecture = $1 AND student IN (SELECT student FROM stays WHERE "
+                       "lecture = $1 ORDER BY student LIMIT $2) RETURNING 1",
+                       {lecture, std::to_string(kRowsInAStep)})
+                   .size();
+  }
+  return deleted;
+}
+
+bool StudentTables::forget_expired(sys_seconds now, std::chrono::days keeps_attendance,
+                                   const std::function<bool()>& goes_on) {
   if (keeps_attendance.count() > 0) {
     database_.run(
         "INSERT INTO revisions VALUES ('attendance_days', $1, '') ON CONFLICT (name) "
         "DO UPDATE SET revision = excluded.revision",
         {std::to_string(keeps_attendance.count())});
   }
-  if (const std::chrono::days period = attendance_period(); period.count() > 0) {
-    // By its last stay, since the first may be that of a relay with a wrong clock.
-    database_.run(
-        "DELETE FROM stays WHERE lecture IN (SELECT lecture FROM stays WHERE lecture IN "
-        "(SELECT lecture FROM stays WHERE starts_at < $1) GROUP BY lecture "
-        "HAVING max(starts_at) < CAST($1 AS BIGINT))",
-        {text_of(now - period)});
-  }
+  bool has_deleted = false;
+  Database::Row after{"0", ""};
+  std::size_t names = 0;
+  do {
+    database_.transact([&] {
+      names = forget_some_names(now - kNameKeptFor);
+      const std::chrono::days period = attendance_period();
+      if (period.count() == 0) after.clear();
+      if (names + (after.empty() ? 0 : forget_some_stays(now - period, after)) > 0) has_deleted = true;
+    });
+  } while ((names == kRowsInAStep || !after.empty()) && goes_on());
+  return has_deleted;
 }
 
 std::string StudentTables::attendance(const BookedLecture& lecture) {

@@ -45,14 +45,22 @@ class StudentTables {
 
   void add_stays(std::vector<Stay> stays);
   // Names, and whole lectures' attendance. With zero days, what was taken is kept for as long as was last
-  // set.
-  void forget_expired(sys_seconds now, std::chrono::days keeps_attendance);
+  // set. It deletes in small transactions, and stops once `goes_on`, which is called between two, is false.
+  // True if it has deleted any.
+  bool forget_expired(
+      sys_seconds now, std::chrono::days keeps_attendance,
+      const std::function<bool()>& goes_on = [] { return true; });
   [[nodiscard]] std::string attendance(const BookedLecture& lecture);
 
  private:
   // Zero if attendance has never been on.
   [[nodiscard]] std::chrono::days attendance_period();
-  [[nodiscard]] std::vector<Database::Row> known_students(const std::string& order);
+  // Each row has an id, a name, an address and when it was seen.
+  void fold(const std::vector<Database::Row>& students);
+  void fold_the_rest();
+  std::size_t forget_some_names(sys_seconds before);
+  // `after` is the start and the lecture up to which all that is left must stay.
+  std::size_t forget_some_stays(sys_seconds before, Database::Row& after);
 
   Database& database_;
   sys_seconds now_;

@@ -10,6 +10,7 @@
 #include "service/control_server/clock_note.h"
 #include "service/control_server/helm.h"
 #include "service/control_server/sign_in.h"
+#include "service/control_server/sweeper.h"
 #include "service/server/log.h"
 
 namespace holdfast::inline service {
@@ -70,6 +71,13 @@ ControlServer::ControlServer(const ControlSettings& settings, ServerClock& clock
               helm->turn();
               return SideThread::Sequel();
             }),
+      sweeper_(basics_.loop(), kSteeringRound,
+               [sweeper = std::make_shared<Sweeper>(database_of(settings), board_,
+                                                    std::chrono::days(settings.attendance_days)),
+                stop = stop_.get_token()](bool /*is_asked*/) {
+                 sweeper->turn(stop);
+                 return SideThread::Sequel();
+               }),
       api_(
           settings, database_of(settings), *board_, [this] { helm_.ask(); },
           sign_in_handler(basics_.loop(), settings, database_of(settings), board_)),
@@ -89,6 +97,7 @@ void ControlServer::run() {
   log_event(LogLevel::kInfo, "control started",
             {{"port", port()}, {"revision", board_->view().bulletin->revision}});
   basics_.loop().run([](Instant /*now*/) { return kNever; });
+  stop_.request_stop();
   log_event(LogLevel::kInfo, "control stopped");
 }
 

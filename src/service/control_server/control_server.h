@@ -1,5 +1,7 @@
 #pragma once
 
+#include <stop_token>
+
 #include "service/control_server/control_api.h"
 #include "service/server/server_basics.h"
 #include "service/server/side_thread.h"
@@ -22,6 +24,8 @@ class ControlServer {
   std::shared_ptr<Board> board_;
   SideThread clock_note_;
   SideThread helm_;
+  std::stop_source stop_;
+  SideThread sweeper_;
   std::optional<SideThread> standby_watch_;
   ControlApi api_;
   HttpServer listener_;

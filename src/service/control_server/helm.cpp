@@ -14,7 +14,6 @@ constexpr Duration kHelmPeriod = 1s;
 constexpr Duration kHelmFreeAfter = 3s;
 // The helm passes to a host that hears more before its holder takes any for lost.
 constexpr Duration kUnheardAfter = 1500ms;
-constexpr std::chrono::minutes kSweepPeriod{1};
 
 void log_changes(const Bulletin& before, const Bulletin& after) {
   const auto log_lecture = [](std::string_view event, const OpenLecture& lecture) {
@@ -100,14 +99,6 @@ void Helm::publish(sys_seconds now, const HeardHosts& hosts, Bulletin next) {
   view_.bulletin = std::make_shared<Bulletin>(std::move(next));
 }
 
-// What is deleted cannot be had again, so not even a leap of every clock is taken at its word.
-void Helm::sweep_stays(sys_seconds now) {
-  if (stays_swept_at_ > monotonic_now() - kSweepPeriod) return;
-  stays_swept_at_ = monotonic_now();
-  const sys_seconds crept = catalogue_.creep_toward(now, 10 * kSweepPeriod);
-  catalogue_.students().forget_expired(crept, keeps_attendance_);
-}
-
 void Helm::steer_students(sys_seconds now, const HeardHosts& hosts, Bulletin& next) {
   next.takes_attendance = keeps_attendance_.count() > 0;
   next.revocations.merge(revocations_);
@@ -156,7 +147,6 @@ void Helm::turn() {
     if (const std::optional<HeardHosts> hosts = board_->hosts_to_steer(*view_.bulletin)) {
       view_.steers = take_helm(stored, *hosts);
       Bulletin next = decide(now, *hosts);
-      if (view_.steers) sweep_stays(now);
       if (view_.steers && next.revision != view_.bulletin->revision) publish(now, *hosts, std::move(next));
     }
     if (!std::exchange(view_.database_fault, "").empty()) log_event(LogLevel::kInfo, "catalogue is back");

@@ -20,7 +20,6 @@ class Helm {
   void read(sys_seconds now, const Catalogue::Revisions& stored);
   Bulletin decide(sys_seconds now, const HeardHosts& hosts);
   void publish(sys_seconds now, const HeardHosts& hosts, Bulletin next);
-  void sweep_stays(sys_seconds now);
   void steer_students(sys_seconds now, const HeardHosts& hosts, Bulletin& next);
   bool take_helm(const Catalogue::Revisions& stored, const HeardHosts& hosts);
 
@@ -29,7 +28,6 @@ class Helm {
   bool is_shared_;
   std::shared_ptr<Board> board_;
   std::chrono::days keeps_attendance_;
-  Instant stays_swept_at_ = kLongAgo;
   CampusView view_;
   std::vector<BookedLecture> bookings_;
   sys_seconds bookings_read_for_;

@@ -1,1 +1,2 @@
-holdfast_test(holdfast_store holdfast_known_kit)
+find_package(SQLite3 REQUIRED)
+holdfast_test(holdfast_store holdfast_known_kit SQLite::SQLite3)
