@@ -1,6 +1,6 @@
 # A takeover still plays a few pictures again
 
-**Found by** an independent check of clients' records (almanac/09), after [the fix for longer repeats](v06-record-11-takeover-repeats.md). It is open.
+**Found by** an independent check of clients' records (almanac/09), after [the fix for longer repeats](v06-record-11-takeover-repeats.md). It is fixed by [the sender's stamps](../sender-stamps.md).
 
 **How it showed.** On busy cores the picture went back by 3 to 5 pictures in 7 of 30 takeovers, and by 7 in one other. The recording had most of those too.
 
@@ -8,4 +8,4 @@
 
 **What was tried.** Nothing. An encoder that does not lead could drop its spare delay at once, but it might then be ahead of its leader, and skip pictures. Nothing is lost, so worse bugs came first.
 
-**Test.** `input.AStandby.KeepsTheLeadersDelayThoughOnePacketWasLate` is expected to fail.
+**Test.** `input.AStandby.KeepsTheLeadersDelayThoughOnePacketWasLate`.

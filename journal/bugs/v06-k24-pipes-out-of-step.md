@@ -1,6 +1,6 @@
 # Two encoders play a pipe or a live playlist out of step
 
-**Found by** the work on [inputs](../inputs-without-guesses.md). It is open.
+**Found by** the work on [inputs](../inputs-without-guesses.md). [The sender's stamps](../sender-stamps.md) mend it where both encoders have had the same packets. The rest is open.
 
 **How it shows.** A takeover repeats or skips as much as the two inputs are apart.
 

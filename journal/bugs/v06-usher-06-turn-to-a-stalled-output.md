@@ -1,6 +1,6 @@
 # A turn to an output that has stalled shows a second again
 
-**Found by** an independent check of clients' records (usher/06). It is open, and 0.6.0 has it too.
+**Found by** an independent check of clients' records (usher/06). It is fixed by [the sender's stamps](../sender-stamps.md).
 
 **How it showed.** A sender had two RTMP outputs, and the spare had stalled for about 1 s when the other's ingest host was lost. Students and the recording went back by 21 to 37 pictures, in 5 of 6 such rounds.
 
@@ -17,4 +17,4 @@ A packet is surely old only once a later one has come. So the first after a stal
 The second try made it rarer, but 47 pictures is further than without it, so neither was kept.
 The clock's earliest date would catch them all. But that is also early after a new call, or if the sender's stamps have lost time, and then a sound spare would be held off the air.
 
-**Test.** `TwoOutputs.ShowNoPictureAgainWhenTheSpareHasStalled` is expected to fail.
+**Test.** `TwoOutputs.ShowNoPictureAgainWhenTheSpareHasStalled`.

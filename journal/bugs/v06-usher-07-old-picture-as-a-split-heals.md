@@ -1,6 +1,6 @@
 # As a split heals, the sound side is shown a picture from before it
 
-**Found by** an independent check of clients' records (usher/07). It is open.
+**Found by** an independent check of clients' records (usher/07). It is fixed by [the sender's stamps](../sender-stamps.md).
 
 **How it showed.** A hall's standby and the relay with most of the students were split from the leader and the source for about 2.6 s. As that healed, a student who had lost nothing saw a picture of 3 s before, for 20 to 50 ms, and the recording kept it. `tests/finds/usher/` has the counts.
 
@@ -8,4 +8,4 @@
 
 **What was tried.** No fix, for want of time. An input that has lost packets could rank below a sound one until it has decoded a key. That changes who leads after every split, so it needs the whole search.
 
-**Test.** None in CI. The script shows it in about one healing of nine.
+**Test.** `HealedSplit.IsNotMergedByAPictureThatTheOtherSideSawLongAgo`. The script showed it in about one healing of nine.

@@ -12,7 +12,6 @@ class LateFork:
         self.socket.bind(("127.0.0.1", 0))
         self.socket.settimeout(0.005)
         self.port = self.socket.getsockname()[1]
-        self.began = time.monotonic()
         self.held_until = 0
         self.is_over = False
         self.thread = threading.Thread(target=self.run, args=(first, second, delay_s))
@@ -25,9 +24,6 @@ class LateFork:
         self.is_over = True
         self.thread.join()
         self.socket.close()
-
-    def age_s(self):
-        return time.monotonic() - self.began
 
     def hold_up(self, seconds):
         """Returns once the second port has had what waited meanwhile."""

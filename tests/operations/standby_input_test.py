@@ -18,6 +18,7 @@ from srt_tap import SrtTap
 
 RECORDING_S = 12
 FPS = 30
+BAR = 1920
 
 
 class StandbyInputTest(ProcessTest):
@@ -130,14 +131,15 @@ class StandbyInputTest(ProcessTest):
             until("three more seconds", lambda number=number: self.frames_of(1) > 3 * number * FPS)
         encoders[1].kill()
         until("the takeover", lambda: self.frames_of(2) > FPS)
-        repeated = self.largest_fall_of_brightness(saved) / 2
+        repeated = max(early[0] - late[0] for early, late in itertools.pairwise(self.first_rows(saved, 1))) / 2
         self.assertLess(repeated, 20)
         self.assertLess(repeated, 1.5, "seconds are repeated")
 
-    def largest_fall_of_brightness(self, saved):
-        self.run_to_end("ffmpeg", "-v", "quiet", "-i", saved, "-vf", "extractplanes=y,crop=1:1", "-fps_mode",
+    def first_rows(self, saved, width):
+        self.run_to_end("ffmpeg", "-v", "quiet", "-i", saved, "-vf", f"extractplanes=y,crop={width}:1", "-fps_mode",
                         "passthrough", "-f", "rawvideo", levels := self.folder / "levels")
-        return max(early - late for early, late in itertools.pairwise(levels.read_bytes()))
+        rows = levels.read_bytes()
+        return [rows[at:at + width] for at in range(0, len(rows), width)]
 
     def test_one_whose_packets_come_later_repeats_nothing(self):
         self.take_over_behind_the_leader(lambda way: None, delay_s=1.5)
@@ -148,10 +150,11 @@ class StandbyInputTest(ProcessTest):
     def take_over_behind_the_leader(self, trouble, delay_s):
         saved, ports = self.folder / "saved.ivf", {number: free_port() for number in (1, 2)}
         fork = self.enterContext(LateFork(ports[1], ports[2], delay_s))
-        # Its brightness rises by ten a second, and noise at its foot makes each packet unlike the others.
+        # A white bar grows by a pixel with each picture.
         self.start("ffmpeg", "-v", "error", "-re", "-f", "lavfi", "-i",
-                   "color=s=64x64:r=30,geq='16+min(10*T,230)+9*random(0)*gt(Y,48)':128:128", "-c:v", "libx264", "-tune",
-                   "zerolatency", "-g", FPS, "-flush_packets", 1, "-f", "mpegts", f"udp://127.0.0.1:{fork.port}")
+                   f"color=s={BAR}x2:r={FPS},geq='16+219*lt(X,N)':128:128,scale={BAR}:64,setsar=1",
+                   "-c:v", "libx264", "-tune", "zerolatency", "-g", FPS, "-flush_packets", 1,
+                   "-f", "mpegts", f"udp://127.0.0.1:{fork.port}")
         leader = self.serve("encoder", 1, "--input", f"udp://127.0.0.1:{ports[1]}")
         until("the leader", lambda: self.frames_of(1) > 0)
         self.serve("encoder", 2, "--input", f"udp://127.0.0.1:{ports[2]}", "--save-stream", saved)
@@ -162,8 +165,9 @@ class StandbyInputTest(ProcessTest):
         trouble(fork)
         leader.kill()
         until("the takeover", lambda: self.frames_of(2) > FPS)
-        self.assertLess(fork.age_s(), 20, "the brightness must still be rising")
-        self.assertLessEqual(self.largest_fall_of_brightness(saved), 1)
+        numbers = [sum(level > 128 for level in row) for row in self.first_rows(saved, BAR)]
+        self.assertTrue(numbers[0] + 3 * FPS < numbers[-1] < BAR, numbers)
+        self.assertEqual(numbers, sorted(numbers))
 
     def test_the_test_picture_is_no_source_beside_a_real_input(self):
         first = self.serve("encoder", 1, "--input", "lavfi:testsrc=s=160x90:r=30")

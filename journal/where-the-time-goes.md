@@ -1,0 +1,102 @@
+# Where the time goes
+
+One table for each big change of the main job, `scenarios/lecture.json` at full size, the newest last. Each is the output of `holdfast check RECORDS --time`, whose [method](../docs/records.md#where-the-time-goes) is in the manual.
+
+## 0.7.0 (88df3d68)
+
+Two runs of `trial` on an idle VM of 32 vCPUs (Intel Xeon), with 3,000 viewers and 40 relays on loopback, and records in memory. Both held all twelve checks.
+
+| | seed 9101 | seed 9102 | the limit, and how it was counted | over the limit |
+|---|---|---|---|---|
+| a small frame is held, ms: half; 99% | 57; 234 | 57; 239 | 25; 78: making it, half of each round trip, and its bytes on the downlink | 2.3; 3.0 |
+| a page turn is held | 126; 228 | 125; 228 | 82; 152: the same | 1.5 |
+| first picture | 402; 1,021 | 400; 972 | 143; 500: two round trips and a key | 2.8; 2.0 |
+| worst gap, ms; freezes | 161; 0 | 204; **1** | 67: one skipped capture | 2.4 to 3.0 |
+| relay CPU for a viewer's second, ms | 0.90 | 0.89 | 0.23: a program that only seals, sends and receives those packets, on another machine | about 4 |
+| bytes over a loss-free chain | 1.70 | 1.70 | about 1.1: the chain, its losses and one key each | 1.5 |
+
+The tables below are of seed 9101. In seed 9102 no phase ended over 13% sooner or later at any of the three percentiles, but its last page turn was held at 475 ms.
+
+| 6643179 frames under 40 kB, ms | half | 90% | 99% | last | limit: half | 90% | 99% | last | phase alone: half | 99% | mean in the slowest 1% |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| made | 12 | 14 | 22 | 40 |  |  |  |  | 12 | 22 | 12 |
+| at the relay | 13 | 17 | 24 | 43 |  |  |  |  | 1 | 3 | 2 |
+| gate open | 16 | 57 | 165 | 438 | 13 | 17 | 24 | 43 | 0 | 151 | 191 |
+| first piece sent | 30 | 62 | 166 | 438 | 13 | 17 | 24 | 43 | 4 | 48 | 1 |
+| last piece sent | 34 | 70 | 180 | 466 | 13 | 17 | 24 | 43 | 0 | 73 | 15 |
+| **held** | 57 | 100 | 234 | 543 | 25 | 42 | 78 | 113 | 17 | 69 | 63 |
+| shown | 241 | 244 | 368 | 543 | 25 | 42 | 78 | 113 | 185 | 226 |  |
+| held, for 33833 more in a fault | 55 | 134 | 582 | 2055 |  |  |  |  | | | |
+
+The slowest 1% spent longest before "gate open", and 87% of them were on far links.
+
+| 14774 frames from 40 kB, ms | half | 90% | 99% | last | limit: half | 90% | 99% | last | phase alone: half | 99% | mean in the slowest 1% |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| made | 57 | 62 | 62 | 62 |  |  |  |  | 57 | 62 | 57 |
+| at the relay | 58 | 63 | 65 | 65 |  |  |  |  | 1 | 3 | 2 |
+| gate open | 58 | 64 | 102 | 246 | 58 | 63 | 65 | 65 | 0 | 43 | 47 |
+| first piece sent | 77 | 85 | 102 | 252 | 58 | 63 | 65 | 65 | 18 | 24 | 8 |
+| last piece sent | 95 | 130 | 193 | 312 | 58 | 63 | 65 | 65 | 17 | 111 | 97 |
+| **held** | 126 | 163 | 228 | 326 | 82 | 111 | 152 | 176 | 28 | 82 | 43 |
+| shown | 241 | 244 | 375 | 492 | 82 | 111 | 152 | 176 | 117 | 187 |  |
+| held, for 80 more in a fault | 119 | 215 | 862 | 862 |  |  |  |  | | | |
+
+The slowest 1% spent longest before "last piece sent", and 51% of them were on campus_weak links.
+
+| 3000 joins, ms | half | 90% | 99% | last | limit: half | 90% | 99% | last | phase alone: half | 99% | mean in the slowest 1% |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| seated | 101 | 238 | 486 | 1117 | 37 | 108 | 244 | 279 | 101 | 486 | 591 |
+| key begun | 88 | 230 | 510 | 1200 | 27 | 81 | 183 | 209 | 0 | 242 | 27 |
+| key held | 367 | 592 | 904 | 1621 | 143 | 338 | 505 | 584 | 261 | 475 | 393 |
+| **first picture** | 402 | 656 | 1021 | 1776 | 143 | 338 | 505 | 584 | 35 | 142 | 136 |
+| member | 694 | 1190 | 2310 | 3344 | 156 | 355 | 559 | 644 | 281 | 1368 |  |
+
+The slowest 1% spent longest before "seated", and 87% of them were on far links.
+
+| a relay's last viewer holds a frame, ms | half | 90% | 99% | last | frames a second | faults | busy | kept from a core | stolen |
+|---|---|---|---|---|---|---|---|---|---|
+| all 40 relays | 190 | 311 | 396 | 543 | | | | | |
+| relay-31, the middle one | 200 | 305 | 372 | 426 | 1517 | 0 | 4.5% | 0.0% | 0.0% |
+| relay-26, among the last | 239 | 381 | 444 | 543 | 1055 | 0 | 3.9% | 0.0% | 0.0% |
+| relay-27, among the last | 235 | 360 | 416 | 504 | 1712 | 0 | 5.0% | 0.0% | 0.0% |
+| relay-12, among the last | 231 | 357 | 414 | 487 | 1966 | 0 | 5.7% | 0.0% | 0.0% |
+
+| % of a core: median (most) | computing | in the kernel | kept from a core | on disk | its machine's stolen | wake-ups a second |
+|---|---|---|---|---|---|---|
+| encoder (1) | 5.8 (5.8) | 3.4 (3.4) | 0.1 (0.1) | 0.0 (0.0) | 0.0 (0.0) | 1214 (1214) |
+| relay (40) | 2.8 (4.0) | 2.1 (3.4) | 0.0 (0.1) | 0.0 (0.0) | 0.0 (0.0) | 276 (311) |
+| viewers (1) | 432.7 (432.7) | 106.8 (106.8) | 1.6 (1.6) | 0.0 (0.0) | 0.0 (0.0) | 20561 (20561) |
+
+The servers of 0.7.0 keep no notes of their usage, so a script read the same counters from `/proc` every 5 s. Its wake-ups are the scheduler's count of time slices. It could not see waits for the disk; all processes together had three major faults.
+
+The lecture loses no relay. These failovers are from `scenarios/relay-faults.json`, seed 9103, in `sim`:
+
+| 126 failovers, ms | half | 90% | 99% | last | limit: half | 90% | 99% | last | phase alone: half | 99% | mean in the slowest 1% |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| another relay sends | 99 | 136 | 228 | 234 | 50 | 83 | 165 | 169 | 99 | 228 | 231 |
+| **a frame held** | 111 | 163 | 297 | 307 | 58 | 108 | 231 | 237 | 13 | 69 | 71 |
+| key begun | 2241 | 2343 | 2523 | 2537 | 50 | 84 | 165 | 169 | 2130 | 2249 |  |
+| key held | 3031 | 3183 | 3494 | 3519 | 148 | 326 | 522 | 588 | 790 | 983 |  |
+| member again | 3097 | 3252 | 3662 | 3672 | 155 | 322 | 573 | 656 | 53 | 2994 |  |
+
+The slowest 1% spent longest before "another relay sends", and 100% of them were on far links.
+
+### What it says
+
+- **The machines wait.** The middle relay is busy for 5% of a core, and nothing keeps it from one. For the rest it sleeps until a frame, a round of 4 ms or a confirmation, 276 times a second. So the gain is in serving more from each link and core, and not in speeding up a student.
+- **The tail is the gate, on far links.** The slowest 1% of small frames wait 191 of their 284 ms for the confirmation of a reference. The last relays are no busier than the middle one, and had no fault. The playout delay hides that wait, and only a flatter tree would shorten it, at a price in bytes.
+- **The last page turns are last for loss** on weak links: 97 ms go between the first piece and the last.
+- **A join spends two thirds of its time on the key,** 261 ms where the downlink needs about 106. The last joiners are far, and lose packets in the handshake.
+- **A failover is within twice its limit, but becoming a member again is at 20 times.** The key waits 2.1 s for the lease and for its turn.
+- **The test costs most.** Its viewers take 5.4 cores, and all the relays 2.1.
+
+### The command
+
+| option | verdict |
+|---|---|
+| A script over `holdfast dump` | It was the first version. It reads the run's 38 million events as JSON, and knows nothing of blocks, lives or lectures. Its figures for another seed agree with the command's: 60, 108 and 255 ms, against limits of 26, 44 and 81. |
+| **A pass beside the checks, over the same steps** | It adds 1.3 s of CPU to their 9. It is off without `--time`, since a search judges thousands of runs. |
+| Usage read by whoever starts the processes | Not built. `trial` and each rig for many hosts would need their own, and a fleet that is run by hand would have none. |
+| **Usage noted by each process that keeps records** | One thread, which wakes once a second. |
+
+Relays do not record a frame's arrival, so "at the relay" is reckoned from the round trip. A late parent therefore shows as a wait for the first piece.
