@@ -17,7 +17,7 @@ In each, a second way from the sender takes over, and it is behind the first.
 
 Each frame [carries](frame-header.md) its picture's stamp and the CRC of its packet. Relays tell both encoders the newest that they have, so a standby knows the last picture shown though it fetches only the spine.
 
-The earlier try failed on loops, and two details mend that. A packet counts only if the encoder's own line has had it once, which also rules out a still screen: x264's packets then recur every 16 pictures.
+The earlier try failed on loops, and two details mend that. A packet counts only if the encoder's own line has had it once, which also rules out a still screen: x264's packets then recur every 16 or 32 pictures.
 And the search goes from the newest picture shown to the own line. The other way round, a packet that the leader has yet to show matches its last turn of the loop, and the standby seems a whole loop behind.
 This way a wrong match makes it seem ahead, which holds nothing back. A hold ends 8 s after the last picture in any case.
 

@@ -177,6 +177,27 @@ TEST(Encoder, AsAStandbyIsReadyOnlyWhileItHearsMostRelaysAndMostVoters) {
   EXPECT_TRUE(fenced.lacks_voters && !fenced.lacks_relays);
 }
 
+TEST(Encoder, ThatTakesOverSendsNothingThatItsSenderMadeBeforeTheLastPictureShown) {
+  ScreenModel screen = steady_screen(4000);
+  screen.has_sound = true;
+  MiniFleet fleet(screen, 2);
+  for (int count = 0; count < 3; ++count) fleet.add_relay();
+  fleet.delay_sender(0, 0s);
+  fleet.delay_sender(1, 700ms);
+  fleet.add_viewer(1);
+  fleet.run(8s);
+  ASSERT_TRUE(fleet.encoder(0).status(fleet.now()).leads);
+  const Instant lost_at = fleet.now();
+  fleet.pause_encoder(1min);
+  fleet.run(2s);
+  for (const EventKind kind : {EventKind::kCaptured, EventKind::kSounded}) {
+    const auto sent = fleet.events(kind, lost_at + 1ms);
+    ASSERT_FALSE(sent.empty());
+    const Instant made = sent.front().at - Duration{sent.front().event.count} - 700ms;
+    EXPECT_LT(std::chrono::abs(made - lost_at), 100ms);
+  }
+}
+
 TEST(Encoder, GivesTheAgeOfACommonFrameThatItsCacheHasDropped) {
   MiniFleet fleet(steady_screen(4000), 2);
   for (int count = 0; count < 2; ++count) fleet.add_relay();
