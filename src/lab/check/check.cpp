@@ -8,7 +8,9 @@
 #include "lab/check/completeness.h"
 #include "lab/check/encoder_checks.h"
 #include "lab/check/lectures.h"
+#include "lab/check/link_checks.h"
 #include "lab/check/parallel.h"
+#include "lab/check/picture_share.h"
 #include "lab/check/server_checks.h"
 #include "lab/check/server_tally.h"
 #include "lab/check/shards.h"
@@ -48,6 +50,8 @@ class Checker {
       findings.merge(findings_[index], name.empty() ? "" : "in " + name + ", ");
     }
     turnout_.conclude(whole_, findings, report_);
+    links_.judge(whole_, findings);
+    report_.picture_share = pictures_.mean();
     servers_.write_to(whole_, report_);
     findings.write_to(report_);
     if (options_.with_time_table)
@@ -77,11 +81,13 @@ class Checker {
     const std::set<TrueTime> standbys_keys = judge_encoders(world, stream, options_.clock_error, findings);
     judge_servers(evidence, findings);
     servers_.add(evidence);
+    pictures_.add(stream, logs);
 
     Audience audience = judge_viewers(evidence, context, records, logs);
     audience.excuse_keys(standbys_keys);
     audience.conclude(findings);
     findings.add_early_ones(whole_from(logs));
+    links_.add(lecture.name, evidence, audience.turnout().occupancy);
     seats_.push_back(audience.seats());
     turnout_.merge(audience.turnout());
     if (!lecture.name.empty()) report_.lectures[lecture.name] = audience.turnout().figures();
@@ -141,6 +147,8 @@ class Checker {
   std::vector<SeatsCheck> seats_;
   Turnout turnout_;
   ServerTally servers_;
+  LinkChecks links_;
+  PictureShare pictures_;
   Stopwatch stopwatch_;
   Report report_;
 };

@@ -84,15 +84,25 @@ void Occupancy::merge(const Occupancy& other) {
   }
 }
 
+std::map<TrueTime, std::int64_t> Occupancy::net_of(const std::vector<Change>& changes) {
+  std::map<TrueTime, std::int64_t> net;
+  for (const Change& change : changes) net[change.at] += change.shares;
+  return net;
+}
+
+std::map<TrueTime, double> Occupancy::changes_at(RelayId relay) const {
+  std::map<TrueTime, double> seats;
+  if (!changes_.contains(relay)) return seats;
+  for (const auto& [at, shares] : net_of(changes_.at(relay)))
+    seats[at] = static_cast<double>(shares) / kSharesPerSeat;
+  return seats;
+}
+
 void Occupancy::judge(const World& world, Findings& findings) const {
   for (const auto& [relay, changes] : changes_) {
     const auto note = world.relays.find(relay);
-    std::map<TrueTime, std::int64_t> net;
-    for (const Change& change : changes) {
-      net[change.at] += change.shares;
-    }
     std::int64_t taken = 0;
-    for (const auto& [at, shares] : net) {
+    for (const auto& [at, shares] : net_of(changes)) {
       taken += shares;
       if (shares > 0 && note != world.relays.end() && taken > note->second->max_viewers * kSharesPerSeat) {
         findings.add(Rule::kMaxViewers, at, "relay {} seated {:g} viewers, over its max_viewers of {}",

@@ -14,6 +14,8 @@ class Occupancy {
   void add(const Life& life);
   void merge(const Occupancy& other);
   void judge(const World& world, Findings& findings) const;
+  // In seats.
+  [[nodiscard]] std::map<TrueTime, double> changes_at(RelayId relay) const;
 
  private:
   struct Change {
@@ -22,6 +24,8 @@ class Occupancy {
   };
 
   void take_seat(const std::vector<const Trace*>& relays, TimeSpan span);
+
+  static std::map<TrueTime, std::int64_t> net_of(const std::vector<Change>& changes);
 
   std::map<RelayId, std::vector<Change>> changes_;
 };

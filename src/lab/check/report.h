@@ -109,6 +109,7 @@ struct Report {
   std::uint64_t confirmations_peak = 0;    // heard by relays, in the busiest second
   Figure relay_cpu_s;
   Figure made_bytes_ratio;  // the frames made, keys aside, over a plain chain
+  Figure picture_share;     // of a synthetic screen
   Spread anchor_bytes;
   Spread common_age_ms;
   Figures all;

@@ -156,6 +156,7 @@ Json to_json(const Report& report) {
           {"anchor_bytes", to_json(report.anchor_bytes)},
           {"common_age_ms", to_json(report.common_age_ms)},
           {"made_bytes_ratio", to_json(report.made_bytes_ratio)},
+          {"picture_share", to_json(report.picture_share)},
           {"key_bytes_to_members", report.key_bytes_to_members},
           {"encoder_reports_per_s", to_json(report.encoder_reports_per_s)},
           {"encoder_reports_peak", report.encoder_reports_peak},

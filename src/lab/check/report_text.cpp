@@ -85,6 +85,8 @@ void print_tuning(const Report& report, std::ostream& out) {
               "    p99  p99.9    max an hour   mean   keys   rest    p99    max    p90", tuning_row);
   fmt::print(out, "\nFrames made: {} times a plain chain. Anchors: {} bytes at the median, {} at most.\n",
              show(report.made_bytes_ratio, 2), show(report.anchor_bytes.p50), show(report.anchor_bytes.max));
+  if (report.picture_share)
+    fmt::print(out, "Captures were shown with {} of their full price.\n", show(report.picture_share, 2));
   fmt::print(out, "A common frame's age when replaced: {} ms at the median, {} at p99, {} at most.\n",
              show(report.common_age_ms.p50), show(report.common_age_ms.p99), show(report.common_age_ms.max));
   fmt::print(out, "Busiest second: {} confirmations at the relays, {} reports at the encoder.\n\n",

@@ -42,7 +42,8 @@ Frame as_frame(const StampedEvent& made, TrueTime captured) {
           .checksum = event.checksum,
           .captured = captured,
           .made = made.at,
-          .bytes = event.bytes};
+          .bytes = event.bytes,
+          .price = event.view};
 }
 
 // By their start, except that the terms of one epoch keep their order.
@@ -71,8 +72,6 @@ struct Stream::Reading {
   std::vector<MadeRun> runs;
   std::vector<std::pair<const StoredLog*, StampedEvent>> copies;
   std::vector<std::pair<Event, Declaration>> declarations;
-  // Two encoders that both think they lead take the same captures, which a chain pays for once.
-  std::set<std::pair<Epoch, std::uint32_t>> captures;
   std::vector<Duration> capture_intervals;
 };
 
@@ -118,9 +117,12 @@ void Stream::read(const StoredLog& log, Reading& reading) {
     if (is_new_run || event.kind == EventKind::kLed) {
       leads.push_back(at);
     }
-    if (event.kind == EventKind::kCaptured) {
+    if (event.kind == EventKind::kLed) {
+      promise = {event.report, event.view, event.bytes};
+    } else if (event.kind == EventKind::kCaptured) {
       captured[{event.epoch, event.frame}] = at - Duration{event.count};
-      if (reading.captures.emplace(event.epoch, capture_of(event.frame)).second) {
+      // Two encoders that both think they lead take the same captures, which a chain pays for once.
+      if (changes.try_emplace({event.epoch, capture_of(event.frame)}, event.view).second) {
         chain_.add(at - Duration{event.count}, event.bytes);
       }
     } else if (event.kind == EventKind::kCheckpointed ||

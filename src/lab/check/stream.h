@@ -28,6 +28,7 @@ struct Frame {
   TrueTime captured{};
   TrueTime made{};
   std::uint32_t bytes = 0;
+  std::uint32_t price = 0;           // at full quality, if the screen is synthetic
   std::uint32_t join_key_bytes = 0;  // zero if no join key holds its picture
   bool has_checkpoint = false;
   bool starts_run = false;
@@ -63,6 +64,15 @@ struct Declaration {
   std::vector<Citation> cited;
 };
 
+using CaptureId = std::pair<Epoch, std::uint32_t>;
+
+// What a lecture's leaders said that they keep to.
+struct Promise {
+  std::uint32_t max_kbps = 0;
+  std::uint32_t guaranteed_kbps = 0;  // zero unless it is dense
+  std::uint32_t window_bytes = 0;
+};
+
 // The frames, keys and declarations in the encoders' logs.
 class Stream {
  public:
@@ -81,8 +91,10 @@ class Stream {
   std::vector<const StoredLog*> logs;
   std::vector<Run> runs;  // earliest first
   std::vector<Frame> frames;
-  std::vector<Key> keys;                  // oldest first
-  std::vector<Declaration> declarations;  // oldest first
+  std::vector<Key> keys;                       // oldest first
+  std::vector<Declaration> declarations;       // oldest first
+  std::map<CaptureId, std::uint32_t> changes;  // in bytes, of a synthetic screen
+  Promise promise;
   Soundtrack sound;
   std::vector<TrueTime> reports_heard;
   std::vector<TrueTime> leads;  // when an encoder started to lead, earliest first

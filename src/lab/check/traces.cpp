@@ -66,6 +66,8 @@ class LogScan {
       step.frame = frame_as_made(Rule::kUnknownFrame, at, event);
     } else if (event.kind == EventKind::kConfirmed || event.kind == EventKind::kDisplayed) {
       step.frame = frame_as_verified(at, event);
+      if (event.kind == EventKind::kDisplayed && step.frame != kNoFrame && at <= context_.world.run.until)
+        count_display(step.frame);
     } else if (event.kind == EventKind::kRefused) {
       add_step(trace, {.at = at, .reason = static_cast<RefusalReason>(event.count), .kind = event.kind});
     } else {
@@ -74,6 +76,11 @@ class LogScan {
     if (step.frame != kNoFrame) {
       add_step(trace, step);
     }
+  }
+
+  void count_display(FrameIndex frame) {
+    out_.displays.resize(context_.stream.frames.size());
+    ++out_.displays[frame];
   }
 
   // What no encoder sent is concealment, and fills no hole.

@@ -173,6 +173,7 @@ struct ScannedLog {
   std::vector<UpwardMessage> sent_upward;
   KeyUses keys;
   std::vector<RunUse> runs_sent;
+  std::vector<std::uint32_t> displays;  // by frame, in a log of viewers
   std::map<std::int64_t, std::uint64_t> confirmations_by_second;
   std::uint64_t key_bytes_to_members = 0;
   std::uint64_t handshakes = 0;

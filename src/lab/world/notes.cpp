@@ -105,7 +105,7 @@ void note_world(const World& world, TrueTime start, RecordStore& store) {
   }
   for (const RelayPlan& relay : world.relays()) {
     store.note(RelayNote{relay.id, world.scenario().sites[relay.site].name,
-                         world.sites()[relay.site].core_rtt, relay.max_viewers});
+                         world.sites()[relay.site].core_rtt, relay.max_viewers, relay.egress_mbps});
   }
   for (const ViewerPlan& plan : world.viewers()) note_viewer(world, plan, start, store);
 }

@@ -54,6 +54,7 @@ EncoderSettings settings_for(const Duty& duty) {
   }
   settings.screen_started_us = Duration(lecture.booking.from.time_since_epoch()).count();
   if (plan.max_kbps != 0) settings.max_mbps = plan.max_kbps / 1000.0;
+  settings.guaranteed_mbps = plan.rate().guaranteed_mbps;
   if (lecture.playout_ms != 0) settings.playout_ms = lecture.playout_ms;
   if (duty.playout_ms) settings.playout_ms = duty.playout_ms;
   settings.threads = duty.threads;

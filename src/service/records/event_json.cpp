@@ -119,6 +119,13 @@ void append_event_json(const Event& event, fmt::memory_buffer& out) {
   number(kBytes, "bytes", event.bytes);
   number(kCount, "count", event.count);
   if (event.kind == EventKind::kDisplayed && event.count > 0) number(kFrame, "left_out", event.count);
+  if (event.kind == EventKind::kCaptured && event.view > 0) number(kFrame, "change", event.view);
+  if (event.kind == EventKind::kMade && event.view > 0) number(kFrame, "price", event.view);
+  if (event.kind == EventKind::kLed && event.report > 0) {
+    number(kTerm, "max_kbps", event.report);
+    number(kTerm, "guaranteed_kbps", event.view);
+    number(kTerm, "window_bytes", event.bytes);
+  }
   number(kRelay, "relay", raw(event.relay));
   number(kReport | kSound, "report", event.report);
   number(kView, "view", event.view);

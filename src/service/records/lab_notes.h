@@ -61,6 +61,7 @@ struct RelayNote {
   std::string site;
   Duration core_round_trip{};
   std::uint32_t max_viewers = 0;
+  double egress_mbps = 0;  // zero if it is not known
 };
 
 struct ViewerNote {

@@ -22,9 +22,10 @@ static_assert(kNoteNames.size() == std::variant_size_v<LabNote>);
 
 // So that an operator can note a fault by hand in a short line, and for the notes of version 1.
 constexpr std::array kOptionalFields{
-    "direction"sv,         "peer_servers"sv, "peer_viewers"sv, "peer_all_viewers"sv, "mbps"sv,
-    "refusals_optional"sv, "links"sv,        "masked"sv,       "encoders"sv,         "retry_us"sv,
-    "peer_encoders"sv,     "lecture"sv,      "share"sv,        "modelled"sv,         "rejoin_us"sv};
+    "direction"sv, "peer_servers"sv,      "peer_viewers"sv,  "peer_all_viewers"sv,
+    "mbps"sv,      "refusals_optional"sv, "links"sv,         "masked"sv,
+    "encoders"sv,  "retry_us"sv,          "peer_encoders"sv, "lecture"sv,
+    "share"sv,     "modelled"sv,          "rejoin_us"sv,     "egress_mbps"sv};
 
 constexpr auto names(FaultKind /*tag*/) {
   return std::array{"break"sv,  "outage"sv, "rate"sv,   "group_rate"sv,    "bloat"sv,
@@ -78,6 +79,7 @@ void fields(RelayNote& note, auto field) {
   field("site", note.site);
   field("core_round_trip_us", note.core_round_trip);
   field("max_viewers", note.max_viewers);
+  field("egress_mbps", note.egress_mbps);
 }
 void fields(ViewerNote& note, auto field) {
   field("number", note.number);

@@ -117,7 +117,8 @@ TEST(Message, TheFullestReportOfAWeekLongStreamKeepsTo256Bytes) {
                                      .lent = kViewers,
                                      .missing = kViewers,
                                      .newcomers = kViewers,
-                                     .claims = std::vector<std::uint32_t>(Load::kMaxListed)}};
+                                     .claims = std::vector<std::uint32_t>(Load::kMaxListed)},
+                            .carried = frame};
   EXPECT_LE(kFleetIdsBytes + bytes_of(report).size(), 256U);
 }
 

@@ -52,6 +52,29 @@ TEST_F(Synthetic, FramesCostWhatTheFormulaSays) {
   EXPECT_EQ(make(spine(9, 1, 3, 1)).size(), 80000) << "no frame costs more than a key";
 }
 
+TEST_F(Synthetic, AFrameShrinksToATenthOfItsPriceAtMostAndInTheSameTime) {
+  ScreenModel model = plain_model();
+  model.shrinks = true;
+  // Capture 2 costs 1,100 bytes, and capture 4 costs 51,100.
+  const auto encode = [&](std::uint64_t id, std::uint32_t room) {
+    source = SyntheticSource(model, 1, now = kStart);
+    taken = {};
+    make(key(1));
+    EncodeRequest request = spine(id, 1, 0, 1);
+    request.room = {.bytes = room, .window = 60'000, .refill = 1};
+    start(request);
+    EXPECT_EQ(source.deadline() - now, modelled_encode_time(id == 2 ? 1100 : 51'100));
+    return source.take_encoded(source.deadline()).value();
+  };
+  EXPECT_EQ(encode(4, 60'000).payload.size(), 51'100);
+  EXPECT_NEAR(encode(4, 20'000).payload.size(), 20'000, 1);
+  EXPECT_EQ(encode(4, 5110).payload.size(), 5110);
+  EXPECT_TRUE(encode(4, 5109).is_put_off);
+  model.floor_bytes = 600;
+  model.phases[0].change_bytes = 500;
+  EXPECT_EQ(encode(2, 700).payload.size(), 600) << "but not under floor_bytes";
+}
+
 TEST_F(Synthetic, PayloadsLookRandomAndDiffer) {
   const Bytes first = make(key(1));
   EXPECT_EQ(std::set(first.begin(), first.end()).size(), 256);

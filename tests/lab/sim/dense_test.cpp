@@ -1,0 +1,151 @@
+// Lectures whose class fits only at a guaranteed rate under the cap.
+#include <nlohmann/json.hpp>
+
+#include "run.h"
+
+namespace holdfast {
+namespace {
+
+using Json = nlohmann::json;
+
+// 45 fit on its one relay at 0.85 Mbit/s, and 15 at the cap. Pages turn from 6 s, and film runs from 9 s.
+Json dense_relay() {
+  Json json = Json::parse(load_scenario(HOLDFAST_SOURCE_DIR "/scenarios/cases/dense-relay.json").text);
+  json["checks"] = Json::object();
+  return json;
+}
+
+Json cohort(const std::string& link, int count, double from_s, double to_s, int last_relay = 0) {
+  return {{"name", link + std::to_string(from_s)},
+          {"link", link},
+          {"count", count},
+          {"relays", {0, last_relay}},
+          {"joins", {{{"from_s", from_s}, {"to_s", to_s}, {"count", count}}}}};
+}
+
+// Five classes of eleven. With `step` zero, all show the same at the same time.
+Json five_lectures(int step) {
+  Json json = dense_relay();
+  json.erase("class_size");
+  json["sites"][0]["egress_mbps"] = 76;
+  json["stream"]["phases"] =
+      Json::parse(R"([{"kind": "still", "frames": 360}, {"kind": "film", "frames": 90}])");
+  json["cohorts"] = Json::array();
+  for (int index = 0; index < 5; ++index) {
+    const std::string name = "l" + std::to_string(index);
+    json["lectures"].push_back({{"name", name}, {"first_frame", index * step}});
+    json["cohorts"].push_back(cohort("campus", 11, 1 + index / 10.0, 3));
+    json["cohorts"].back()["lecture"] = name;
+  }
+  return json;
+}
+
+SimulatedRun play(const Json& json) {
+  return SimulatedRun(parse_scenario(json.dump()));
+}
+
+void expect_smooth(const SimulatedRun& run) {
+  run.expect_all_checks();
+  EXPECT_EQ(run.report.all.freezes, 0);
+  EXPECT_GE(run.report.all.fps_min, 29);
+}
+
+TEST(ADenseLecture, SeatsThreeTimesAsManyAndRefusesTheRest) {
+  const SimulatedRun run = play(dense_relay());
+  expect_smooth(run);
+  EXPECT_GE(run.report.viewers.admitted, 45);
+  EXPECT_GT(run.report.viewers.refused, 0);
+  EXPECT_GE(run.report.picture_share, 0.15);
+  EXPECT_LT(run.report.picture_share, 0.3);
+}
+
+TEST(ADenseLecture, IsNotMadeOfAStreamThatCannotShrink) {
+  Json json = dense_relay();
+  json["stream"]["shrinks"] = false;
+  const SimulatedRun run = play(json);
+  EXPECT_LE(run.report.viewers.admitted, 15);
+  EXPECT_EQ(run.events(EventKind::kLed).at(0).event.view, 0);
+}
+
+TEST(ADenseLecture, SeatsFewerWhoseLinksAreLossy) {
+  Json json = dense_relay();
+  json["cohorts"] = {cohort("far", 60, 1, 8)};
+  const SimulatedRun run = play(json);
+  run.expect_all_checks();
+  EXPECT_GE(run.report.all.fps_min, 28);
+  EXPECT_GE(run.report.viewers.admitted, 31);
+  EXPECT_LE(run.report.viewers.admitted, 38);
+}
+
+TEST(ADenseLecture, LetsNoRushOfKeysDelayItsFrames) {
+  Json json = dense_relay();
+  json["cohorts"] = {cohort("wired", 30, 1, 5), cohort("campus", 20, 10, 10.2)};
+  const SimulatedRun run = play(json);
+  expect_smooth(run);
+  EXPECT_GT(run.report.viewers.refused, 0) << "some are told to try again";
+  EXPECT_GE(run.report.viewers.admitted, 45);
+}
+
+TEST(ADenseLecture, OutlastsARelayAndItsLeaderInAFilm) {
+  Json json = dense_relay();
+  json.merge_patch(Json::parse(R"({"class_size": 86, "encoders": 2, "duration_s": 26,
+    "stream": {"key_bytes": 25000}, "checks": {"masked": true, "refusals": "none"},
+    "events": [{"at_s": 11, "kind": "kill", "who": {"relay_ids": [0]}, "for_s": null, "state": "wiped"},
+               {"at_s": 20, "kind": "kill", "who": {"role": "encoder"}, "for_s": null, "state": "wiped"}]})"));
+  json["sites"][0]["relays"] = {0, 2};
+  json["cohorts"] = {cohort("campus", 60, 1, 5, 2), cohort("home", 26, 1, 5, 2)};
+  expect_smooth(play(json));
+}
+
+TEST(DenseLectures, BorrowEachOthersIdleRoom) {
+  const SimulatedRun by_turns = play(five_lectures(90));
+  const SimulatedRun at_once = play(five_lectures(0));
+  expect_smooth(by_turns);
+  expect_smooth(at_once);
+  EXPECT_GT(by_turns.report.picture_share, 1.7 * at_once.report.picture_share.value());
+}
+
+TEST(DenseLectures, BorrowFromThoseOnOtherThreads) {
+  Json json = five_lectures(90);
+  json["sites"][0]["threads"] = 4;
+  json["sites"][0]["cores"] = 0.1;
+  expect_smooth(play(json));
+}
+
+TEST(DenseLectures, KeepTheirPictureAsTheirClassesFill) {
+  Json json = five_lectures(90);
+  const double full = play(json).report.picture_share.value();
+  // They are booked, and come too late.
+  for (Json& each : json["cohorts"])
+    each["joins"] = {{{"from_s", 1}, {"to_s", 3}, {"count", 2}},
+                     {{"from_s", 99}, {"to_s", 99}, {"count", 9}}};
+  EXPECT_NEAR(play(json).report.picture_share.value(), full, 0.02);
+}
+
+TEST(ThePictureShare, IsWholeWithNoShrinkingAndCountsACaptureThatNobodySawAsNothing) {
+  const SimulatedRun run(small_scenario(R"({"duration_s": 60, "stream": {"shrinks": true}})"));
+  EXPECT_NEAR(run.report.picture_share.value(), 1, 0.02) << "the first viewer skips some as it catches up";
+  const Report halved = run.judge_changed([](const LogOwner& /*owner*/, const StampedEvent& stamped) {
+    return stamped.event.kind != EventKind::kDisplayed || capture_of(stamped.event.frame) % 2 == 0;
+  });
+  EXPECT_NEAR(halved.picture_share.value(), 0.5, 0.02);
+}
+
+TEST(TheChecker, FindsSeatsBeyondTheLinkAndAWindowThatIsOverdrawn) {
+  const SimulatedRun run = play(dense_relay());
+  const Report dearer = run.judge_changed([](const LogOwner& /*owner*/, StampedEvent& stamped) {
+    if (stamped.event.kind == EventKind::kLed) stamped.event.view += 100;
+    return true;
+  });
+  EXPECT_GT(dearer.violations(Rule::kOverLink), 0);
+  EXPECT_EQ(dearer.violations(Rule::kOverdrawn), 0);
+  const Report larger = run.judge_changed([](const LogOwner& /*owner*/, StampedEvent& stamped) {
+    if (stamped.event.kind == EventKind::kMade && stamped.at > 10s) stamped.event.bytes += 1000;
+    return true;
+  });
+  EXPECT_EQ(larger.violations(Rule::kOverLink), 0);
+  EXPECT_GT(larger.violations(Rule::kOverdrawn), 0);
+}
+
+}  // namespace
+}  // namespace holdfast
