@@ -6,7 +6,7 @@ import struct
 XXH3 = ctypes.CDLL("libxxhash.so.0").XXH3_64bits_withSeed
 XXH3.restype, XXH3.argtypes = ctypes.c_uint64, [ctypes.c_char_p, ctypes.c_size_t, ctypes.c_uint64]
 HEAD = struct.Struct("<BBIIQQQI")
-FRAME, SOUND, CAPTION = 1, 2, 3
+FRAME, SOUND, CAPTION, CAPTION_OF_A_TAKE = 1, 2, 3, 4
 
 
 def checksum(data, seed=0):
@@ -28,6 +28,8 @@ def dated_entries(folder):
             at += HEAD.size + size
             if len(body) == size:
                 assert checksum(body, lecture) == body_check
+                if kind == CAPTION_OF_A_TAKE:
+                    kind, body = CAPTION, body[:-4]
                 yield kind, captured, date / 1e6, body
 
 

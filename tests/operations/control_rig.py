@@ -87,7 +87,8 @@ class ControlTest(ProcessTest):
             revision = 0
             while not ended.wait(0.3):
                 with contextlib.suppress(OSError, http.client.HTTPException):
-                    status, text = self.call("/reports", {"offer": offer, "revision": revision}, headers, index, 2)
+                    said = {"offer": offer, "revision": revision, "kept": revision}
+                    status, text = self.call("/reports", said, headers, index, 2)
                     if status != 204:
                         revision = json.loads(text.partition("\n")[2])["revision"] if status == 200 else 0
         for index in range(self.CONTROL_HOSTS):

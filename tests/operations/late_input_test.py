@@ -1,6 +1,5 @@
 """A presenter's sound comes late, and is recorded by when it was made."""
 
-import json
 import time
 import unittest
 
@@ -23,18 +22,17 @@ class LateInputTest(WithOneCourse):
 
         def captures():
             return [date for kind, _, date, _ in dated_entries(self.archive(1, lecture)) if kind == SOUND]
-
-        def pauses():
-            note = self.archive(1, lecture) / "recording.json"
-            return json.loads(note.read_text())[0].get("pauses", []) if note.exists() else []
         switched_on = time.time()
         self.record(True)
         until("sound", captures)
         self.record(False)
-        until("the second pause", lambda: len(pauses()) == 2)
+        switched_off = time.time()
         # With no latency, nothing that was captured after the pause's start would be kept.
-        until("what was on its way", lambda: max(captures()) > pauses()[1]["from"] / 1e6 + 1)
+        until("what was on its way", lambda: max(captures()) > switched_off + 1)
         self.assertGreater(min(captures()), switched_on + LATENCY_S - 1)
+        until("the pause", lambda: "paused" in self.holdfast("recording", "list"))
+        time.sleep(max(switched_off + LATENCY_S + 3 - time.time(), 0))
+        self.assertLess(max(captures()), switched_off + LATENCY_S + 1)
 
 
 if __name__ == "__main__":

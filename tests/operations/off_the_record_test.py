@@ -3,13 +3,16 @@
 import json
 import os
 import resource
+import signal
+import time
 import unittest
+from concurrent.futures import ThreadPoolExecutor
 
 import recording_test as base
-from archive_file import FRAME, contents, entries
+from archive_file import FRAME, contents, dated_entries, entries
 from control_rig import READER, in_seconds
 from pool_rig import PoolRig
-from rig import SecuredFleetTest, free_port, until
+from rig import SecuredFleetTest, free_port, get, until
 
 
 class WithOneCourse(base.WithRecorders, PoolRig):
@@ -43,18 +46,22 @@ class OnACampus(WithOneCourse):
         self.serve_recorder(2, "--config", cut_off, "--state-dir", f"{self.hosts_config}.state")
         self.until_it_grows(2, lecture, 60)
         self.record(False)
-        self.until_it_grows(2, lecture, 60)
+        paused_at = time.time()
         self.caption(lecture, "Private.")
-        until("the caption", lambda: "Private." in contents(self.archive(2, lecture)))
-        before = max(self.captures(2, lecture))
-        self.until_it_grows(2, lecture, 60)
-        private = {each for each in self.captures(2, lecture) if each > before}
+        time.sleep(4)
+        self.assertEqual(self.figure(2, "lectures"), 1, "it has heard of no pause, and is still fed")
+        self.assertNotIn("Private.", contents(self.archive(2, lecture)))
+        # It dates each by its capture, on this machine's clock.
+        epoch_began = min(date - captured / 1e6 for kind, captured, date, _ in dated_entries(self.archive(2, lecture))
+                          if kind == FRAME)
+        private = range(int((paused_at - epoch_began) * 1e6), int((time.time() - epoch_began) * 1e6))
+        self.assertLess(max(self.captures(2, lecture)), private.start)
         self.kill(self.recorders[2])
         self.record(True)
         # No recorder knows that, and one that takes it to be paused would delete it.
         self.assertIn("being recorded", self.holdfast("recording", "delete", lecture, code=1))
         self.serve_recorder(1)
-        until("the lecture to go on", lambda: max(self.captures(1, lecture)) > max(private) + 6e6)
+        until("the lecture to go on", lambda: max(self.captures(1, lecture)) > private.stop + 6e6)
         self.caption(lecture, "Public.")
         until("the caption", lambda: "Public." in contents(self.archive(1, lecture)))
         self.holdfast("lecture", "end", lecture)
@@ -67,8 +74,49 @@ class OnACampus(WithOneCourse):
             until("the new copy", lambda: b"Public." in served())
             self.assertNotIn(b"Private.", served())
             self.assertNotIn("Private.", contents(self.archive(number, lecture)))
-            self.assertEqual(self.captures(number, lecture) & private, set())
-            self.assertLess(min(self.captures(number, lecture)), min(private))
+            self.assertEqual([each for each in self.captures(number, lecture) if each in private], [])
+            self.assertLess(min(self.captures(number, lecture)), private.start)
+
+    def test_a_deletion_in_a_pause_takes_all_before_it_and_nothing_after_it(self):
+        for number in (1, 2):
+            self.serve_recorder(number)
+        lecture = self.record(True)
+        self.until_it_grows(2, lecture, 30)
+        self.caption(lecture, "Deleted.")
+        until("the caption", lambda: "Deleted." in contents(self.archive(2, lecture)))
+        self.kill(self.recorders[2])
+        self.record(False)
+        until("the pause", lambda: "paused" in self.holdfast("recording", "list", code=1))
+        deleted = contents(self.archive(1, lecture))
+        self.assertIn("Deleted on recorder-1", self.holdfast("recording", "delete", lecture, code=1))
+        self.record(True)
+        self.until_it_grows(1, lecture, 60)
+        self.caption(lecture, "Kept.")
+        self.serve_recorder(2)
+        self.holdfast("lecture", "end", lecture)
+        for number in (1, 2):
+            self.until_whole(number, lecture)
+            until("the deletion", lambda: not contents(self.archive(number, lecture)) & deleted)
+            self.assertIn("Kept.", contents(self.archive(number, lecture)))
+
+    def test_a_leader_whose_agent_hangs_is_told_by_the_standby_and_the_sign_stays_lit_meanwhile(self):
+        self.serve_recorder(1)
+        lecture = self.record(True)
+        leader, _ = self.until_pair(lecture)
+        self.until_it_grows(1, lecture, 30)
+        ticket = self.holdfast("ticket", "--bare", "--stream", "law").strip()
+
+        def is_lit():
+            return json.loads(get(self.viewer_port[1], f"/recorders?ticket={ticket}")[1])["recording"]
+        self.agents[leader].send_signal(signal.SIGSTOP)
+        with ThreadPoolExecutor() as pool:
+            ordered_at, order = time.time(), pool.submit(self.record, False)
+            time.sleep(3)
+            self.assertTrue(is_lit() and not order.done())
+            self.agents[leader].send_signal(signal.SIGCONT)
+            order.result()
+        until("the sign to go out", lambda: not is_lit())
+        self.assertLess(max(date for _, _, date, _ in dated_entries(self.archive(1, lecture))), ordered_at + 2.5)
 
 
 class WithNoControl(base.WithOneRecorder, SecuredFleetTest):

@@ -160,7 +160,9 @@ HeardHosts HostRoll::hosts(Instant now, const Bulletin& bulletin) const {
     host.leapt = entry.leapt;
     host.presumed_machine = entry.presumed_machine;
     for (const LectureId lecture : entry.report.unwritten) {
-      if (live.contains(lecture) && bulletin.lectures.contains(lecture)) host.unrecorded.insert(lecture);
+      const auto open = bulletin.lectures.find(lecture);
+      if (live.contains(lecture) && open != bulletin.lectures.end() && open->second.booking.record)
+        host.unrecorded.insert(lecture);
     }
   }
   return hosts;

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <bit>
 
+#include "control/steering/record_switches.h"
+
 namespace holdfast::inline control {
 namespace {
 
@@ -116,6 +118,7 @@ bool keeps(const HeardHost& recorder, const OpenLecture& lecture) {
 }  // namespace
 
 void steer_recorders(const HeardHosts& hosts, std::map<LectureId, OpenLecture>& lectures) {
+  confirm_switches(hosts, lectures);
   Candidates living;
   for (const auto& [id, host] : hosts) {
     if (id.kind == HostKind::kRecorder && !host.is_lost() && !host.is_retired) living[id.number] = {&host};
@@ -131,7 +134,7 @@ void steer_recorders(const HeardHosts& hosts, std::map<LectureId, OpenLecture>& 
     OpenLecture& lecture = each.second;
     if (lecture.booking.record) {
       name_recorders(hosts, living, lecture);
-    } else {
+    } else if (!lecture.is_lit()) {
       lecture.recorders.clear();
     }
     lecture.is_unrecorded =

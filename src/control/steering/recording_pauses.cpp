@@ -1,5 +1,7 @@
 #include "control/steering/recording_pauses.h"
 
+#include "control/steering/record_switches.h"
+
 namespace holdfast::inline control {
 namespace {
 
@@ -10,6 +12,7 @@ constexpr std::size_t kMostPauses = 500;
 }  // namespace
 
 void note_pauses(sys_seconds now, const Bulletin& last, Bulletin& next) {
+  note_switches(last, next);
   for (const auto& [id, lecture] : next.lectures) {
     const bool is_on = lecture.booking.record;
     const bool was_open = last.lectures.contains(id);

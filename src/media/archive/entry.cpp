@@ -3,6 +3,8 @@
 #define XXH_INLINE_ALL
 #include <xxhash.h>
 
+#include <bit>
+
 #include "core/base/age_mark.h"
 #include "core/wire/serial.h"
 
@@ -11,6 +13,8 @@ namespace {
 
 constexpr std::array<std::uint8_t, 8> kMagic{'H', 'F', 'A', 'R', 'C', 'H', '\r', '\n'};
 constexpr std::size_t kCaptionIdBytes = 8;
+// On the disk, a caption whose body ends with its take.
+constexpr EntryKind kCaptionOfATake{4};
 
 std::uint64_t checksum(ByteView bytes, std::uint64_t seed) {
   return XXH3_64bits_withSeed(bytes.data(), bytes.size(), seed);
@@ -35,6 +39,12 @@ DateSpan ArchiveEntry::made() const {
     age = age_of_picture(frame->payload());
   return {std::max(received - age.most, ArchiveWallTime{}),
           std::max(received - age.least, ArchiveWallTime{})};
+}
+
+Take ArchiveEntry::take() const {
+  if (kind == EntryKind::kSound) return take_of_sound(body);
+  const auto frame = kind == EntryKind::kFrame ? Frame::verify(body) : std::nullopt;
+  return frame ? frame->header().marks.take : caption_take;
 }
 
 std::string ArchiveEntry::caption_text() const {
@@ -68,6 +78,13 @@ std::optional<ArchiveHead> read_archive_head(ByteView bytes) {
 }
 
 void append_entry(Bytes& bytes, LectureId lecture, const ArchiveEntry& entry) {
+  if (entry.kind == EntryKind::kCaption && entry.caption_take != Take::kUnsealed) {
+    ArchiveEntry stored = entry;
+    stored.kind = kCaptionOfATake;
+    std::ranges::copy(std::bit_cast<std::array<std::uint8_t, sizeof(Take)>>(entry.caption_take),
+                      std::back_inserter(stored.body));
+    return append_entry(bytes, lecture, stored);
+  }
   wire::Writer head;
   head.fixed(kEntryMarker);
   head.fixed(entry.kind);
@@ -111,6 +128,12 @@ ParsedEntry parse_entry(ByteView bytes, LectureId lecture) {
   if (checksum(body, raw(lecture)) != body_check) return parsed;
   entry.captured = SourceTime{captured};
   entry.body.assign(body.begin(), body.end());
+  if (entry.kind == kCaptionOfATake && size >= sizeof(Take))
+    wire::Reader(body.last(sizeof(Take))).fixed(entry.caption_take);
+  if (entry.caption_take != Take::kUnsealed) {
+    entry.kind = EntryKind::kCaption;
+    entry.body.resize(size - sizeof(Take));
+  }
   parsed.entry = std::move(entry);
   return parsed;
 }

@@ -31,11 +31,13 @@ struct ArchiveEntry {
   SourceTime captured{};
   ArchiveWallTime received;  // when it would have reached the recorder, had it come at once
   Bytes body;                // a sealed frame, a packet of Opus, or a caption's id and text
+  Take caption_take{};
 
   // The same at every recorder that has this frame, packet or line.
   [[nodiscard]] std::uint64_t identity() const;
   // When its sender made it. That is `received`, unless it is marked as late.
   [[nodiscard]] DateSpan made() const;
+  [[nodiscard]] Take take() const;
   [[nodiscard]] std::string caption_text() const;
 };
 

@@ -40,6 +40,7 @@ bool ControlClient::leave_host() {
 std::string ControlClient::call(const std::string& path, const std::string& body, std::string_view type,
                                 bool is_post) {
   constexpr std::size_t kLongBody = 64 << 10;
+  constexpr Duration kLongestWaitForHosts = 6s;
   const std::string key = make_secret();
   std::string troubles;
   for (std::size_t tried = 0; tried < hosts_.size(); ++tried) {
@@ -49,7 +50,11 @@ std::string ControlClient::call(const std::string& path, const std::string& body
     if (path == "/timetable" || body.size() > kLongBody) call.timeout = 60s;
     call.headers.push_back("Idempotency-Key: " + key);
     call.headers.push_back("X-Holdfast-Timeout: " + std::to_string(call.timeout / 1s));
-    const auto reply = client_.fetch(call);
+    auto reply = client_.fetch(call);
+    // Control waits for the hosts for half of a call's time, and replacing a dead one takes longer.
+    for (const Instant end = monotonic_now() + kLongestWaitForHosts;
+         reply && reply->status == 504 && monotonic_now() < end; std::this_thread::sleep_for(100ms))
+      reply = client_.fetch(call);
     std::string trouble = host.address();
     if (!reply) {
       trouble += reply.error() == kOtherKey ? " has another fleet.admin_token"

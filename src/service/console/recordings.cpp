@@ -76,7 +76,7 @@ bool ask_all(const Settings& settings, std::ostream& errors, const Errand& erran
 }
 
 const char* state_of(const RecordingNote& note, const std::vector<RecordingNote>& damaged) {
-  if (!note.has_ended) return note.is_paused() ? "paused" : "recording";
+  if (!note.has_ended) return note.is_paused ? "paused" : "recording";
   if (note.lacks_end ||
       !std::ranges::all_of(damaged, [&](const auto& each) { return note.makes_up_for(each); }))
     return "damaged";

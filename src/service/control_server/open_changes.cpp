@@ -2,23 +2,13 @@
 
 #include <nlohmann/json.hpp>
 
+#include "control/steering/record_switches.h"
 #include "core/wire/lecture_id.h"
 #include "service/control_server/routes.h"
 #include "transport/net/clock.h"
 
 namespace holdfast::inline service {
 namespace {
-
-// The last report of a dead host stays.
-bool is_unseated(const CampusView& view, const EncoderReport& old) {
-  const auto has_its_slot = [&](const EncoderReport& each) {
-    return each.lecture == old.lecture && each.slot == old.slot && each.generation > old.generation &&
-           each.holds_slot;
-  };
-  return std::ranges::any_of(view.hosts, [&](const auto& host) {
-    return std::ranges::any_of(host.second.report.encoders, has_its_slot);
-  });
-}
 
 // Empty if nobody does.
 std::string who_lacks_the_input(const CampusView& view, const BookedLecture& booking) {
@@ -28,10 +18,22 @@ std::string who_lacks_the_input(const CampusView& view, const BookedLecture& boo
   for (const auto& [id, host] : view.hosts) {
     for (const EncoderReport& each : host.report.encoders) {
       const bool is_behind = each.revision != 0 && each.revision < open->second.input_changed_at;
-      if (each.lecture == booking.id && is_behind && !is_unseated(view, each)) return format_host_id(id);
+      if (each.lecture == booking.id && is_behind && !is_unseated(view.hosts, each))
+        return format_host_id(id);
     }
   }
   return "";
+}
+
+std::string who_lacks_the_switch(const CampusView& view, const BookedLecture& booking) {
+  const auto open = view.bulletin->lectures.find(booking.id);
+  if (open == view.bulletin->lectures.end()) return "";
+  const OpenLecture& lecture = open->second;
+  if (lecture.booking.record != booking.record)
+    return lecture.booking.changed_at <= booking.changed_at ? "the pool" : "";
+  if (lecture.switching_since == 0) return "";
+  const std::optional<HostId> agent = control::who_lacks_the_switch(view.hosts, lecture);
+  return agent ? format_host_id(*agent) : "the pool";
 }
 
 bool lists(const std::vector<LectureId>& lectures, const BookedLecture& booking) {
@@ -64,6 +66,11 @@ std::string doubt_about(const CampusView& view, const BookedLecture& booking) {
   if (const std::string host = who_lacks_the_input(view, booking); !host.empty()) {
     return host + " has not taken the input of " + booking.stream +
            ", and its encoder may go on with the old one; remove the lecture and add it again";
+  }
+  if (const std::string host = who_lacks_the_switch(view, booking); !host.empty()) {
+    return host + " has not heard that the recording of " + booking.stream +
+           (booking.record ? " is on, so it may begin late"
+                           : " is off, so it may still be recorded; bring that host back, or retire it");
   }
   return may_end_too_soon(view, booking) ? "the relays have not taken the later end of " + booking.stream +
                                                ", so it may end at the former one; repeat the change"

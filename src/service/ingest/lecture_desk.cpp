@@ -72,7 +72,7 @@ std::string LectureDesk::describe(LectureId lecture) {
   const bool is_kept = watched.control_heard_at > watched.wanted_at - kMemory
                            ? !open->second.is_unrecorded && !open->second.recorders.empty()
                            : watched.kept_at > watched.wanted_at - kMemory;
-  if (booking.record) json["recording"] = is_kept ? "on" : "failing";
+  if (open->second.is_lit()) json["recording"] = is_kept ? "on" : "failing";
 
   const std::vector<Finding>& findings = watched.summary.findings;
   const auto students = std::ranges::find(findings, "students", &Finding::area);
@@ -117,7 +117,7 @@ void LectureDesk::ask_encoders(HttpCalls& calls, LectureId lecture) {
 void LectureDesk::ask_whether_kept(HttpCalls& calls, LectureId lecture, Duration silence_of_control) {
   const std::shared_ptr<const Bulletin> bulletin = reception_.bulletin();
   const auto open = bulletin->lectures.find(lecture);
-  if (open == bulletin->lectures.end() || !open->second.booking.record) return;
+  if (open == bulletin->lectures.end() || !open->second.is_lit()) return;
   const auto ask = [&](const std::string& address, const std::string& path, Instant Watched::* yes_at) {
     Call call = port_at(address).call(path);
     call.timeout = 2 * kLookPeriod;

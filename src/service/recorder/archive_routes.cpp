@@ -76,10 +76,11 @@ HttpResponse answer_for_archives(Library& library, const std::string& fleet_secr
   if (request.path() != "/archives/delete") return answer(404, "not found");
   const RecordingNote note = recording->note();
   const bool has_ended = note.has_ended || news.has_ended(id);
-  if (!has_ended && !note.is_paused()) return answer(409, "That lecture is being recorded. End it first.");
+  const std::optional<Take> last = news.times.contains(id) ? news.times.at(id).paused_after() : std::nullopt;
+  if (!has_ended && !last) return answer(409, "That lecture is being recorded. End it first.");
   log_event(LogLevel::kInfo, "recording deleted",
             {{"lecture", format_lecture_id(id)}, {"cause", "an operator"}});
-  has_ended ? recording->erase(life_after(note.life)) : recording->erase_so_far(news.at);
+  has_ended ? recording->erase(life_after(note.life)) : recording->erase_through(*last);
   return answer(200, "deleted");
 }
 

@@ -48,7 +48,8 @@ const Inventory::Totals& Inventory::refresh() {
     Items& items = stretches_[entry.kind == EntryKind::kCaption ? kCaptions : stretch];
     const std::uint64_t identity = entry.identity();
     const auto later = std::ranges::lower_bound(items.sorted, identity, {}, &Item::identity);
-    const Item item{identity, place, entry.received, entry.made()};
+    const Item item{identity, place, entry.received, entry.made(), entry.take()};
+    items.takes.insert(item.take);
     latest_input_ = std::max(latest_input_, item.date - item.made.from);
     items.first = std::min(items.first, item.made.from);
     items.last = std::max(items.last, item.made.until);
@@ -143,8 +144,10 @@ Leads Inventory::leads_over(std::string_view summary) const {
 
 std::optional<ArchiveWallTime> Inventory::earliest_in(const Pauses& pauses) const {
   std::optional<ArchiveWallTime> earliest;
-  for (const auto& [stretch, items] : stretches_) {
-    if (!is_off_the_record(pauses, items.first, items.last)) continue;
+  for (const auto& each : stretches_) {
+    const Items& items = each.second;
+    const auto may_go = [&](Take take) { return is_off_the_record(pauses, take, items.first, items.last); };
+    if (std::ranges::none_of(items.takes, may_go)) continue;
     for (const Item& item : items.sorted) {
       if (item.is_in(pauses)) earliest = std::min(earliest.value_or(item.date), item.date);
     }
@@ -181,9 +184,11 @@ void Inventory::blank(const Pauses& pauses) {
   }
 }
 
-void Inventory::blank_scraps(const Pauses& pauses) {
+void Inventory::blank_scraps(Pauses pauses) {
+  // A scrap shows no take, so it goes by its date.
+  for (auto& [revision, pause] : pauses) pause.through = {};
   files_.blank_scraps([&](const DateSpan& dates) {
-    return is_off_the_record(pauses, dates.from - latest_input_, dates.until);
+    return is_off_the_record(pauses, Take::kUnsealed, dates.from - latest_input_, dates.until);
   });
 }
 

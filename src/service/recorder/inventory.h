@@ -1,11 +1,17 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "media/archive/archive_files.h"
 #include "service/recording_note/pauses.h"
 
 namespace holdfast::inline service {
+
+inline bool is_off_the_record(const Pauses& pauses, const ArchiveEntry& entry) {
+  const DateSpan made = pauses.empty() ? DateSpan{} : entry.made();
+  return is_off_the_record(pauses, entry.take(), made.from, made.until);
+}
 
 // Which entries one archive has, in stretches of a few seconds, so that two recorders can find what one of
 // them lacks. Its calls wait for the disk, and throw what ArchiveFiles throws.
@@ -48,7 +54,7 @@ class Inventory {
   // Overwrites those entries on the disk, and the frames that were coded as changes of their pictures.
   void blank(const Pauses& pauses);
   // The same for what a crash has left of such entries.
-  void blank_scraps(const Pauses& pauses);
+  void blank_scraps(Pauses pauses);
 
  private:
   struct Item {
@@ -56,9 +62,10 @@ class Inventory {
     EntryPlace place;
     ArchiveWallTime date;
     DateSpan made;
+    Take take{};
 
     [[nodiscard]] bool is_in(const Pauses& pauses) const {
-      return is_off_the_record(pauses, made.from, made.until);
+      return is_off_the_record(pauses, take, made.from, made.until);
     }
   };
   struct Items {
@@ -68,6 +75,7 @@ class Inventory {
     // No item was made outside these.
     ArchiveWallTime first = ArchiveWallTime::max();
     ArchiveWallTime last;
+    std::set<Take> takes;
   };
 
   void note_origin(const ArchiveEntry& entry);

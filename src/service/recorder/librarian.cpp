@@ -32,10 +32,8 @@ Librarian::Report Librarian::tidy(const RecorderNews& news) {
   }
   for (const auto& times : news.times) {
     if (const std::shared_ptr<Recording> recording = library_->find(times.first)) {
-      attempt([&] {
-        recording->learn_pauses(times.second.pauses(), times.second.clock(), times.second.bearings(),
-                                news.at);
-      });
+      recording->follow(times.second.clock(), times.second.bearings(),
+                        times.second.paused_after().has_value());
     }
   }
   attempt([&] { library_->grow_older(now - std::exchange(tidied_at_, now)); });

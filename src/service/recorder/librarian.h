@@ -17,7 +17,6 @@ struct RecorderNews {
   std::set<std::uint32_t> retired;
   std::map<LectureId, Timekeeper> times;        // of those that it takes, and those that have had a pause
   std::map<LectureId, Instant> fed_to_the_end;  // and when that was
-  Instant at = kNever;                          // when it knew all this
 
   [[nodiscard]] bool tapes(LectureId lecture) const {
     return std::ranges::count(taped, lecture, &RecordingNote::lecture) > 0;

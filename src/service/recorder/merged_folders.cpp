@@ -86,10 +86,7 @@ MergedFolders::MergedFolders(const std::vector<fs::path>& paths) {
 CommonDate MergedFolders::common_date() const {
   return [folders = folders_](std::size_t copy, const ArchiveEntry& entry) -> std::optional<ArchiveWallTime> {
     const Folder& folder = folders.at(copy);
-    if (!folder.missed.empty()) {
-      const DateSpan made = entry.made();
-      if (is_off_the_record(folder.missed, made.from, made.until)) return std::nullopt;
-    }
+    if (is_off_the_record(folder.missed, entry)) return std::nullopt;
     return entry.received + folder.leads.at(entry.received);
   };
 }

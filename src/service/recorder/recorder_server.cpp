@@ -55,12 +55,17 @@ HttpResponse once_ready(const std::shared_future<HttpResponse>& response) {
 }  // namespace
 
 RecorderServer::Tape::Tape(RecordingNote its_note, std::uint32_t recorder, ServerPort& fleet,
-                           const Library& library)
+                           const Library& library, Timekeeper& times)
     : note(std::move(its_note)),
+      deletions(deletions_in(library.note_of(note.lecture).pauses)),
       port(fleet, note.lecture),
       spool(library.folder_of(note.lecture), note.lecture),
-      tap(note.stream, recorder, draw_seed(), port, [this](ArchiveEntry entry) {
-        has_entries = true;
+      tap(note.stream, recorder, draw_seed(), port, [this, &times](Taken taken) {
+        const Instant now = monotonic_now();
+        if (const auto source = tap.source_now(now)) times.follow_source(now, source->first, source->second);
+        ArchiveEntry entry = times.date(std::move(taken));
+        // Relays still have the captions of a deleted take, and its last seconds.
+        if (!deletions.empty() && is_off_the_record(deletions, entry)) return;
         if (!spool.add(std::move(entry))) ++dropped;
       }) {}
 
@@ -178,18 +183,13 @@ Timekeeper& RecorderServer::times_of(LectureId lecture) {
   return times_.at(lecture);
 }
 
-void RecorderServer::set_clock(Instant now, LectureId lecture, Timekeeper& times) const {
-  if (tapes_.contains(lecture)) tapes_.at(lecture).tap.inform(now, times);
-  if (const auto campus = control_ ? control_->campus_time(now) : std::nullopt)
-    times.follow_campus(now, *campus);
-}
-
 RecorderServer::Tape& RecorderServer::tape_of(const RecordingNote& note) {
-  const auto [place, is_new] = tapes_.try_emplace(note.lecture, note, offer_.id.number, fleet_, *library_);
+  const auto [place, is_new] =
+      tapes_.try_emplace(note.lecture, note, offer_.id.number, fleet_, *library_, times_of(note.lecture));
   if (is_new) log_event(LogLevel::kInfo, "recording opened", {{"lecture", format_lecture_id(note.lecture)}});
   Tape& tape = place->second;
   tape.note = note;
-  tape.tap.set_times(times_of(note.lecture));
+  if (!settings_.server.is_of_campus()) tape.tap.set_unbroken_until(kNever);
   tape.closes_at = kNever;
   tape.due_at = kLongAgo;
   return tape;
@@ -211,38 +211,20 @@ void RecorderServer::follow_bulletin(bool is_start) {
   const Bulletin& bulletin = control_->bulletin();
   revocations_.take(bulletin);
   if (!has_heard_control_) {
-    // Control no longer lists the pause that a lecture opened with. A note has that if it has bearings.
-    resume_ended(
-        [&](const RecordingNote& note) {
-          return bulletin.has_ended(note.lecture) && note.bearings.epoch != 0;
-        },
-        relays_beside(offer_.id, bulletin));
+    resume_ended([&](const RecordingNote& note) { return bulletin.has_ended(note.lecture); },
+                 relays_beside(offer_.id, bulletin));
   }
   for (const auto& [id, pauses] : bulletin.pauses) times_of(id);
   for (const auto& [id, lecture] : bulletin.lectures) {
     if (std::ranges::count(lecture.recorders, offer_.id.number) > 0) times_of(id);
   }
   const Instant now = monotonic_now();
-  for (auto& [id, times] : times_) {
-    set_clock(now, id, times);
-    times.follow(now, archive_wall_now(), assurance_.until(), bulletin, id);
-  }
-  for (auto& [id, tape] : tapes_) {
-    const Timekeeper& times = times_of(id);
-    tape.tap.set_times(times);
-    // Of a lecture that goes on it takes nothing more, but for what has yet to come from before a pause.
-    const bool has_missed =
-        (!tape.tap.has_caught_up(now) || tape.tap.is_catching_up(now) || tape.tap.awaits_late_input()) &&
-        !times.is_on_the_record(times.clock().at(now));
-    tape.closes_at = std::min(tape.closes_at,
-                              now + (bulletin.lectures.contains(id) && !has_missed ? 0s : tape.linger(now)));
-  }
+  for (auto& [id, times] : times_) times.follow(bulletin, id);
+  for (auto& [id, tape] : tapes_) tape.closes_at = std::min(tape.closes_at, now + tape.linger(now));
   for (const auto& [id, lecture] : bulletin.lectures) {
     const bool is_named = std::ranges::count(lecture.recorders, offer_.id.number) > 0;
-    // It may have been stopped while a late input was bringing the last seconds before a pause.
-    const bool may_lack_some = is_start && !lecture.booking.record &&
-                               !times_of(id).is_on_the_record(times_of(id).clock().at(now)) &&
-                               library_->note_of(id).bytes > 0;
+    // It may have been stopped before it had the end of the last take.
+    const bool may_lack_some = is_start && !lecture.is_lit() && library_->note_of(id).bytes > 0;
     if (!is_named && !may_lack_some) continue;
     std::vector<Address> relays;
     for (const PlannedRelay& relay : lecture.plan.relays) relays.push_back(relay.address);
@@ -332,10 +314,11 @@ void RecorderServer::on_datagram(const Address& from, ByteView datagram) {
 }
 
 void RecorderServer::publish_news() {
-  RecorderNews news{.at = monotonic_now()};
+  RecorderNews news;
   for (const auto& [id, tape] : tapes_) {
     news.taped.push_back(tape.note);
-    news.taped.back().live_until = std::chrono::floor<std::chrono::seconds>(tape.tap.live_until());
+    news.taped.back().live_until =
+        std::chrono::floor<std::chrono::seconds>(times_.at(id).clock().at(tape.tap.live_until()));
   }
   news.times = times_;
   news.fed_to_the_end = fed_to_the_end_;
@@ -359,28 +342,23 @@ void RecorderServer::publish_news() {
 }
 
 void RecorderServer::keep_time(Instant now) {
-  if (control_) {
-    // A stored bulletin's pause may be over, and relays give their backlog only once.
-    if (control_->is_current() && !std::exchange(has_heard_control_, true))
-      follow_bulletin(/*is_start=*/true);
-    const Instant answered_at = now - control_->silence();
-    if (control_->is_current()) assurance_.on_nothing_new(answered_at - kControlLag);
-    for (auto& [id, times] : times_) {
-      if (times.awaits_bulletin() && control_->is_current())
-        times.follow(monotonic_now(), archive_wall_now(), assurance_.until(), control_->bulletin(), id);
-    }
-  }
+  const bool is_current = control_ && control_->is_current();
+  // A stored bulletin's pause may be over, and relays give their backlog only once.
+  if (is_current && !std::exchange(has_heard_control_, true)) follow_bulletin(/*is_start=*/true);
   std::erase_if(times_, [this](const auto& each) {
     return !tapes_.contains(each.first) && !(control_ && control_->bulletin().pauses.contains(each.first));
   });
   for (auto& [id, tape] : tapes_) {
     const RecordingNote stored = library_->note_of(id);
     if (stored.is_deleted) tape.spool.abandon();
-    Timekeeper& times = times_of(id);
-    times.learn(stored);
-    times.follow_wall(monotonic_now(), archive_wall_now(), tape.has_entries || stored.bytes > 0);
-    set_clock(monotonic_now(), id, times);
-    tape.tap.set_times(times);
+    tape.deletions = deletions_in(stored.pauses);
+    Timekeeper& times = times_.at(id);
+    times.follow_wall(monotonic_now(), archive_wall_now(), stored.bytes > 0);
+    if (const auto source = tape.tap.source_now(now)) times.follow_source(now, source->first, source->second);
+    if (const auto campus = control_ ? control_->campus_time(now) : std::nullopt)
+      times.follow_campus(now, *campus);
+    if (is_current && times.is_unbroken())
+      tape.tap.set_unbroken_until(now - control_->silence() - kControlLag);
   }
 }
 
@@ -419,10 +397,9 @@ void RecorderServer::keep_house(Instant now) {
       fed_to_the_end_[id] = now;
       if (!tape.tap.is_catching_up(now)) times_of(id).note_fed_at_the_end(now);
     }
-    if (tape.tap.feeders() > 0 && tape.spool.fault().empty()) times_of(id).note_fed(now);
-    if (now < tape.closes_at &&
-        (tape.tap.is_catching_up(now) || (!has_ended && tape.tap.awaits_late_input())))
-      tape.closes_at = std::max(tape.closes_at, now + 1s);
+    const bool awaits_more = tape.tap.is_catching_up(now) || (!has_ended && tape.tap.is_draining());
+    if (tape.tap.feeders() > 0 && !awaits_more && tape.spool.fault().empty()) times_of(id).note_fed();
+    if (now < tape.closes_at && awaits_more) tape.closes_at = std::max(tape.closes_at, now + 1s);
   }
   std::erase_if(tapes_, [now](const auto& each) {
     return now >= each.second.closes_at && each.second.spool.is_empty();
@@ -442,6 +419,11 @@ void RecorderServer::keep_house(Instant now) {
     if (tape.tap.feeders() > 0) report.carried.push_back(id);
     if (tape.closes_at == kNever) {
       const Instant written_at = tape.spool.frame_written_at();
+      if (tape.tap.lacks_seals(now)) {
+        report.fault =
+            "It cannot tell what is on the record of " + format_lecture_id(id) +
+            ", whose encoders are of an earlier release. Stop each, and its agent starts a new one.";
+      }
       if (now >= written_at + kUnwrittenAfter) report.unwritten.push_back(id);
       if (tape.tap.feeders() == 0 || now - kUnwrittenAfter >= std::max(written_at, tape.tap.live_since())) {
         ++unfed;

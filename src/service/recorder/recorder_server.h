@@ -2,11 +2,9 @@
 
 #include "service/control_link/control_link.h"
 #include "service/control_link/revocation_keeper.h"
-#include "service/recorder/assurance.h"
 #include "service/recorder/librarian.h"
 #include "service/recorder/replay_desk.h"
 #include "service/recorder/spool.h"
-#include "service/recorder/tap.h"
 #include "service/server/fleet_socket.h"
 #include "service/server/lecture_keeper.h"
 #include "service/server/server_basics.h"
@@ -30,11 +28,13 @@ class RecorderServer {
  private:
   // One lecture on its way to the disk.
   struct Tape {
-    Tape(RecordingNote its_note, std::uint32_t recorder, ServerPort& fleet, const Library& library);
+    Tape(RecordingNote its_note, std::uint32_t recorder, ServerPort& fleet, const Library& library,
+         Timekeeper& times);
     // For how long it goes on after the lecture's end, or the beginning of a pause.
     [[nodiscard]] Duration linger(Instant now) const;
 
     RecordingNote note;
+    Pauses deletions;
     LecturePort port;
     Spool spool;
     Tap tap;
@@ -42,12 +42,10 @@ class RecorderServer {
     Instant closes_at = kNever;
     std::uint64_t dropped = 0;
     bool has_hole = false;
-    bool has_entries = false;
   };
 
   HttpsIdentity serve(const Certificate& certificate);
   Timekeeper& times_of(LectureId lecture);
-  void set_clock(Instant now, LectureId lecture, Timekeeper& times) const;
   Tape& tape_of(const RecordingNote& note);
   void resume_ended(const std::function<bool(const RecordingNote&)>& is_wanted,
                     const std::vector<Address>& relays);
@@ -69,12 +67,11 @@ class RecorderServer {
   std::shared_ptr<Library> library_;
   FleetSocket fleet_;
   RevocationKeeper revocations_{offer_.id, fleet_};
-  std::map<LectureId, Tape> tapes_;
   std::map<LectureId, Timekeeper> times_;
+  std::map<LectureId, Tape> tapes_;
   std::map<LectureId, Instant> fed_to_the_end_;
   std::optional<ControlLink> control_;
   bool has_heard_control_ = false;
-  Assurance assurance_;
   std::optional<LectureKeeper> keeper_;  // with no campus
   std::map<Address, Instant> callers_;   // the same: when each relay was last heard
   LectureId checked_lecture_{};          // the same: the last whose id it has found free

@@ -153,7 +153,11 @@ Inventory& Recording::inventory() {
   }
   if (std::exchange(was_live_, false)) note_.live_until = std::max(note_.live_until, note_.until);
   show();
-  inventory_->blank_scraps(pauses_so_far());
+  // An open pause is release 0.7.0's, and an entry that is being written may be of a later take.
+  Pauses closed = note_.pauses;
+  std::erase_if(closed,
+                [this](const auto& each) { return !note_.has_ended && each.second.until == Pause::kOpen; });
+  inventory_->blank_scraps(std::move(closed));
   return *inventory_;
 }
 
@@ -193,18 +197,8 @@ void Recording::list_entries() {
   }
 }
 
-// A pause may have ended while this thread waited for the disk. The tape has judged what came since.
-Pauses Recording::pauses_so_far() const {
-  Pauses pauses = note_.pauses;
-  for (auto& [revision, pause] : pauses) {
-    if (!note_.has_ended && pause.until == Pause::kOpen && seen_open_at_.contains(revision))
-      pause.until = std::max(seen_open_at_.at(revision), recorded_before_);
-  }
-  return pauses;
-}
-
 void Recording::blank_pauses() {
-  const Pauses pauses = pauses_so_far();
+  const Pauses& pauses = note_.pauses;
   const std::optional<ArchiveWallTime> earliest = inventory_->earliest_in(pauses);
   is_blanking_ = earliest.has_value();
   if (!earliest) return;
@@ -250,6 +244,7 @@ void Recording::learn(const RecordingNote& other) {
   if (!had_ended) {
     if (fs::exists(folder_)) inventory();
     note_.has_ended = other.has_ended;
+    note_.is_paused = note_.is_paused && !other.has_ended;
   }
   // Links are judged by that time, and the clock of any recorder may have been ahead.
   if (note_.last_picture != std::chrono::sys_seconds{} && note_.live_until > note_.last_picture + kClockError)
@@ -259,24 +254,11 @@ void Recording::learn(const RecordingNote& other) {
   if (!had_ended) list_entries();
 }
 
-void Recording::learn_pauses(const Pauses& pauses, const RecordingClock& clock, const ClockBearings& bearings,
-                             Instant known_at) {
+void Recording::follow(const RecordingClock& clock, const ClockBearings& bearings, bool is_paused) {
   const std::scoped_lock lock(mutex_);
-  if (!clock_ && !note_.has_ended && !note_.is_deleted) {
-    inventory();
-    // Any other date may be this process's own, from after a pause that `pauses` still has open.
-    if (note_.until > clock.at(monotonic_now())) recorded_before_ = note_.until + 1s;
-  }
   clock_ = clock;
-  seen_open_at_.clear();
-  for (const auto& [revision, pause] : pauses) {
-    if (pause.until == Pause::kOpen && known_at != kNever) seen_open_at_[revision] = clock.at(known_at);
-  }
   if (!note_.has_ended) note_.bearings = bearings;
-  if (note_.is_deleted || knows_all_of(note_.pauses, without_deletions(pauses))) return;
-  merge_pauses(note_.pauses, without_deletions(pauses));
-  inventory();
-  publish();
+  note_.is_paused = is_paused && !note_.has_ended;
 }
 
 void Recording::learn_pauses(const Pauses& pauses, std::string_view summary,
@@ -386,13 +368,11 @@ void Recording::erase(std::uint64_t life) {
   if (life >= note_.life) bury(life, /*has_expired=*/false);
 }
 
-void Recording::erase_so_far(Instant paused_at) {
-  // The lock may be held until recording has long been on again.
-  paused_at = std::min(paused_at, monotonic_now());
+void Recording::erase_through(Take last) {
   const std::uint64_t life = life_after(0);
   const std::scoped_lock lock(mutex_);
   note_.life = std::max(note_.life + 1, life);
-  note_.pauses[kFirstDeletion + note_.life] = {.until = date_now() - (monotonic_now() - paused_at)};
+  note_.pauses[kFirstDeletion + note_.life] = {.until = date_now(), .through = last};
   inventory();
   publish();
 }
@@ -525,10 +505,10 @@ std::size_t Recording::fill(ByteView answer, std::string_view summary, bool know
        answer = answer.subspan(parsed.size)) {
     ArchiveWallTime& date = parsed.entry->received;
     date += leads.at(date);
-    if (knows_pauses) date += way_out(note_.pauses, parsed.entry->made());
+    if (knows_pauses && parsed.entry->take() == Take::kUnsealed)
+      date += way_out(note_.pauses, parsed.entry->made());
     date = std::max(date, ArchiveWallTime{});
-    const DateSpan made = parsed.entry->made();
-    if (!is_off_the_record(note_.pauses, made.from, made.until)) entries.push_back(*std::move(parsed.entry));
+    if (!is_off_the_record(note_.pauses, *parsed.entry)) entries.push_back(*std::move(parsed.entry));
   }
   if (entries.empty()) return 0;
   for (const ArchiveEntry& entry : entries) {

@@ -35,9 +35,10 @@ class Recording {
 
   // Takes over who records it, its names, its end and its age.
   void learn(const RecordingNote& other);
-  // Both blank what it has from those times. The second takes another recorder's, with that one's summary.
-  void learn_pauses(const Pauses& pauses, const RecordingClock& clock, const ClockBearings& bearings = {},
-                    Instant known_at = kNever);
+  // Of a lecture that goes on.
+  void follow(const RecordingClock& clock, const ClockBearings& bearings, bool is_paused);
+  // Takes another recorder's deletions, and the pauses that release 0.7.0 placed, with that one's summary. It
+  // blanks what it has of those.
   // A blank archive shares no entry by which to compare the clocks, so its lead over the campus's time
   // serves.
   void learn_pauses(const Pauses& pauses, std::string_view summary,
@@ -58,9 +59,8 @@ class Recording {
 
   // Only the note stays, so that no other recorder gives it back. A recording of a later life is left alone.
   void erase(std::uint64_t life);
-  // Of a lecture that goes on. It counts as a pause since the beginning, so recording may be turned on again.
-  // What has come since it was last known to be paused stays.
-  void erase_so_far(Instant paused_at = kNever);
+  // Of a lecture that goes on, so later takes are recorded.
+  void erase_through(Take last);
   void expire();
   // Of one that it never had, it keeps the other's deletions for those that are down.
   void expire_as(const RecordingNote& other);
@@ -84,7 +84,6 @@ class Recording {
   void compare_with_note(const Inventory::Totals& totals);
   void note_mended();
   void list_entries();
-  [[nodiscard]] Pauses pauses_so_far() const;
   void blank_pauses();
   void outdate_copy();
   void bury(std::uint64_t life, bool has_expired);
@@ -112,8 +111,6 @@ class Recording {
   std::optional<std::set<std::uint64_t>> lost_;  // what a damaged archive still lacks, if that is known
   std::uint64_t listed_digest_ = 0;
   std::optional<RecordingClock> clock_;
-  Pause::Time recorded_before_;  // by an earlier process, whose clock may have been ahead
-  std::map<std::uint64_t, Pause::Time> seen_open_at_;  // by the tape, for each pause that it has open
   Instant used_at_;
   std::size_t filled_in_ = 0;  // since the last repair
   std::uint32_t last_copy_;

@@ -11,8 +11,8 @@ inline ArchiveWallTime archive_wall_now() {
   return std::chrono::floor<Duration>(std::chrono::system_clock::now());
 }
 
-// Dates one recording's entries and pauses. It runs steadily from where it was set, so a step of the
-// machine's clock neither reorders a recording nor moves a pause.
+// Dates one recording's entries. It runs steadily from where it was set, so a step of the machine's clock
+// does not reorder them.
 class RecordingClock {
  public:
   RecordingClock() = default;

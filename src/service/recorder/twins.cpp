@@ -15,6 +15,9 @@ namespace {
 constexpr Duration kSweepPeriod = 10min;
 constexpr Duration kSweepingInAVisit = 2s;
 constexpr Duration kOldAfter = 10min;
+constexpr std::uint64_t kRoomForLectures = 200'000'000;
+// Only a deletion by dates covers it.
+constexpr Take kLatestTake{UINT32_MAX};
 
 std::string_view host_in(std::string_view address) {
   return address.substr(0, address.rfind(':'));
@@ -55,6 +58,7 @@ std::vector<RecordingNote> Twins::list(Twin& twin, const std::string& query) {
 
 Twins::Report Twins::visit_all(const std::function<RecorderNews()>& news) {
   const RecorderNews known = news();
+  is_taping_ = !known.taped.empty();
   const std::uint64_t losses = library_->losses();
   const bool has_lost = std::exchange(losses_, losses) != losses;
   const bool is_retired = known.retired.contains(settings_.id.value());
@@ -176,7 +180,7 @@ void Twins::compare(Twin& twin, RecordingNote theirs, bool is_taped) {
   // Of what was deleted in a pause, it takes back only what the other has left when it has done so too.
   if (own.is_deleted && !is_restored &&
       (!own.has_expired || !knows_all_of(theirs.pauses, own.pauses) ||
-       (!own.pauses.empty() && is_off_the_record(deletions_in(theirs.pauses), theirs.until))))
+       (!own.pauses.empty() && is_off_the_record(theirs.pauses, kLatestTake, theirs.until, theirs.until))))
     return;
   if ((!is_known || own.is_deleted) &&
       (theirs.is_older_than(settings_.keep_days) || (!is_restored && own.is_older_than(settings_.keep_days))))
@@ -273,6 +277,10 @@ bool Twins::fetch_entries(Twin& twin, const RecordingNote& theirs, Recording& re
   const std::string summary = learn_pauses(twin, theirs, recording);
   // It has yet to blank what it took in a pause.
   if (!knows_all_of(theirs.pauses, recording.note().pauses)) return true;
+  // What another recorder has already must not take the room of what only this one can keep.
+  const std::uint64_t lacking = theirs.bytes - std::min(theirs.bytes, recording.note().bytes);
+  if (is_taping_ && std::filesystem::space(library_->folder()).available < lacking + kRoomForLectures)
+    return true;
   std::size_t filled = 0;
   for (std::string& request : recording.requests(summary)) {
     const std::string entries = call(twin, "/archives/entries?lecture=" + id, std::move(request));

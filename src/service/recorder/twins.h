@@ -54,6 +54,7 @@ class Twins {
   SecondCopies second_copies_{library_, settings_.id.value()};
   HttpClient client_;
   std::map<std::string, Twin> twins_;  // by address
+  bool is_taping_ = false;
   std::size_t filled_ = 0;
   std::uint64_t losses_ = 0;
 };

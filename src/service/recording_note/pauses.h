@@ -3,19 +3,20 @@
 #include <algorithm>
 #include <chrono>
 #include <map>
-#include <utility>
 
-#include "core/base/time.h"
+#include "core/base/take.h"
 
 namespace holdfast::inline service {
 
-// A time for which recording was off, on the clock that dates one recorder's entries.
+// A time for which recording was off, as release 0.7.0 placed it on the clock that dates one recorder's
+// entries. Or else a deletion of all that came before.
 struct Pause {
   using Time = std::chrono::sys_time<Duration>;
   static constexpr Time kOpen = Time::max();
 
   Time from;  // zero if the lecture began so
   Time until = kOpen;
+  Take through{};  // the last that a deletion names. Release 0.7.0 named none, and went by the dates.
 
   friend bool operator==(const Pause&, const Pause&) = default;
 };
@@ -35,24 +36,15 @@ inline Pauses deletions_in(const Pauses& pauses) {
   return {pauses.lower_bound(kFirstDeletion), pauses.end()};
 }
 
-// The one rule for pictures, sound and captions, wherever they come from.
-inline bool is_off_the_record(const Pauses& pauses, Pause::Time from, Pause::Time until) {
-  return std::ranges::any_of(
-      pauses, [&](const auto& each) { return each.second.from <= until && from < each.second.until; });
-}
-
-inline bool is_off_the_record(const Pauses& pauses, Pause::Time at) {
-  return is_off_the_record(pauses, at, at);
-}
-
-// The first time from `at` on that is on the record, or else kOpen.
-inline Pause::Time next_on_the_record(const Pauses& pauses, Pause::Time at) {
-  for (Pause::Time last = Pause::Time::min(); std::exchange(last, at) != at;) {
-    for (const auto& [revision, pause] : pauses) {
-      if (pause.from <= at) at = std::max(at, pause.until);
-    }
-  }
-  return at;
+// The one rule for stored pictures, sound and captions, wherever they come from. It was made within those
+// dates.
+inline bool is_off_the_record(const Pauses& pauses, Take take, Pause::Time from, Pause::Time until) {
+  return take == Take::kOffTheRecord || std::ranges::any_of(pauses, [&](const auto& each) {
+           const auto& [revision, pause] = each;
+           if (pause.through != Take{}) return take <= pause.through;
+           return (take == Take::kUnsealed || revision >= kFirstDeletion) && pause.from <= until &&
+                  from < pause.until;
+         });
 }
 
 // Of one recorder's clock over another's. Either may change when an epoch begins.
@@ -74,6 +66,7 @@ inline void merge_pauses(Pauses& own, const Pauses& others, const Leads& leads =
   for (const auto& [revision, other] : others) {
     Pause& pause = own.try_emplace(revision, Pause{shifted(other.from)}).first->second;
     if (pause.until == Pause::kOpen) pause.until = shifted(other.until);
+    pause.through = std::max(pause.through, other.through);
   }
 }
 

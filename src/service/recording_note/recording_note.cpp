@@ -22,10 +22,9 @@ ClockBearings read_bearings(const json& note) {
     bearings.epoch = static_cast<std::uint32_t>(note.at("epoch").get_ref<const std::uint64_t&>());
     if (bearings.epoch != 0) bearings.epoch_began = Pause::Time(span(note["epoch_began"]));
   }
-  if (note.contains("fed_in_a_pause")) bearings.fed_in_a_pause = Pause::Time(span(note["fed_in_a_pause"]));
+  if (note.contains("fed_until_pause"))
+    bearings.fed_until_pause = note["fed_until_pause"].get_ref<const std::uint64_t&>();
   if (note.contains("fed_at_the_end")) bearings.fed_at_the_end = Pause::Time(span(note["fed_at_the_end"]));
-  for (const json& each : note.value("former_leads", json::array()))
-    bearings.former_leads[Pause::Time(span(each.at("until")))] = span(each.at("lead"));
   return bearings;
 }
 
@@ -36,9 +35,23 @@ Pauses read_pauses(const json& list) {
   Pauses pauses;
   for (const json& each : list) {
     pauses[each.at("revision").get_ref<const std::uint64_t&>()] = {
-        time(each.at("from")), each.contains("until") ? time(each["until"]) : Pause::kOpen};
+        time(each.at("from")), each.contains("until") ? time(each["until"]) : Pause::kOpen,
+        each.contains("through")
+            ? Take{static_cast<std::uint32_t>(each["through"].get_ref<const std::uint64_t&>())}
+            : Take{}};
   }
   return pauses;
+}
+
+// Release 0.7.0 knew these two by the dates of its open pause.
+void read_open_pause(const json& stored, RecordingNote& note) {
+  const auto fed = std::max<Pause::Time>(
+      Pause::Time(Duration(stored.value("fed_in_a_pause", std::int64_t{}))), note.until + 2s);
+  for (const auto& [revision, pause] : note.pauses) {
+    if (pause.until != Pause::kOpen) continue;
+    note.is_paused = !note.has_ended;
+    if (pause.from <= fed) note.bearings.fed_until_pause = revision;
+  }
 }
 
 }  // namespace
@@ -53,6 +66,7 @@ std::string write_notes(const std::vector<RecordingNote>& notes) {
                     {"from", note.from.time_since_epoch().count()},
                     {"until", note.until.time_since_epoch().count()},
                     {"ended", note.has_ended},
+                    {"paused", note.is_paused},
                     {"deleted", note.is_deleted},
                     {"expired", note.has_expired},
                     {"digest", note.digest},
@@ -71,17 +85,12 @@ std::string write_notes(const std::vector<RecordingNote>& notes) {
     if (note.is_unreadable) list.back()["unreadable"] = true;
     if (note.lacks_end) list.back()["lacks_end"] = true;
     if (note.bearings.lead) list.back()["clock_lead"] = note.bearings.lead->count();
-    if (note.bearings.fed_in_a_pause != Pause::Time{})
-      list.back()["fed_in_a_pause"] = note.bearings.fed_in_a_pause.time_since_epoch().count();
+    if (note.bearings.fed_until_pause != 0) list.back()["fed_until_pause"] = note.bearings.fed_until_pause;
     if (note.bearings.fed_at_the_end != Pause::Time{})
       list.back()["fed_at_the_end"] = note.bearings.fed_at_the_end.time_since_epoch().count();
     if (note.bearings.epoch != 0) {
       list.back()["epoch"] = note.bearings.epoch;
       list.back()["epoch_began"] = note.bearings.epoch_began.time_since_epoch().count();
-    }
-    for (const auto& [until, lead] : note.bearings.former_leads) {
-      list.back()["former_leads"].push_back(
-          {{"until", until.time_since_epoch().count()}, {"lead", lead.count()}});
     }
     if (note.sound_digest != 0) list.back()["sound_digest"] = note.sound_digest;
     if (note.has_sound_copy) list.back()["sound_copy"] = true;
@@ -94,6 +103,7 @@ std::string write_notes(const std::vector<RecordingNote>& notes) {
       json& written = list.back()["pauses"].emplace_back(
           json{{"revision", revision}, {"from", pause.from.time_since_epoch().count()}});
       if (pause.until != Pause::kOpen) written["until"] = pause.until.time_since_epoch().count();
+      if (pause.through != Take{}) written["through"] = pause.through;
     }
   }
   return list.dump(-1, ' ', false, json::error_handler_t::replace);
@@ -129,6 +139,7 @@ std::vector<RecordingNote> read_notes(std::string_view text) try {
                        .last_picture = time("last_picture"),
                        .life = number("life"),
                        .pauses = read_pauses(each.value("pauses", json::array())),
+                       .is_paused = each.value("paused", false),
                        .bearings = read_bearings(each),
                        .lacks_end = each.value("lacks_end", false),
                        .sound_digest = number("sound_digest"),
@@ -141,6 +152,7 @@ std::vector<RecordingNote> read_notes(std::string_view text) try {
                        .is_unreadable = each.value("unreadable", false)};
     for (const json& recorder : each.value("recorders", json::array()))
       note.recorders.insert(static_cast<std::uint32_t>(recorder.get_ref<const std::uint64_t&>()));
+    if (!each.contains("paused")) read_open_pause(each, note);
     if (!note.stream.empty() && !are_of_one_stream(note.lecture, first_lecture_of(note.stream)))
       throw std::invalid_argument("a lecture is not of its stream");
     notes.push_back(std::move(note));

@@ -20,9 +20,8 @@ struct ClockBearings {
   std::optional<Duration> lead;  // over the campus's time
   std::uint32_t epoch = 0;
   Pause::Time epoch_began;
-  std::map<Pause::Time, Duration> former_leads;  // up to each date at which it did not find its clock again
-  Pause::Time fed_in_a_pause;                    // a date in the last pause until which relays fed it
-  Pause::Time fed_at_the_end;  // when it heard of the lecture's end, if relays were feeding it
+  std::uint64_t fed_until_pause = 0;  // control's number of it, while no take has followed
+  Pause::Time fed_at_the_end;         // when it heard of the lecture's end, if relays were feeding it
 
   friend bool operator==(const ClockBearings&, const ClockBearings&) = default;
 };
@@ -60,6 +59,7 @@ struct RecordingNote {
   // Each deletion and each restore raises it, so that the later of them holds at every recorder.
   std::uint64_t life = 0;
   Pauses pauses;
+  bool is_paused = false;  // its lecture goes on, off the record
   ClockBearings bearings;
   bool lacks_end =
       false;  // no relay fed it up to the lecture's end, and no other recorder has made up for that
@@ -82,7 +82,6 @@ struct RecordingNote {
   [[nodiscard]] bool has_better_copy_than(const RecordingNote& other) const {
     return has_sound_copy && (!other.has_sound_copy || (other.is_copy_marred && !is_copy_marred));
   }
-  [[nodiscard]] bool is_paused() const { return !has_ended && is_off_the_record(pauses, Pause::kOpen - 1us); }
   // All that it had has been blanked.
   [[nodiscard]] bool is_blank() const { return bytes > 0 && digest == 0 && !is_damaged(); }
   // Zero days are for good.

@@ -15,8 +15,8 @@ HttpResponse name_recorders(const HttpRequest& request, const Bulletin* bulletin
   } else {
     const std::string stream = claimed_stream(request.query("ticket")).value_or("");
     const auto open = bulletin->lectures.lower_bound(first_lecture_of(stream));
-    const bool is_on = open != bulletin->lectures.end() && open->second.booking.stream == stream &&
-                       open->second.booking.record;
+    const bool is_on =
+        open != bulletin->lectures.end() && open->second.booking.stream == stream && open->second.is_lit();
     const bool is_named = is_on && format_lecture_id(open->first) == request.query("lecture");
     body["recording"] = is_on;
     for (const auto& [id, host] : bulletin->hosts) {

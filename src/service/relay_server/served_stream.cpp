@@ -51,8 +51,7 @@ std::filesystem::path memory_file(const RelaySettings& settings) {
 
 RecordingState recording_of(const OpenLecture& lecture, const Bulletin& bulletin) {
   const auto is_recorder = [](const auto& each) { return each.first.kind == HostKind::kRecorder; };
-  if (!lecture.booking.record || std::ranges::none_of(bulletin.hosts, is_recorder))
-    return RecordingState::kOff;
+  if (!lecture.is_lit() || std::ranges::none_of(bulletin.hosts, is_recorder)) return RecordingState::kOff;
   return lecture.is_unrecorded ? RecordingState::kUnkept : RecordingState::kKept;
 }
 

@@ -201,6 +201,7 @@ TEST_F(Campus, OnlyALectureThatAsksGetsRecordersOnTwoHostsAndAReliefForOneThatFa
   recorder(3).is_retired = true;
   EXPECT_THAT(after_a_turn(), ElementsAre(1, 4, 2));
   bookings.front().record = false;
+  EXPECT_THAT(after_a_turn(), ElementsAre(1, 4, 2)) << "until the encoders' hosts have that";
   EXPECT_THAT(after_a_turn(), IsEmpty());
 }
 

@@ -72,6 +72,7 @@ TEST_F(Sealing, PutsNoChangeOfAnEarlierPictureIntoATake) {
   EXPECT_EQ(frame(24s, FrameKind::kSpine, 2, 3).take, kSecond);
   EXPECT_EQ(frame(25s, FrameKind::kAnchor, 1, 4).take, kOff);
   EXPECT_EQ(frame(26s, FrameKind::kAnchor, 0, 4).take, kOff);
+  EXPECT_EQ(frame(27s, FrameKind::kSpine, 1, 4, /*late=*/20s).take, kOff) << "its sender has gone back";
 }
 
 TEST_F(Sealing, TellsOfTheLastTakeInAPause) {

@@ -15,17 +15,28 @@ class OneLibrary : public testing::Test {
  protected:
   void TearDown() override { std::filesystem::remove_all(root); }
 
-  static ArchiveEntry frame_at(std::uint32_t second, Duration lead = {}, std::uint32_t over = 0) {
+  static ArchiveEntry frame_at(std::uint32_t second, Duration lead = {}, std::uint32_t over = 0,
+                               Take take = {}) {
     const std::string name = "<picture " + std::to_string(second) + '>';
     const Frame frame = Frame::seal({.epoch = Epoch{1},
                                      .id = FrameId{second},
                                      .kind = over == 0 ? FrameKind::kSharedKey : FrameKind::kSpine,
                                      .reference = FrameId{over},
                                      .read_slot = over == 0 ? kNoSlot : std::uint8_t{0},
-                                     .refresh_slot = over == 0 ? kNoSlot : std::uint8_t{1}},
+                                     .refresh_slot = over == 0 ? kNoSlot : std::uint8_t{1},
+                                     .marks = {.take = take}},
                                     Bytes(name.begin(), name.end()));
     return {EntryKind::kFrame, 1, second * 1s, date(second * 1s + lead),
             Bytes(frame.sealed().begin(), frame.sealed().end())};
+  }
+  static ArchiveEntry frame_of(Take take, std::uint32_t second, Duration lead = {}) {
+    return frame_at(second, lead, 0, take);
+  }
+  // A recorder that has heard of a pause after the take of that number.
+  [[nodiscard]] Timekeeper paused_after(std::uint32_t take, const RecordingNote& stored = {}) const {
+    Timekeeper times(monotonic_now(), date(9s), stored);
+    times.follow({.lectures = {{id, {{.changed_at = sys_seconds(take * 1s)}}}}, .pauses = {{id, {{7}}}}}, id);
+    return times;
   }
   static ArchiveWallTime date(Duration since_start) { return ArchiveWallTime(1000h + since_start); }
 

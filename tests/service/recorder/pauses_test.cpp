@@ -1,8 +1,6 @@
-#include "control/bulletin/merging.h"
 #include "core/base/age_mark.h"
 #include "kits/known_kit/known_issue.h"
 #include "library_rig.h"
-#include "service/recorder/assurance.h"
 
 namespace holdfast {
 namespace {
@@ -20,7 +18,7 @@ TEST_F(OffTheRecord, WhatWasTakenBeforeAPauseWasKnownLeavesTheDiskAndTheCopy) {
                                            frame_at(20, {}, /*over=*/10), frame_at(21)});
   serve_whole_copy();
   const std::uint32_t repairs = recording->repairs();
-  recording->learn_pauses({{7, {date(5s), date(15s)}}}, RecordingClock());
+  recording->learn_pauses({{7, {date(5s), date(15s)}}}, "");
   EXPECT_THAT(bytes_on_disk(), AllOf(HasSubstr("<picture 1>"), HasSubstr("<picture 21>")));
   for (const char* gone : {"<picture 10>", "<picture 20>", "<private>", "<opus>"})
     EXPECT_THAT(bytes_on_disk(), Not(HasSubstr(gone)));
@@ -32,35 +30,35 @@ TEST_F(OffTheRecord, WhatWasTakenBeforeAPauseWasKnownLeavesTheDiskAndTheCopy) {
   EXPECT_FALSE(note().is_damaged());
 }
 
-TEST_F(OffTheRecord, OldNewsOfAnOpenPauseBlanksNothingLater) {
+TEST_F(OffTheRecord, AnOpenPauseOfRelease070BlanksNoTakeThatFollows) {
   ArchiveWriter tape(library->folder_of(id), id);
-  tape.write(std::vector{frame_at(1)});
-  const auto recording = library->adopt({.lecture = id, .stream = "law", .recorders = {1}});
-  const Instant known_at = monotonic_now();
-  const RecordingClock clock(known_at, date(8s));
-  recording->learn_pauses({}, clock, {}, known_at);
-  tape.write(std::vector{frame_at(6), frame_at(20)});
-  recording->learn_pauses({{7, {date(5s)}}}, clock, {}, known_at);
-  EXPECT_THAT(bytes_on_disk(), AllOf(Not(HasSubstr("<picture 6>")), HasSubstr("<picture 20>")));
-  recording->learn_pauses({{7, {date(5s)}}}, clock, {}, known_at + 15s);
-  recording->review();
-  EXPECT_THAT(bytes_on_disk(), AllOf(HasSubstr("<picture 1>"), Not(HasSubstr("<picture 20>"))));
+  tape.write(std::vector{frame_at(1), frame_at(6), frame_of(Take{9}, 20)});
+  library->adopt({.lecture = id, .stream = "law", .recorders = {1}})->learn_pauses({{7, {date(5s)}}}, "");
+  EXPECT_THAT(bytes_on_disk(),
+              AllOf(HasSubstr("<picture 1>"), Not(HasSubstr("<picture 6>")), HasSubstr("<picture 20>")));
 }
 
-TEST_F(OffTheRecord, OldNewsOfAnOpenPauseBlanksNothingLaterAtTheFirstLookEither) {
-  ArchiveWriter(library->folder_of(id), id).write(std::vector{frame_at(1), frame_at(6), frame_at(20)});
-  const Instant known_at = monotonic_now() - 15s;
-  library->adopt({.lecture = id, .stream = "law", .recorders = {1}})
-      ->learn_pauses({{7, {date(5s)}}}, RecordingClock(known_at, date(8s)), {}, known_at);
-  EXPECT_THAT(bytes_on_disk(), AllOf(Not(HasSubstr("<picture 6>")), HasSubstr("<picture 20>")));
+TEST_F(OffTheRecord, WhatARecorderOfRelease070TookInAPauseGoesByItsSealWhateverItsDate) {
+  Bytes opus{' ', '<', 'o', 'p', 'u', 's', '>'};
+  seal_sound(opus, Take::kOffTheRecord);
+  const std::vector entries{frame_of(Take{5}, 1), frame_of(Take::kOffTheRecord, 20, -1h),
+                            ArchiveEntry{EntryKind::kSound, 1, 12s, date(1h), opus}};
+  Bytes answer;
+  for (const ArchiveEntry& entry : entries) append_entry(answer, id, entry);
+  EXPECT_EQ(twin.adopt({.lecture = id, .stream = "law"})->fill(answer), 1U);
+  record(*library, entries);
+  EXPECT_THAT(bytes_on_disk(),
+              AllOf(HasSubstr("<picture 1>"), Not(HasSubstr("<picture 20>")), Not(HasSubstr("<opus>"))));
 }
 
-TEST_F(OffTheRecord, AnOpenPauseBlanksWhatAClockThatWasAheadRecorded) {
-  ArchiveWriter(library->folder_of(id), id).write(std::vector{frame_at(1), frame_at(20)});
-  const Instant known_at = monotonic_now();
-  library->adopt({.lecture = id, .stream = "law", .recorders = {1}})
-      ->learn_pauses({{7, {date(5s)}}}, RecordingClock(known_at, date(8s)), {}, known_at);
-  EXPECT_THAT(bytes_on_disk(), AllOf(HasSubstr("<picture 1>"), Not(HasSubstr("<picture 20>"))));
+TEST_F(OffTheRecord, ADeletionTakesTheCaptionsOfItsTakesAndNoOthers) {
+  const auto caption = [&](const char* text, Take take) {
+    return ArchiveEntry{EntryKind::kCaption, 1, 1s, date(1s), caption_body(1, text), take};
+  };
+  record(*library, {caption("<first>", {}), caption("<second>", Take{5}), caption("<third>", Take{9})})
+      ->erase_through(Take{7});
+  EXPECT_THAT(bytes_on_disk(), AllOf(Not(HasSubstr("<first>")), Not(HasSubstr("<second>"))));
+  EXPECT_EQ(note().digest, caption("<third>", {}).identity());
 }
 
 TEST_F(OffTheRecord, WhatACrashLeftOfAnEntryLeavesTheDiskToo) {
@@ -89,7 +87,7 @@ TEST_F(OffTheRecord, WhatACrashLeftOfAnEntryLeavesTheDiskToo) {
     return files.damaged_bytes();
   };
   const std::uint64_t damaged = damage();
-  library->find(id)->learn_pauses({{7, {date(5s), date(15s)}}}, RecordingClock());
+  library->find(id)->learn_pauses({{7, {date(5s), date(15s)}}}, "");
   EXPECT_THAT(bytes_on_disk(),
               AllOf(Not(HasSubstr("<private")), HasSubstr("<public middle>"), HasSubstr("<public end>")));
   EXPECT_EQ(damage(), damaged);
@@ -110,7 +108,7 @@ TEST_F(OffTheRecord, AnEntryThatWasStillBeingWrittenIsNoScrap) {
 TEST_F(OffTheRecord, IsNotFetchedFromATwinWhateverItsClock) {
   const auto giver = record(twin, {frame_at(1, -2min), frame_at(10, -2min), frame_at(20, -2min)});
   const auto taker = record(*library, {frame_at(1)});
-  taker->learn_pauses({{7, {date(5s), date(15s)}}}, RecordingClock());
+  taker->learn_pauses({{7, {date(5s), date(15s)}}}, "");
   EXPECT_EQ(fetch(*taker, *giver), 1U);
   EXPECT_THAT(bytes_on_disk(), AllOf(Not(HasSubstr("<picture 10>")), HasSubstr("<picture 20>")));
   EXPECT_EQ(note().until - note().from, 19s);
@@ -129,10 +127,10 @@ TEST_F(OffTheRecord, ALateEntryIsBlankedAndFetchedByWhenItWasMade) {
   const Pauses pauses{{7, {date(5s), date(15s)}}};
   const auto giver = record(twin, entries);
   const auto taker = record(*library, {frame_at(1)});
-  taker->learn_pauses(pauses, RecordingClock());
+  taker->learn_pauses(pauses, "");
   EXPECT_EQ(fetch(*taker, *giver), 2U);
   EXPECT_THAT(bytes_on_disk(), AllOf(HasSubstr("<before>"), HasSubstr("<after>")));
-  giver->learn_pauses(pauses, RecordingClock());
+  giver->learn_pauses(pauses, "");
   EXPECT_EQ(giver->note().digest, note().digest);
 }
 
@@ -154,7 +152,7 @@ TEST_F(OffTheRecord, WhatRelease060GotAfterAPauseIsJudgedByItsCapture) {
   old.format = 0;
   std::ofstream(folder / kNoteFile) << write_notes({old});
   restart();
-  library->find(id)->learn_pauses({{7, {date(5s), date(15s)}}}, RecordingClock());
+  library->find(id)->learn_pauses({{7, {date(5s), date(15s)}}}, "");
   EXPECT_THAT(bytes_on_disk(), AllOf(Not(HasSubstr("<picture 10>")), HasSubstr("<picture 20>")));
 }
 
@@ -165,7 +163,7 @@ TEST_F(OffTheRecord, ATwinThatTakesTheLectureToHaveOpenedSoErasesNothing) {
 }
 
 TEST_F(OffTheRecord, ABlankKeepsItsDateForRelease060) {
-  record()->learn_pauses({{7, {date(2s)}}}, RecordingClock());
+  record()->learn_pauses({{7, {date(2s)}}}, "");
   std::vector<ArchiveWallTime> dates;
   ArchiveFiles({folder}).scan([&](const ArchiveEntry& entry, EntryPlace /*place*/) {
     if (entry.kind == EntryKind::kBlank) dates.push_back(entry.received);
@@ -175,7 +173,7 @@ TEST_F(OffTheRecord, ABlankKeepsItsDateForRelease060) {
 
 TEST_F(OffTheRecord, PausesOutliveARestart) {
   const Pauses pauses{{7, {date(5s), date(15s)}}, {9, {date(25s)}}};
-  record()->learn_pauses(pauses, RecordingClock());
+  record()->learn_pauses(pauses, "");
   restart();
   EXPECT_EQ(note().pauses, pauses);
 }
@@ -183,7 +181,7 @@ TEST_F(OffTheRecord, PausesOutliveARestart) {
 TEST_F(OffTheRecord, LeavesADiskThatTakesNoNote) {
   const auto recording = record();
   std::filesystem::create_directory(folder / "recording.json.new");
-  EXPECT_THROW(recording->learn_pauses({{7, {date(2s)}}}, RecordingClock()), std::runtime_error);
+  EXPECT_THROW(recording->learn_pauses({{7, {date(2s)}}}, ""), std::runtime_error);
   EXPECT_THAT(bytes_on_disk(), AllOf(HasSubstr("<picture 1>"), Not(HasSubstr("<picture 3>"))));
 }
 
@@ -198,10 +196,13 @@ class EndAfterAPause : public OneLibrary {
     ArchiveWriter(folder, id).write(std::vector{frame_at(3)});
     library->adopt({.lecture = id, .stream = "law"});
     Timekeeper times(kStart, date(0s), {});
-    times.note_fed(kStart + fed_until);
-    Bulletin bulletin{.pauses = {{id, {{7, sys_seconds(1000h + 20s), on_again}}}}};
+    Bulletin bulletin{.lectures = {{id, {}}}, .pauses = {{id, {{7, sys_seconds(1000h + 20s)}}}}};
+    if (fed_until > 20s) times.follow(bulletin, id);
+    times.note_fed();
+    bulletin.made_at = sys_seconds(1000h + 40s);
+    bulletin.pauses[id][0].until = on_again;
     bulletin.end({}, id);
-    times.follow(kStart + 40s, date(40s), kStart, bulletin, id);
+    times.follow(bulletin, id);
     RecorderNews news{.times = {{id, times}}};
     if (restarts) {
       Librarian(library, "/bin/false", 0).tidy(news);
@@ -232,15 +233,21 @@ TEST_F(EndAfterAPause, IsLackingIfItMissedAPartAfterThatPause) {
 }
 
 TEST_F(EndAfterAPause, IsLackingIfItCameBackOnlyInThatPauseAndGotNoBacklog) {
-  record(*library, {frame_at(3)})->learn_pauses({{7, {date(20s)}}}, RecordingClock());
-  Timekeeper times(kStart + 30s, date(30s), note());
-  Bulletin bulletin;
-  bulletin.end({}, id);
-  times.follow(kStart + 40s, date(40s), kStart, bulletin, id);
+  record(*library, {frame_at(3)});
+  Timekeeper times = paused_after(5, note());
   ASSERT_FALSE(times.has_all_that_was_public(note()));
-  times.note_fed(kStart + 40s);
+  times.note_fed();
   const KnownIssue issue("ready-without-its-tail", "is called ready");
   EXPECT_FALSE(times.has_all_that_was_public(note())) << "it is called ready";
+}
+
+TEST_F(EndAfterAPause, IsWholeByANoteOfRelease070) {
+  const std::string stored = R"([{"until":3,"pauses":[{"revision":7,"from":20000000}],"fed_in_a_pause":)";
+  for (const auto& [fed_at, is_whole] : {std::pair{"21000000}]", true}, {"4000000}]", false}}) {
+    const RecordingNote old = read_notes(stored + fed_at).at(0);
+    EXPECT_TRUE(old.is_paused);
+    EXPECT_EQ(Timekeeper({}, {}, old).has_all_that_was_public(old), is_whole);
+  }
 }
 
 // It hears of the end at 40 s, while it is fed. The power fails before it has closed the recording.
@@ -281,106 +288,17 @@ TEST_F(PowerCutAfterTheEnd, LeavesItLackingIfTheLectureWentOnAfterAll) {
   EXPECT_TRUE(lacks_end(60));
 }
 
-TEST(Timekeeper, PlacesAPauseThatItHearsOfAtOnceThoughItsClockIsWrong) {
-  for (const Duration error : {-2min, 0min, 2min}) {
-    Timekeeper times(kStart, kNoon + error, {});
-    Bulletin bulletin{.pauses = {{kLecture, {{7, kNoon + 10s}}}}};
-    times.follow(kStart + 10s, kNoon + 10s + error, kStart + 9500ms, bulletin, kLecture);
-    bulletin.pauses[kLecture][0].until = kNoon + 41s;
-    times.follow(kStart + 41s, kNoon + 41s + error, kStart + 40s, bulletin, kLecture);
-    for (const auto& [at, is_off] : {std::pair{9s, false}, {10s, true}, {41s, true}, {43s, false}})
-      EXPECT_EQ(is_off_the_record(times.pauses(), times.clock().at(kStart + at)), is_off);
-  }
-}
-
-TEST(Timekeeper, PlacesAPauseThatItHasMissedByItsDates) {
-  Timekeeper times(kStart, kNoon + 60s, {});
-  times.follow(kStart, kNoon + 60s, kLongAgo, {.pauses = {{kLecture, {{7, kNoon + 10s, kNoon + 41s}}}}},
-               kLecture);
-  EXPECT_EQ(times.pauses(), (Pauses{{7, {kNoon + 10s, kNoon + 43s}}}));
-}
-
-TEST(Timekeeper, PlacesAnOldPauseThatARestoredControlHadDenied) {
-  Timekeeper times(kStart, kNoon + 60s, {});
-  times.follow(kStart + 1s, kNoon + 61s, kStart,
-               {.revision = 9, .pauses = {{kLecture, {{7, kNoon + 10s, kNoon + 41s}}}}}, kLecture);
-  EXPECT_EQ(times.pauses(), (Pauses{{7, {kNoon + 10s, kNoon + 43s}}}));
-}
-
-TEST(Timekeeper, PlacesAPauseThatItMissedLateInALectureAndARestoredControlHadDenied) {
-  Assurance assurance;
-  for (const Duration at : {300s, 360s, 361s, 362s}) assurance.on_nothing_new(kStart + at);
+TEST(Timekeeper, CallsALectureUnbrokenOnlyUntilItsFirstPause) {
   Timekeeper times(kStart, kNoon, {});
-  times.follow(kStart + 363s, kNoon + 363s, assurance.until(),
-               {.revision = 7, .pauses = {{kLecture, {{7, kNoon + 310s}}}}}, kLecture);
-  EXPECT_EQ(times.pauses(), (Pauses{{7, {kNoon + 310s}}}));
-  EXPECT_EQ(assurance.until(), kStart + 300s) << "a wrong clock erases nothing from before the break";
-  for (Duration at = 363s; at <= 420s; at += 1s) assurance.on_nothing_new(kStart + at);
-  EXPECT_EQ(assurance.until(), kStart + 420s);
-}
-
-// A host gives control what it knew before the restore. The recorder has been told "nothing new" until then.
-void hand_back(Timekeeper& times, Duration at, const Bulletin& restored, const Bulletin& of_a_host) {
-  Bulletin next = merged(restored, of_a_host);
-  next.pauses = read_bulletin(write_bulletin({.pauses = next.pauses})).pauses;
-  times.follow(kStart + at, kNoon + at, kStart + at - 1s, next, kLecture);
-}
-
-TEST(Timekeeper, PlacesAPauseThatIsHandedBackHoweverSoonOrLate) {
-  const Bulletin of_a_host{.revision = 7,
-                           .made_at = kNoon - 30s,
-                           .lectures = {{kLecture, {}}},
-                           .pauses = {{kLecture, {{7, kNoon - 30s}}}}};
-  for (const Duration at : {5s, 600s}) {
-    Timekeeper times(kStart, kNoon, {});
-    hand_back(times, at, {.revision = 3}, of_a_host);
-    EXPECT_EQ(times.pauses(), (Pauses{{7, {kNoon - 30s}}}));
-  }
-}
-
-TEST(Timekeeper, PlacesAMissedPauseThoughItKnowsAnotherByItsNumber) {
-  const RecordingPause earlier{5, kNoon + 100s, kNoon + 110s};
-  const RecordingPause later{5, kNoon + 200s, kNoon + 210s};
-  const auto listing = [](const RecordingPause& pause) {
-    return Bulletin{
-        .revision = 6, .made_at = pause.until, .lectures = {{kLecture, {}}}, .pauses = {{kLecture, {pause}}}};
-  };
-  for (const RecordingPause& known : {earlier, later}) {
-    Timekeeper times(kStart, kNoon, {});
-    times.follow(kStart + 220s, kNoon + 220s, kStart, listing(known), kLecture);
-    hand_back(times, 300s, listing(later), listing(earlier));
-    for (const auto& [at, is_kept] :
-         {std::pair{99s, true}, {105s, false}, {150s, true}, {205s, false}, {213s, true}})
-      EXPECT_EQ(times.is_on_the_record(kNoon + at), is_kept) << at.count();
-  }
-}
-
-TEST(Timekeeper, PlacesAMissedPauseThoughItAlsoMissedAStepOfTheCampusesTime) {
-  Timekeeper times(kStart, kNoon, {});
-  times.follow_campus(kStart, kNoon);
-  times.follow(kStart + 30s, kNoon + 100s, kStart,
-               {.made_at = kNoon + 100s, .pauses = {{kLecture, {{7, kNoon + 80s, kNoon + 90s}}}}}, kLecture);
-  EXPECT_EQ(times.pauses(), (Pauses{{7, {kNoon + 10s, kNoon + 22s}}}));
-}
-
-TEST(Timekeeper, MovesAMissedPauseWhenItHearsOfASmallStepOfTheCampusesTime) {
-  const Bulletin bulletin{.made_at = kNoon + 25s, .pauses = {{kLecture, {{7, kNoon + 15s, kNoon + 25s}}}}};
-  Timekeeper times(kStart, kNoon, {});
-  times.follow_campus(kStart, kNoon);
-  times.follow(kStart + 30s, kNoon + 35s, kStart, bulletin, kLecture);
-  times.follow_campus(kStart + 35s, kNoon + 40s);
-  times.follow(kStart + 35s, kNoon + 40s, kStart, bulletin, kLecture);
-  const auto private_s = (times.pauses().at(7).from - (kNoon + 10s)) / 1s;
-  ASSERT_LE(private_s, 5);
-  const KnownIssue issue("pause-across-a-missed-step", "private_s");
-  EXPECT_EQ(private_s, 0);
-}
-
-TEST(Timekeeper, EndsAPauseThatControlHasForgotten) {
-  Timekeeper times(kStart, kNoon, {.pauses = {{7, {kNoon - 10s}}}});
-  times.follow(kStart, kNoon, kStart, {.revision = 8, .lectures = {{kLecture, {{.record = true}}}}},
-               kLecture);
-  EXPECT_FALSE(is_off_the_record(times.pauses(), kNoon + 2s));
+  Bulletin bulletin{.lectures = {{kLecture, {{.record = true}}}}};
+  EXPECT_FALSE(times.is_unbroken());
+  times.follow(bulletin, kLecture);
+  EXPECT_TRUE(times.is_unbroken());
+  bulletin.pauses[kLecture] = {{7, {}, kNoon}};
+  times.follow(bulletin, kLecture);
+  EXPECT_FALSE(times.is_unbroken());
+  times.follow({}, kLecture);
+  EXPECT_FALSE(times.is_unbroken()) << "control lists no opening pause after the end";
 }
 
 TEST(Timekeeper, NeverRunsBackWithinARecording) {
@@ -388,23 +306,6 @@ TEST(Timekeeper, NeverRunsBackWithinARecording) {
   times.follow_wall(kStart + 1s, kNoon - 2min, /*has_entries=*/true);
   EXPECT_EQ(times.clock().at(kStart + 1s), kNoon + 1s);
   EXPECT_GE(Timekeeper(kStart, kNoon - 2min, {.until = kNoon}).clock().at(kStart), kNoon);
-}
-
-// The pause is from 10 s until 41 s after noon by the campus, and the recorder hears of it at 60 s.
-void expect_the_pause_in_its_place(Timekeeper& times, Duration first_error) {
-  times.follow_campus(kStart + 60s, kNoon + 60s);
-  times.follow(kStart + 60s, kNoon, kLongAgo, {.pauses = {{kLecture, {{7, kNoon + 10s, kNoon + 41s}}}}},
-               kLecture);
-  EXPECT_EQ(times.pauses(), (Pauses{{7, {kNoon + first_error + 10s, kNoon + first_error + 43s}}}));
-  EXPECT_EQ(times.clock().at(kStart + 60s), kNoon + first_error + 60s);
-}
-
-TEST(Timekeeper, PlacesAPauseThatItHasMissedThoughItsClockIsWrongOrLeaps) {
-  for (const Duration error : {-2min, 2min}) {
-    Timekeeper times(kStart, kNoon + error, {});
-    times.follow_wall(kStart + 20s, kNoon + 1h, /*has_entries=*/true);
-    expect_the_pause_in_its_place(times, error);
-  }
 }
 
 TEST(Timekeeper, FindsItsClockAgainAfterARestartByControlOrByTheSource) {
@@ -417,22 +318,18 @@ TEST(Timekeeper, FindsItsClockAgainAfterARestartByControlOrByTheSource) {
     Timekeeper cut_off = told;
     cut_off.follow_source(kStart + 20s, 1, 25s);
     EXPECT_EQ(cut_off.clock().at(kStart + 20s), kNoon + 45s);
-    for (Timekeeper* times : {&told, &cut_off}) expect_the_pause_in_its_place(*times, 25s);
+    for (Timekeeper* times : {&told, &cut_off}) {
+      times->follow_campus(kStart + 60s, kNoon + 60s);
+      EXPECT_EQ(times->clock().at(kStart + 60s), kNoon + 85s);
+    }
   }
 }
 
-TEST(Timekeeper, PlacesAPauseThatBeganWhileItsMachineWasSuspended) {
-  const Bulletin bulletin{.pauses = {{kLecture, {{7, kNoon + 10s}}}}};
+TEST(Timekeeper, CountsTheTimeForWhichItsMachineWasSuspended) {
   Timekeeper times(kStart, kNoon, {});
-  times.follow_campus(kStart, kNoon);
   times.follow_source(kStart, 1, 0s);
-  for (const Duration since : {0s, 3s}) {
-    const Instant now = kStart + 1s + since;
-    times.follow_campus(now, kNoon + 60s + since);
-    times.follow(now, kNoon, now - 1s, bulletin, kLecture);
-    times.follow_source(now, 1, 60s + since);
-  }
-  EXPECT_EQ(times.pauses(), (Pauses{{7, {kNoon + 10s}}}));
+  times.follow_source(kStart + 1s, 1, 60s);
+  EXPECT_EQ(times.clock().at(kStart + 1s), kNoon + 60s);
 }
 
 TEST(Timekeeper, RunsOnThoughTheCampusesTimeStepsAndReturns) {
@@ -443,102 +340,11 @@ TEST(Timekeeper, RunsOnThoughTheCampusesTimeStepsAndReturns) {
   }
 }
 
-TEST(Timekeeper, TakesNothingFromBeforeAPauseThatRelease060Began) {
-  Timekeeper times(kStart, kNoon + 60s, {});
-  times.follow(kStart, kNoon + 60s, kLongAgo,
-               {.pauses = {{kLecture, {{7, kNoon + 10s, kNoon + 41s, /*began_earlier=*/true}}}}}, kLecture);
-  EXPECT_FALSE(times.is_on_the_record(kNoon));
-  EXPECT_FALSE(is_off_the_record(times.pauses(), kNoon)) << "what it has from then stays";
-  EXPECT_TRUE(times.is_on_the_record(kNoon + 50s));
-}
-
-TEST(Timekeeper, PlacesAPauseFromBeforeARestartThoughItThenHeardNeitherControlNorItsEpoch) {
-  Timekeeper times(kStart + 20s, kNoon + 20s + 2min,
-                   {.until = kNoon + 16s, .bearings = {.lead = 0s, .epoch = 1, .epoch_began = kNoon}});
-  times.follow_source(kStart + 20s, 2, 1s);
-  times.follow_campus(kStart + 60s, kNoon + 60s);
-  times.follow(kStart + 60s, kNoon, kLongAgo, {.pauses = {{kLecture, {{7, kNoon + 10s}}}}}, kLecture);
-  EXPECT_FALSE(times.is_on_the_record(times.clock().at(kStart + 20s)));
-  EXPECT_TRUE(times.is_on_the_record(kNoon + 9s));
-  EXPECT_EQ(read_notes(write_notes({{.bearings = times.bearings()}})).at(0).bearings, times.bearings());
-  EXPECT_FALSE(times.is_on_the_record(kNoon + 15s)) << "what it took before the restart";
-}
-
-// It was down from 16 s until 60 s after noon, its clock has changed by `error`, and a new epoch began at 20
-// s. Recording was off from 30 s until 40 s, which it hears only after the relays have given it that time.
-Timekeeper back_in_a_new_epoch(Duration error) {
-  Timekeeper times(kStart + 60s, kNoon + 60s + error,
-                   {.until = kNoon + 16s, .bearings = {.lead = 0s, .epoch = 1, .epoch_began = kNoon - 1h}});
-  times.follow_source(kStart + 60s, 2, 40s);
-  times.follow_campus(kStart + 70s, kNoon + 70s);
-  times.follow(kStart + 70s, kNoon, kLongAgo, {.pauses = {{kLecture, {{7, kNoon + 30s, kNoon + 40s}}}}},
-               kLecture);
-  return times;
-}
-
-TEST(Timekeeper, PlacesAPauseInItsAbsenceOnTheClockThatDatesTheRelaysBacklog) {
-  for (const Duration error : {-2min, 0min, 2min}) {
-    const Timekeeper times = back_in_a_new_epoch(error);
-    for (const auto& [at, is_kept] : {std::pair{29s, true}, {30s, false}, {40s, false}, {43s, true}}) {
-      EXPECT_EQ(times.is_on_the_record(times.clock().at(kStart + at)), is_kept)
-          << error.count() << ' ' << at.count();
-    }
-  }
-}
-
-int seconds_lost_before_the_restart(Duration error) {
-  const Timekeeper times = back_in_a_new_epoch(error);
-  int lost_s = 0;
-  for (Duration at = -1h; at <= 16s; at += 1s) lost_s += times.is_on_the_record(kNoon + at) ? 0 : 1;
-  return lost_s;
-}
-
-TEST(Timekeeper, KeepsWhatItTookBeforeItsClockWasSetBack) {
-  EXPECT_EQ(seconds_lost_before_the_restart(-2min), 0);
-}
-
-TEST(Timekeeper, KeepsWhatItTookBeforeItsClockWasSetBackALittle) {
-  const int lost_s = seconds_lost_before_the_restart(-40s);
-  ASSERT_LE(lost_s, 12);
-  const KnownIssue issue("recorders-clock-set-back", "lost_s");
-  EXPECT_EQ(lost_s, 0);
-}
-
-// Its note is of noon, and it took all until 50 s. A new epoch began at 55 s, and it is back at 60 s.
-Timekeeper back_with_an_old_note(Duration error, const Pauses& known = {}) {
-  Timekeeper times(
-      kStart + 60s, kNoon + 60s + error,
-      {.until = kNoon, .pauses = known, .bearings = {.lead = 0s, .epoch = 1, .epoch_began = kNoon - 1h}});
+TEST(Timekeeper, DatesANewEpochAfterAllThatItTookBeforeItsClockWasSetBack) {
+  Timekeeper times(kStart + 60s, kNoon - 1h,
+                   {.until = kNoon, .bearings = {.lead = 0s, .epoch = 1, .epoch_began = kNoon - 1h}});
   times.follow_source(kStart + 60s, 2, 5s);
-  return times;
-}
-
-TEST(Timekeeper, CoversAllThatItTookInAPauseThatEndsAfterItsClockWasSetBack) {
-  for (const Duration error : {-3600s, -61s, -59s, -30s, 0s, 30s}) {
-    Timekeeper times = back_with_an_old_note(error);
-    times.follow_campus(kStart + 70s, kNoon + 70s);
-    times.follow(kStart + 70s, kNoon, kLongAgo, {.pauses = {{kLecture, {{7, kNoon + 25s, kNoon + 65s}}}}},
-                 kLecture);
-    for (Duration at = 25s; at <= 50s; at += 1s)
-      EXPECT_FALSE(times.is_on_the_record(kNoon + at)) << error.count() << ' ' << at.count();
-    for (Duration at = 55s; at <= 65s; at += 1s) {
-      EXPECT_FALSE(times.is_on_the_record(times.clock().at(kStart + at)))
-          << error.count() << ' ' << at.count();
-    }
-    if (error >= -1min && error < 0s) continue;
-    EXPECT_TRUE(times.is_on_the_record(kNoon + 24s)) << error.count();
-    EXPECT_TRUE(times.is_on_the_record(times.clock().at(kStart + 68s))) << error.count();
-  }
-}
-
-TEST(Timekeeper, DatesACaptionOfAFormerClockByThatClock) {
-  for (const Duration error : {-3600s, 0s, 3600s}) {
-    Timekeeper times = back_with_an_old_note(error, {{7, {kNoon + 10s, kNoon + 20s}}});
-    EXPECT_EQ(times.date_of_caption(kStart + 15s), std::nullopt);
-    EXPECT_EQ(times.date_of_caption(kStart + 58s), times.clock().at(kStart + 58s));
-    times.follow_campus(kStart + 70s, kNoon + 70s);
-    EXPECT_EQ(times.date_of_caption(kStart + 15s), kNoon + 15s);
-  }
+  EXPECT_GT(times.clock().at(kStart + 55s), kNoon + 50s) << "its note may be so far behind";
 }
 
 }  // namespace

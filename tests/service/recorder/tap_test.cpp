@@ -1,11 +1,13 @@
-#include "service/recorder/tap.h"
+#include "core/tape/tap.h"
 
 #include <gmock/gmock.h>
 
+#include "core/encoder/production/take_sealer.h"
 #include "kits/core_kit/mini_fleet.h"
 #include "kits/known_kit/known_issue.h"
 #include "media/archive/archive_reader.h"
 #include "media/archive/archive_writer.h"
+#include "service/recorder/timekeeper.h"
 
 namespace holdfast {
 namespace {
@@ -30,8 +32,16 @@ class Tapped : public testing::TestWithParam<std::uint32_t>, private ServerPort 
 
   void start() {
     tap.emplace("lecture", 1, random_.next(), static_cast<ServerPort&>(*this),
-                [this](ArchiveEntry entry) { entries.push_back(std::move(entry)); });
+                [this](Taken taken) { entries.push_back(times.date(std::move(taken))); });
+    if (revision_ == 0) tap->set_unbroken_until(kNever);
     tap->set_relays({MiniFleet::address_of(9), MiniFleet::address_of(2), MiniFleet::address_of(3)});
+  }
+
+  void record(bool is_on, Duration on_for = {}) {
+    ++revision_;
+    const Take take = is_on ? Take{revision_ + 1} : Take::kOffTheRecord;
+    for (const std::size_t index : {0, 1})
+      fleet.encoder(index).set_record_switch(fleet.now(), {revision_, take, on_for});
   }
 
   void start_apart_from_the_viewer() {
@@ -42,6 +52,8 @@ class Tapped : public testing::TestWithParam<std::uint32_t>, private ServerPort 
 
   void run(Duration span) {
     for (const Instant end = fleet.now() + span; fleet.now() < end; fleet.run(5ms)) {
+      while (!switches.empty() && switches.begin()->first <= fleet.now())
+        record(switches.extract(switches.begin()).mapped());
       const std::vector<Packet> packets = std::exchange(inbox_, {});
       if (!tap) continue;
       for (const Packet& packet : packets)
@@ -86,6 +98,8 @@ class Tapped : public testing::TestWithParam<std::uint32_t>, private ServerPort 
   }
 
   MiniFleet fleet;
+  Timekeeper times{fleet.now(), ArchiveWallTime(1000h), {}};
+  std::map<Instant, bool> switches;
   std::optional<Tap> tap;
   std::vector<ArchiveEntry> entries;
   std::uint64_t loss_percent = 0;
@@ -102,6 +116,7 @@ class Tapped : public testing::TestWithParam<std::uint32_t>, private ServerPort 
   }
 
   Random random_{1};
+  std::uint32_t revision_ = 0;
   std::vector<Packet> inbox_;
   std::filesystem::path folder_ =
       std::filesystem::temp_directory_path() / ("tap-test-" + std::to_string(getpid()));
@@ -151,13 +166,13 @@ TEST_P(Tapped, GoesOnFromACheckpointWhenItsDiskHasLostFrames) {
 }
 
 TEST_P(Tapped, TakesNothingFromAPauseNorAnyChangeOfItsPicturesThoughItStartsAgain) {
+  record(false);
   run(20s);
+  record(true, TakeSealer::kRunUp);
   const Instant resumed = fleet.now();
-  const ArchiveWallTime date(1000h);
   const FrameId last_private = fleet.events(EventKind::kDisplayed).back().event.frame;
   for (int life = 0; life < 2; ++life) {
     start();
-    tap->set_times(Timekeeper(resumed, date, {.pauses = {{1, {.until = date}}}}));
     run(6s);
   }
   for (const ArchiveEntry& entry : entries) {
@@ -165,6 +180,31 @@ TEST_P(Tapped, TakesNothingFromAPauseNorAnyChangeOfItsPicturesThoughItStartsAgai
     EXPECT_GT(is_key(header.kind) ? header.id : header.reference, last_private);
   }
   EXPECT_THAT(missed_since(resumed + 1s), IsEmpty());
+}
+
+TEST_P(Tapped, KeepsWhatHasNoSealOnlyAsFarAsControlKnowsOfNoPause) {
+  start();
+  tap->set_unbroken_until(kLongAgo);
+  run(20s);
+  EXPECT_THAT(entries, IsEmpty());
+  EXPECT_TRUE(tap->lacks_seals(fleet.now()));
+  const Instant paused = fleet.now();
+  tap->set_unbroken_until(paused);
+  run(70s);
+  EXPECT_GT(unbroken_end(), 17s) << "an encoder waits 2 s for its first key";
+  for (const ArchiveEntry& entry : entries) ASSERT_LE(entry.received, times.clock().at(paused));
+}
+
+TEST_P(Tapped, FollowsASwitchThatOnlyTheStandbyIsToldOf) {
+  record(true, kAlways);
+  start();
+  run(5s);
+  const std::size_t standby = 1 - fleet.events(EventKind::kLed).back().event.count;
+  fleet.encoder(standby).set_record_switch(fleet.now(), {.revision = 2});
+  const ArchiveWallTime told = times.clock().at(fleet.now());
+  run(5s);
+  EXPECT_GT(entries.size(), 60U);
+  for (const ArchiveEntry& entry : entries) ASSERT_LT(entry.received, told + 300ms);
 }
 
 TEST_P(Tapped, CanPlayTheLast30SecondsOfAnyAbsence) {
@@ -203,9 +243,8 @@ TEST_P(Tapped, LearnsWhenThePresenterLeftInItsAbsence) {
   for (const std::size_t encoder : {0, 1}) fleet.end_source(encoder);
   run(10s);
   start();
-  tap->set_times(Timekeeper(left, ArchiveWallTime(1000h), {}));
   run(1s);
-  EXPECT_LT(abs(tap->live_until() - ArchiveWallTime(1000h)), 2s);
+  EXPECT_LT(abs(tap->live_until() - left), 2s);
 }
 
 // The cuts end on each place in a spine step.
@@ -277,13 +316,13 @@ TEST_P(TappedWithSound, LosesNothingWhileItsHostTakesTwoMinutesToRestart) {
 }
 
 TEST_P(TappedWithSound, LosesNothingThoughRecordingIsTurnedOnInItsAbsence) {
+  record(false);
   run(50s);
   const Instant began = fleet.now();
+  switches[began + 3s - TakeSealer::kRunUp] = true;
   for (const std::size_t relay : {1, 2, 3}) fleet.relay(relay).set_recording(RecordingState::kUnkept);
   run(100s);
   start();
-  const ArchiveWallTime date(1000h);
-  tap->set_times(Timekeeper(began, date, {.pauses = {{1, {.until = date + 3s}}}}));
   run(8s);
   EXPECT_THAT(missed_since(began + 6s), IsEmpty());
   expect_no_hole_in_the_sound();
@@ -333,18 +372,23 @@ TEST_P(TappedLate, KeepsWhatWasMadeOnTheRecordAndNothingElse) {
   Random dice(GetParam());
   const auto up_to = [&](Duration most) { return Duration(dice.below(most.count())); };
   const Instant began = fleet.now();
-  const RecordingClock clock(began, ArchiveWallTime(1000h));
+  const RecordingClock clock = times.clock();
   std::map<Instant, Duration> delays{{kLongAgo, 0s}};
   for (Instant at = began; at < began + 90s; at += 4s + up_to(20s)) delays[at] = dice.below(3) * up_to(20s);
   const auto made_at = [&](Instant at) { return at - std::prev(delays.upper_bound(at))->second; };
   fleet.date_sources([&](Instant at) { return Made{made_at(at), made_at(at)}; });
   Pauses pauses;
-  for (Instant at = began + up_to(20s); at < began + 90s; at += 20s + up_to(20s))
-    pauses[pauses.size()] = {clock.at(at), clock.at(at + 2s + up_to(12s))};
+  record(true, kAlways);
+  for (Instant at = began + up_to(20s); at < began + 90s; at += 20s + up_to(20s)) {
+    const Instant resumed = at + 2s + up_to(12s);
+    pauses[pauses.size()] = {clock.at(at), clock.at(resumed)};
+    switches[at] = false;
+    switches[resumed - TakeSealer::kRunUp] = true;
+  }
+  const std::map<Instant, bool> switched = switches;
   const int takeover = static_cast<int>(dice.below(5));
   for (int life = 0; life < 6; ++life) {
     start();
-    tap->set_times(Timekeeper(began, clock.at(began), {.pauses = pauses}));
     run(8s + up_to(6s));
     if (life == takeover) fleet.pause_encoder(1h, fleet.events(EventKind::kLed).back().event.count);
     run(3s);
@@ -357,7 +401,13 @@ TEST_P(TappedLate, KeepsWhatWasMadeOnTheRecordAndNothingElse) {
   const auto is_all = [&](bool is_private, Instant from, Instant until) {
     for (Instant at = from; at <= until; at += 10ms) {
       const ArchiveWallTime date = clock.at(at - made_at(at) > kUnmarkedAge ? made_at(at) : at);
-      if (is_off_the_record(pauses, date) != is_private) return false;
+      if (is_off_the_record(pauses, Take::kUnsealed, date, date) != is_private) return false;
+    }
+    return true;
+  };
+  const auto is_one_take = [&](Instant from, Instant until) {
+    for (Instant at = from; at < until; at += 10ms) {
+      if (switched.upper_bound(made_at(at)) != switched.upper_bound(made_at(until))) return false;
     }
     return true;
   };
@@ -375,7 +425,8 @@ TEST_P(TappedLate, KeepsWhatWasMadeOnTheRecordAndNothingElse) {
     ++judged;
     ASSERT_TRUE(has(EntryKind::kSound, 40ms)) << to_seconds(at - began);
     // A checkpoint takes up to 3 s, and none is asked for in an absence.
-    ASSERT_TRUE(has(EntryKind::kFrame, 300ms) || !is_all(false, at - 8s, at)) << to_seconds(at - began);
+    ASSERT_TRUE(has(EntryKind::kFrame, 300ms) || !is_all(false, at - 8s, at) || !is_one_take(at - 8s, at))
+        << to_seconds(at - began);
   }
   EXPECT_GT(judged, 200);
 }

@@ -27,8 +27,8 @@ class TwoRecorders : public OneLibrary {
                               .headers = {{"x-holdfast-command", archive_proof("")}}};
     return answer_for_archives(twin, "", news, request).status;
   }
-  void record_live(Library& into, std::uint32_t second) {
-    ArchiveWriter(into.folder_of(id), id).write(std::vector{frame_at(second)});
+  void record_live(Library& into, std::uint32_t second, Take take = {}) {
+    ArchiveWriter(into.folder_of(id), id).write(std::vector{frame_of(take, second)});
     into.adopt({.lecture = id, .stream = "law", .recorders = {4}});
   }
 
@@ -102,7 +102,7 @@ TEST_F(TwoRecorders, DeleteAPausedRecordingWhileItsLectureGoesOn) {
   record_live(*library, 1);
   record_live(twin, 1);
   EXPECT_EQ(ask_twin("/archives/delete?"), 409);
-  twin.find(id)->learn_pauses({{7, {date(5s)}}}, RecordingClock(monotonic_now(), date(9s)));
+  news.times = {{id, paused_after(5)}};
   EXPECT_EQ(ask_twin("/archives/delete?"), 200);
   visit();
   EXPECT_THAT(bytes_on_disk(), Not(HasSubstr("<picture 1>")));
@@ -111,22 +111,21 @@ TEST_F(TwoRecorders, DeleteAPausedRecordingWhileItsLectureGoesOn) {
 
 TEST_F(TwoRecorders, ADeletionThatHasWaitedKeepsWhatCameAfterItsPause) {
   record_live(twin, 1);
-  news.at = monotonic_now() - 100s;
-  twin.find(id)->learn_pauses({{7, {date(5s)}}}, RecordingClock(news.at, date(9s)), {}, news.at);
-  record_live(twin, 60);
+  news.times = {{id, paused_after(5)}};
+  record_live(twin, 60, Take{9});
   EXPECT_EQ(ask_twin("/archives/delete?"), 200);
-  EXPECT_EQ(twin.note_of(id).digest, frame_at(60).identity());
+  EXPECT_EQ(twin.note_of(id).digest, frame_of(Take{9}, 60).identity());
 }
 
-// One of them is down from before the deletion until after the lecture's end.
+// One of them is down from before the deletion until after the lecture's end. Under release 0.7.0 that named
+// no take.
 class DeletedInAPause : public TwoRecorders {
  protected:
   void delete_in_a_pause(Library& at, Duration lead = {}) {
     ArchiveWriter(at.folder_of(id), id).write(std::vector{frame_at(1, lead)});
     at.adopt({.lecture = id, .stream = "law", .recorders = {4}})
-        ->learn_pauses({{7, {date(5s + lead)}}}, RecordingClock(monotonic_now(), date(9s + lead)),
-                       {.lead = lead});
-    at.find(id)->erase_so_far();
+        ->follow(RecordingClock(monotonic_now(), date(9s + lead)), {.lead = lead}, /*is_paused=*/true);
+    at.find(id)->erase_through(through);
   }
   void delete_and_end(Library& at, Duration lead = {}) {
     delete_in_a_pause(at, lead);
@@ -136,11 +135,13 @@ class DeletedInAPause : public TwoRecorders {
   void expect_it_in_its_place(Duration lead) {
     record_live(*library, 1);
     record_live(*library, 60);
-    library->find(id)->learn_pauses({}, RecordingClock(), {.lead = 0s});
+    library->find(id)->follow(RecordingClock(), {.lead = 0s}, /*is_paused=*/false);
     delete_and_end(twin, lead);
     visit();
     EXPECT_THAT(bytes_on_disk(), testing::AllOf(Not(HasSubstr("<picture 1>")), HasSubstr("<picture 60>")));
   }
+
+  Take through{};
 };
 
 TEST_F(DeletedInAPause, OnAFastClockTakesNothingLater) {
@@ -153,14 +154,23 @@ TEST_F(DeletedInAPause, OnASlowClockTakesAllThatCameBefore) {
 
 // Its clock was set back with the campus's, so its lead is that of the other, which had stopped by then.
 TEST_F(DeletedInAPause, BeforeTheCampussTimeStepsTakesNothingLater) {
-  record_live(*library, 1);
-  record_live(*library, 60);
-  library->find(id)->learn_pauses({}, RecordingClock(), {.lead = 1h});
+  through = Take{7};
+  record_live(*library, 1, Take{5});
+  record_live(*library, 60, Take{9});
+  library->find(id)->follow(RecordingClock(), {.lead = 1h}, /*is_paused=*/false);
   delete_and_end(twin, 1h);
   visit();
   ASSERT_THAT(bytes_on_disk(), Not(HasSubstr("<picture 1>")));
-  const KnownIssue issue("deletion-placed-by-clocks", "erased too");
   EXPECT_THAT(bytes_on_disk(), HasSubstr("<picture 60>")) << "what came later is erased too";
+}
+
+TEST_F(DeletedInAPause, OnASlowClockThatNoLeadShowsTakesItsTakes) {
+  through = Take{7};
+  record(*library, {frame_of(Take{5}, 1), frame_of(Take{9}, 60)});
+  delete_and_end(twin, -1h);
+  visit();
+  EXPECT_EQ(note().digest, frame_of(Take{9}, 60).identity());
+  EXPECT_EQ(note().pauses.begin()->second.through, through);
 }
 
 TEST_F(DeletedInAPause, IsPassedOnBeforeTheLecturesEndToo) {
@@ -174,7 +184,7 @@ TEST_F(DeletedInAPause, IsPassedOnBeforeTheLecturesEndToo) {
 TEST_F(DeletedInAPause, OnAFastClockGivesWayToWhatCameLater) {
   delete_and_end(*library, 1h);
   record_live(twin, 60);
-  twin.find(id)->learn_pauses({}, RecordingClock(monotonic_now(), date(100s)), {.lead = 0s});
+  twin.find(id)->follow(RecordingClock(monotonic_now(), date(100s)), {.lead = 0s}, /*is_paused=*/false);
   twin.find(id)->revive(note());
   twin.find(id)->learn_pauses(note().pauses, "", 1h);
   visit();
@@ -267,8 +277,7 @@ TEST_F(TwoRecorders, ARetiredOneHasHandedOverOnlyWhenTheOtherHasItsPartOfALiveLe
 TEST_F(TwoRecorders, OneWhoseDiskTakesNoNoteFollowsADeletionInAPauseAndDoesNotUndoIt) {
   record_live(*library, 1);
   record_live(twin, 1);
-  twin.find(id)->learn_pauses({{7, {date(5s)}}}, RecordingClock(monotonic_now(), date(9s)));
-  twin.find(id)->erase_so_far();
+  twin.find(id)->erase_through(Take{7});
   std::filesystem::create_directory(folder / "recording.json.new");
   visit();
   EXPECT_THAT(bytes_on_disk(), Not(HasSubstr("<picture 1>")));
@@ -277,18 +286,17 @@ TEST_F(TwoRecorders, OneWhoseDiskTakesNoNoteFollowsADeletionInAPauseAndDoesNotUn
 }
 
 TEST_F(TwoRecorders, ComeToHaveTheSameThoughTheyPlaceAPauseASecondApart) {
-  record(*library, {frame_at(1)})->learn_pauses({{7, {date(4s), date(16s)}}}, RecordingClock());
-  record(twin, {frame_at(1), frame_at(4), frame_at(15)})
-      ->learn_pauses({{7, {date(5s), date(15s)}}}, RecordingClock());
+  record(*library, {frame_at(1)})->learn_pauses({{7, {date(4s), date(16s)}}}, "");
+  record(twin, {frame_at(1), frame_at(4), frame_at(15)})->learn_pauses({{7, {date(5s), date(15s)}}}, "");
   visit();
   EXPECT_EQ(note().digest, twin.note_of(id).digest);
 }
 
 TEST_F(TwoRecorders, ARetiredOneWaitsUntilTheOtherHasTheMiddleOfAPausedRecordingAndItsCopy) {
   const Pauses pauses{{7, {date(5s), date(15s)}}};
-  record(*library, {frame_at(1), frame_at(30), frame_at(60)})->learn_pauses(pauses, RecordingClock());
+  record(*library, {frame_at(1), frame_at(30), frame_at(60)})->learn_pauses(pauses, "");
   const auto successor = record(twin, {frame_at(1), frame_at(60)});
-  successor->learn_pauses(pauses, RecordingClock());
+  successor->learn_pauses(pauses, "");
   news.retired = {3};
   EXPECT_TRUE(visit().handed_over_with.empty());
   serve_whole_copy();
@@ -581,15 +589,14 @@ TEST_F(TwoRecorders, ADeletionInAPauseGivesWayToALaterRestore) {
   record_live(*library, 1);
   record_live(twin, 1);
   const auto deleted = twin.find(id);
-  deleted->learn_pauses({{7, {date(5s)}}}, RecordingClock(monotonic_now(), date(9s)));
-  deleted->erase_so_far();
+  deleted->erase_through(Take{7});
   ASSERT_GT(deleted->note().life, 0U) << "by that, its ledger tells a backup";
   library->find(id)->revive({.life = life_after(deleted->note().life)});
   visit();
   EXPECT_THAT(bytes_on_disk(), HasSubstr("<picture 1>"));
   const Pauses remembered = deleted->note().pauses;
   deleted->revive(note());
-  deleted->learn_pauses(remembered, RecordingClock());
+  deleted->learn_pauses(without_deletions(remembered), "");
   EXPECT_EQ(fetch(*deleted, *library->find(id)), 1U);
 }
 

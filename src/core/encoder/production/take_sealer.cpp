@@ -59,10 +59,11 @@ void TakeSealer::seal(FrameHeader& header, Instant captured, ByteView payload) {
   const Age age = age_of_picture(payload);
   const Known* known = take_of(captured, age);
   const Take picture = known == nullptr ? Take::kOffTheRecord : known->take;
+  Take over = is_key(header.kind) ? picture : slots_[header.read_slot];
+  // A leader of release 0.7.0 sealed nothing.
+  if (over == Take::kUnsealed && known != nullptr && known->switched_on == kLongAgo) over = picture;
   // A change of a picture gives that picture away, and another take may be deleted by itself.
-  const bool reaches_back = known != nullptr && known->switched_on != kLongAgo && !is_key(header.kind) &&
-                            slots_[header.read_slot] != picture;
-  header.marks.take = reaches_back ? Take::kOffTheRecord : picture;
+  header.marks.take = over == picture ? picture : Take::kOffTheRecord;
   if (header.on_spine()) header.marks.span = span_at(captured, age);
   if (!is_copy(header.kind)) slots_.store(header.kind, header.refresh_slot, picture);
 }

@@ -4,7 +4,7 @@
 
 #include "core/wire/frame.h"
 
-namespace holdfast::inline service {
+namespace holdfast::inline core {
 
 // Whether the frames that have been recorded of one epoch can be decoded, and when they need a checkpoint.
 class Continuity {
@@ -36,4 +36,4 @@ class Continuity {
   Instant broken_since_ = kNever;
 };
 
-}  // namespace holdfast::inline service
+}  // namespace holdfast::inline core

@@ -1,8 +1,8 @@
-#include "service/recorder/continuity.h"
+#include "core/tape/continuity.h"
 
 #include <utility>
 
-namespace holdfast::inline service {
+namespace holdfast::inline core {
 namespace {
 
 constexpr std::size_t kStepsKept = 256;
@@ -56,4 +56,4 @@ FrameId Continuity::settled() const {
   return settled;
 }
 
-}  // namespace holdfast::inline service
+}  // namespace holdfast::inline core

@@ -6,27 +6,38 @@
 
 #include "core/captions/caption_exchange.h"
 #include "core/fleet/parent_link.h"
-#include "media/archive/entry.h"
-#include "service/recorder/continuity.h"
-#include "service/recorder/timekeeper.h"
+#include "core/tape/caption_sieve.h"
+#include "core/tape/continuity.h"
 
-namespace holdfast::inline service {
+namespace holdfast::inline core {
 
-// Takes one lecture's frames, sound and captions from several of its relays at once, and gives each once. It
-// takes every leader's, since students on both sides of a split saw theirs. Like the cores it does no I/O.
+// A frame, a packet of sound or a caption that is on the record.
+struct Taken {
+  enum class Kind : std::uint8_t { kFrame, kSound, kCaption };
+
+  Kind kind{};
+  Take take{};
+  std::uint32_t epoch = 0;  // the low half
+  SourceTime captured{};
+  Instant captured_at;  // as well as it is known. Nothing is decided by it.
+  Bytes body;           // a sealed frame, a packet of Opus, or a caption's text
+  std::uint64_t caption_id = 0;
+};
+
+// Takes one lecture's frames, sound and captions from several of its relays at once, and gives each once that
+// its leader has put on the record. It takes every leader's, since students on both sides of a split saw
+// theirs. It does no I/O.
 class Tap {
  public:
-  using Sink = std::function<void(ArchiveEntry entry)>;
+  using Sink = std::function<void(Taken taken)>;
 
   // `seed` must differ at each start.
   Tap(std::string stream, std::uint32_t recorder, std::uint64_t seed, ServerPort& port, Sink sink);
 
   // The fleet ports of those that may carry the lecture, the likeliest first.
   void set_relays(std::vector<Address> relays) { relays_ = std::move(relays); }
-  // It dates each entry by its capture on that clock, and gives none that may have been made in a pause.
-  void set_times(const Timekeeper& times);
-  // Tells it what the source's clock says, if that is known.
-  void inform(Instant now, Timekeeper& times) const;
+  // Recording has been on from the lecture's beginning until then, so what came by then needs no seal.
+  void set_unbroken_until(Instant until) { unbroken_until_ = until; }
   void on_message(Instant now, const Address& from, ByteView datagram);
   // Returns when to call it again if no message comes first.
   Instant poll(Instant now);
@@ -43,11 +54,15 @@ class Tap {
   [[nodiscard]] bool has_caught_up(Instant now) const;
   // It is being sent what it has missed.
   [[nodiscard]] bool is_catching_up(Instant now) const;
-  // Recording is off, and a late input may yet bring something from before then.
-  [[nodiscard]] bool awaits_late_input() const;
-  // Of the source: since when it has been live, or else never, and the date at which it last was.
+  // Recording is off, and a late sender may yet bring something from before then.
+  [[nodiscard]] bool is_draining() const { return newest_.marks.span.is_draining; }
+  // It has had to leave out what came last, since that had no seal.
+  [[nodiscard]] bool lacks_seals(Instant now) const;
+  // Of the source: since when it has been live, or else never, and when it last was.
   [[nodiscard]] Instant live_since() const { return live_since_; }
-  [[nodiscard]] ArchiveWallTime live_until() const { return live_until_; }
+  [[nodiscard]] Instant live_until() const { return live_until_; }
+  // The epoch that was live last, and what its clock shows, if that is known.
+  [[nodiscard]] std::optional<std::pair<std::uint32_t, SourceTime>> source_now(Instant now) const;
 
  private:
   struct Feed {
@@ -74,17 +89,11 @@ class Tap {
     std::set<Address> called;
   };
 
-  // A frame or a packet of sound, which waits for a beacon to tell its epoch's time.
-  struct Undated {
+  // A frame or a packet of sound, which waits for a beacon to tell its epoch's time, or for want of a seal.
+  struct Waiting {
     Instant came_at;
-    ArchiveEntry entry;
+    Taken taken;
     std::optional<Frame> frame;
-  };
-
-  // A frame that is on the record, and waits to see whether its reference is.
-  struct Doubted {
-    Undated frame;
-    DateSpan made;
   };
 
   // The last few thousand.
@@ -106,11 +115,8 @@ class Tap {
   void on_piece(Instant now, Feed& feed, const wire::Piece& piece);
   void on_sound(Instant now, Feed& feed, const wire::Sound& sound);
   void on_captions(Instant now, const Address& from, ByteView message);
-  // The end of the last pause that had ended by that date.
-  [[nodiscard]] ArchiveWallTime resumption(ArchiveWallTime date) const;
-  void give_dated(Instant now);
-  void give_doubted(Instant now);
-  bool admits(const FrameHeader& header, const DateSpan& made);
+  void give(Instant now, Waiting each);
+  void give_waiting(Instant now);
   void give_captions(Instant now);
   void send_receipt(Instant now, Feed& feed);
 
@@ -127,26 +133,21 @@ class Tap {
   Assembler assembler_;
   Seen frames_;
   Seen sounds_;
-  Seen private_pictures_;
-  Seen public_pictures_;
   std::map<Epoch, Continuity> lines_;
   Epoch epoch_{};                                // that was live last
   std::map<std::uint32_t, SourceClock> clocks_;  // of each epoch
-  Timekeeper times_;
+  Instant unbroken_until_ = kLongAgo;
   Instant heard_at_ = kLongAgo;
   Instant heard_since_ = kLongAgo;
   Instant live_since_ = kNever;
-  ArchiveWallTime live_until_;
-  // Of the frame that was captured last.
-  ArchiveWallTime newest_date_;
-  std::optional<DateSpan> newest_made_;
-  std::vector<Undated> undated_;
-  std::vector<Doubted> doubted_;
-  // By epoch and a pause's end, the first capture that it has seen from after that.
-  std::map<std::pair<Epoch, ArchiveWallTime>, std::uint32_t> resumed_at_;
+  Instant live_until_ = kLongAgo;
+  FrameHeader newest_;  // on the spine of the epoch that was live last
+  Instant newest_came_at_ = kLongAgo;
+  std::vector<Waiting> waiting_;
+  std::deque<Waiting> unsealed_;
   CaptionExchange captions_;
-  std::uint32_t captions_given_ = 0;
-  std::vector<std::uint32_t> undated_captions_;  // by their numbers in the transcript
+  CaptionSieve sieve_;
+  Instant next_sifting_at_ = kLongAgo;
 };
 
-}  // namespace holdfast::inline service
+}  // namespace holdfast::inline core

@@ -1,10 +1,12 @@
-#include "service/recorder/tap.h"
+#include "core/tape/tap.h"
 
 #include <utility>
 
+#include "core/base/age_mark.h"
 #include "core/fleet/timing.h"
+#include "core/wire/sound.h"
 
-namespace holdfast::inline service {
+namespace holdfast::inline core {
 namespace {
 
 constexpr std::size_t kFeeds = 3;
@@ -13,14 +15,16 @@ constexpr Duration kCall = 1s;
 // A relay has kept anything older for a recorder that was away.
 constexpr Duration kOld = FrameCache::kInnerKept;
 constexpr std::size_t kMarksKept = 4096;
+constexpr std::uint64_t kSpread = 0x9e3779b97f4a7c15;
 constexpr Duration kBreak = 500ms;
 constexpr Duration kCatchingUp = 2s;
 constexpr Duration kBeaconAwaited = 1s;
-// A relay sends its cache before its backlog.
-constexpr Duration kReferenceAwaited = 30s;
+// Control restarts in this time.
+constexpr Duration kSealAwaited = 1min;
+constexpr Duration kUnsealedAfter = 5s;
+constexpr Duration kSiftingPeriod = 200ms;
 
 std::uint64_t mark_of(const wire::FrameTag& tag) {
-  constexpr std::uint64_t kSpread = 0x9e3779b97f4a7c15;
   return raw(tag.id) + (((std::uint64_t{tag.epoch} << 8) + raw(tag.kind)) * kSpread);
 }
 
@@ -59,7 +63,7 @@ void Tap::on_message(Instant now, const Address& from, ByteView datagram) {
     wire::dispatch<wire::Dismissal>(message,
                                     [&](wire::Dismissal dismissal) { is_over = !dismissal.handover; });
     if (is_over) feeds_.erase(Address(each.first));
-    return give_dated(now);
+    return give_waiting(now);
   }
 }
 
@@ -75,14 +79,13 @@ void Tap::on_beacon(Instant now, Feed& feed, const wire::Beacon& beacon) {
   if (status.run == run_) feed.heard_since = std::min(feed.heard_since, now);
   if (status.source_now != SourceTime{})
     clocks_[wire::epoch_tag(status.run.epoch)].observe(now, status.source_now);
-  inform(now, times_);
   // It may have been away when the presenter left.
   if (status.live_until != SourceTime{})
-    live_until_ = std::max(live_until_, times_.clock().at(now - (status.source_now - status.live_until)));
+    live_until_ = std::max(live_until_, now - (status.source_now - status.live_until));
   if (beacon.place.starved) return;
   const bool is_live = status.source == SourceState::kLive;
   live_since_ = is_live ? std::min(live_since_, now) : kNever;
-  if (is_live) live_until_ = times_.clock().at(now);
+  if (is_live) live_until_ = now;
 }
 
 void Tap::on_piece(Instant now, Feed& feed, const wire::Piece& piece) {
@@ -91,105 +94,64 @@ void Tap::on_piece(Instant now, Feed& feed, const wire::Piece& piece) {
   std::optional<Frame> frame = assembler_.add(piece);
   if (!frame) return;
   frames_.add(mark_of(piece.frame));
-  if (feed.link.beacon() && frame->header().captured < feed.link.beacon()->stream_status.source_now - kOld)
+  const FrameHeader header = frame->header();
+  if (feed.link.beacon() && header.captured < feed.link.beacon()->stream_status.source_now - kOld)
     feed.old_frame_at = now;
-  undated_.push_back({now,
-                      {.kind = EntryKind::kFrame,
+  if (header.on_spine() && header.epoch == epoch_ &&
+      (newest_.epoch != epoch_ || header.captured > newest_.captured))
+    std::tie(newest_, newest_came_at_) = std::tie(header, now);
+  sieve_.learn(header);
+  waiting_.push_back({now,
+                      {.kind = Taken::Kind::kFrame,
+                       .take = header.marks.take,
                        .epoch = piece.frame.epoch,
-                       .captured = frame->header().captured,
+                       .captured = header.captured,
                        .body = Bytes(frame->sealed().begin(), frame->sealed().end())},
                       std::move(frame)});
-}
-
-void Tap::set_times(const Timekeeper& times) {
-  // What it gave before it heard of a pause is blanked.
-  if (times.pauses() != times_.pauses()) mend();
-  times_ = times;
-}
-
-void Tap::inform(Instant now, Timekeeper& times) const {
-  const std::uint32_t epoch = wire::epoch_tag(epoch_);
-  if (clocks_.contains(epoch)) times.follow_source(now, epoch, clocks_.at(epoch).at(now));
-}
-
-ArchiveWallTime Tap::resumption(ArchiveWallTime date) const {
-  ArchiveWallTime resumed;
-  for (const auto& [revision, pause] : times_.pauses()) {
-    if (pause.until <= date) resumed = std::max(resumed, pause.until);
-  }
-  return resumed;
-}
-
-void Tap::give_dated(Instant now) {
-  for (Undated& each : std::exchange(undated_, {})) {
-    ArchiveEntry& entry = each.entry;
-    const auto clock = clocks_.find(entry.epoch);
-    Instant captured_at = each.came_at;
-    if (clock != clocks_.end()) {
-      captured_at = std::min(captured_at, now - (clock->second.at(now) - entry.captured));
-    } else if (now < each.came_at + kBeaconAwaited) {
-      undated_.push_back(std::move(each));
-      continue;
-    } else if (!times_.pauses().empty()) {
-      continue;
-    }
-    if (captured_at < now - kOld) old_entry_at_ = now;
-    entry.received = times_.clock().at(captured_at);
-    const DateSpan made = entry.made();
-    if (each.frame && entry.received >= newest_date_)
-      std::tie(newest_date_, newest_made_) = std::tie(entry.received, made);
-    if (!each.frame) {
-      if (times_.is_on_the_record(made)) sink_(std::move(entry));
-    } else if (const FrameHeader& header = each.frame->header(); admits(header, made)) {
-      lines_[header.epoch].add(now, *each.frame);
-      sink_(std::move(entry));
-    } else {
-      lines_[header.epoch].pass_over(header);
-      if (times_.is_on_the_record(made)) doubted_.push_back({std::move(each), made});
-    }
-  }
-}
-
-void Tap::give_doubted(Instant now) {
-  for (auto& [each, made] : std::exchange(doubted_, {})) {
-    const FrameHeader& header = each.frame.value().header();
-    if (admits(header, made)) {
-      lines_[header.epoch].add(now, *each.frame);
-      sink_(std::move(each.entry));
-    } else if (now < each.came_at + kReferenceAwaited) {
-      doubted_.push_back({std::move(each), made});
-    }
-  }
-}
-
-// A frame that is coded as a change of a picture from a pause would give that picture away.
-bool Tap::admits(const FrameHeader& header, const DateSpan& made) {
-  const auto picture = [&](FrameId id) {
-    return mark_of({.epoch = wire::epoch_tag(header.epoch), .id = id});
-  };
-  if (!times_.is_on_the_record(made)) {
-    private_pictures_.add(picture(header.id));
-    return false;
-  }
-  public_pictures_.add(picture(header.id));
-  if (!is_key(header.kind) && private_pictures_.has(picture(header.reference))) return false;
-  const ArchiveWallTime resumed = resumption(made.from);
-  if (resumed == ArchiveWallTime{}) return true;
-  std::uint32_t& first = resumed_at_.try_emplace({header.epoch, resumed}, UINT32_MAX).first->second;
-  first = std::min(first, capture_of(header.id));
-  // A reference that has yet to come is judged by its place.
-  return is_key(header.kind) || public_pictures_.has(picture(header.reference)) ||
-         capture_of(header.reference) >= first;
 }
 
 void Tap::on_sound(Instant now, Feed& feed, const wire::Sound& sound) {
   if (std::exchange(feed.sound_epoch, sound.epoch) != sound.epoch) feed.sound = {};
   if (feed.sound.add(now, sound, {}).has_hole) feed.link.request_receipt(now);
   for (const wire::Sound::Packet& packet : sound.packets) {
-    ArchiveEntry entry{
-        .kind = EntryKind::kSound, .epoch = sound.epoch, .captured = packet.captured, .body = packet.opus};
-    if (sounds_.add(entry.identity())) undated_.push_back({now, std::move(entry)});
+    const std::uint64_t place = (std::uint64_t{sound.epoch} << 32) + sound_number(packet.captured);
+    if (!sounds_.add(sound_checksum(packet.opus) + (place * kSpread))) continue;
+    waiting_.push_back({now,
+                        {.kind = Taken::Kind::kSound,
+                         .take = take_of_sound(packet.opus),
+                         .epoch = sound.epoch,
+                         .captured = packet.captured,
+                         .body = packet.opus}});
   }
+}
+
+void Tap::give(Instant now, Waiting each) {
+  const Take take = each.taken.take;
+  const bool is_kept = take >= Take::kLowest || (take == Take::kUnsealed && each.came_at <= unbroken_until_);
+  if (each.frame) {
+    Continuity& line = lines_[each.frame->header().epoch];
+    is_kept ? line.add(now, *each.frame) : line.pass_over(each.frame->header());
+  }
+  if (is_kept) sink_(std::move(each.taken));
+}
+
+void Tap::give_waiting(Instant now) {
+  for (Waiting& each : std::exchange(waiting_, {})) {
+    Taken& taken = each.taken;
+    const auto clock = clocks_.find(taken.epoch);
+    if (clock == clocks_.end() && now < each.came_at + kBeaconAwaited) {
+      waiting_.push_back(std::move(each));
+      continue;
+    }
+    taken.captured_at = each.came_at;
+    if (clock != clocks_.end())
+      taken.captured_at = std::min(each.came_at, now - (clock->second.at(now) - taken.captured));
+    if (taken.captured_at < now - kOld) old_entry_at_ = now;
+    taken.take == Take::kUnsealed ? unsealed_.push_back(std::move(each)) : give(now, std::move(each));
+  }
+  for (; !unsealed_.empty() && unsealed_.front().came_at <= std::max(unbroken_until_, now - kSealAwaited);
+       unsealed_.pop_front())
+    give(now, std::move(unsealed_.front()));
 }
 
 void Tap::on_captions(Instant now, const Address& from, ByteView message) {
@@ -203,24 +165,19 @@ void Tap::on_captions(Instant now, const Address& from, ByteView message) {
 }
 
 void Tap::give_captions(Instant now) {
-  const std::uint32_t epoch = wire::epoch_tag(epoch_);
-  if (!clocks_.contains(epoch)) return;
-  std::vector<std::uint32_t> numbers;
-  if (times_.bearings().lead) numbers.swap(undated_captions_);
-  while (captions_given_ < captions_.transcript().size()) numbers.push_back(captions_given_++);
-  for (const std::uint32_t number : numbers) {
-    const wire::CaptionLine line = captions_.transcript().line(now, number);
-    const SourceTime source_now = clocks_.at(epoch).at(now);
-    // A line that has waited in a socket is older than it says.
-    const Duration age = std::max(line.age, line.epoch == epoch ? source_now - line.posted : 0us);
-    const std::optional<ArchiveWallTime> date = times_.date_of_caption(now - age);
-    if (!date) undated_captions_.push_back(number);
-    if (!date || !times_.is_on_the_record(*date)) continue;
-    sink_({.kind = EntryKind::kCaption,
+  const auto source = source_now(now);
+  if (!source || now < next_sifting_at_) return;
+  next_sifting_at_ = now + kSiftingPeriod;
+  const auto [epoch, time] = *source;
+  for (const auto& [line, take, posted] :
+       sieve_.sift(now, captions_.transcript(), epoch, time, unbroken_until_)) {
+    sink_({.kind = Taken::Kind::kCaption,
+           .take = take,
            .epoch = epoch,
-           .captured = line.epoch == epoch ? line.posted : std::max(source_now - age, 0us),
-           .received = *date,
-           .body = caption_body(line.id, line.text)});
+           .captured = std::max(posted, 0us),
+           .captured_at = now - std::max(time - posted, 0us),
+           .body = Bytes(line.text.begin(), line.text.end()),
+           .caption_id = line.id});
   }
 }
 
@@ -292,7 +249,7 @@ void Tap::send_receipt(Instant now, Feed& feed) {
         std::max(status.source_now - (wire::SoundHeld::kSpan - 1) * kAudioPacketTime, 1us);
     progress.sound = {from, feed.sound.describe(from).bits};
   }
-  const bool is_paused = newest_made_ && !times_.is_on_the_record(*newest_made_);
+  const bool is_paused = newest_.marks.take == Take::kOffTheRecord || lacks_seals(now);
   feed.link.poll(now, {.checkpoint = !is_paused && line.wants_checkpoint(now)}, progress);
 }
 
@@ -304,8 +261,7 @@ Instant Tap::poll(Instant now) {
   });
   keep_feeds(now);
   keep_calls(now);
-  give_dated(now);
-  give_doubted(now);
+  give_waiting(now);
   give_captions(now);
   Instant due = kNever;
   for (auto& [relay, feed] : feeds_) {
@@ -327,10 +283,15 @@ bool Tap::is_catching_up(Instant now) const {
   return old_entry_at_ > now - kCall;
 }
 
-bool Tap::awaits_late_input() const {
-  return newest_made_ && std::ranges::any_of(times_.pauses(), [&](const auto& each) {
-           return each.second.until == Pause::kOpen && newest_made_->from < each.second.from;
-         });
+bool Tap::lacks_seals(Instant now) const {
+  return newest_.marks.take == Take::kUnsealed && newest_came_at_ > now - kUnsealedAfter &&
+         !unsealed_.empty() && unsealed_.front().came_at < now - kUnsealedAfter;
+}
+
+std::optional<std::pair<std::uint32_t, SourceTime>> Tap::source_now(Instant now) const {
+  const auto clock = clocks_.find(wire::epoch_tag(epoch_));
+  if (clock == clocks_.end()) return std::nullopt;
+  return std::pair(clock->first, clock->second.at(now));
 }
 
 std::size_t Tap::feeders() const {
@@ -338,4 +299,4 @@ std::size_t Tap::feeders() const {
       std::ranges::count_if(feeds_, [](const auto& each) { return each.second.link.is_granted(); }));
 }
 
-}  // namespace holdfast::inline service
+}  // namespace holdfast::inline core

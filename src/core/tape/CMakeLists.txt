@@ -1,0 +1,1 @@
+holdfast_library(holdfast_captions holdfast_fleet)

@@ -1,0 +1,42 @@
+#include "core/tape/caption_sieve.h"
+
+#include "core/wire/link_messages.h"
+
+namespace holdfast::inline core {
+
+void CaptionSieve::learn(const FrameHeader& header) {
+  const TakeSpan& told = header.marks.span;
+  if (told.take < Take::kLowest) return;
+  // Nothing came before the first take, so its captions need no number, and release 0.7.0 can read them.
+  Span& span = spans_[wire::epoch_tag(header.epoch)][told.began_ago >= kAlways ? Take::kUnsealed : told.take];
+  span.from = std::min(span.from, header.captured - told.began_ago);
+  span.until = std::max(span.until, header.captured - told.ended_ago);
+  if (told.ended_ago > 0us) span.ended = std::min(span.ended, header.captured - told.ended_ago);
+}
+
+Take CaptionSieve::take_at(std::uint32_t epoch, SourceTime posted) const {
+  if (!spans_.contains(epoch)) return Take::kOffTheRecord;
+  for (const auto& [take, span] : spans_.at(epoch)) {
+    if (span.from <= posted && posted < std::min(span.until, span.ended)) return take;
+  }
+  return Take::kOffTheRecord;
+}
+
+std::vector<CaptionSieve::Kept> CaptionSieve::sift(Instant now, const Transcript& transcript,
+                                                   std::uint32_t epoch, SourceTime source_now,
+                                                   Instant unbroken_until) {
+  while (lines_seen_ < transcript.size()) waiting_since_[lines_seen_++] = now;
+  std::vector<Kept> kept;
+  std::erase_if(waiting_since_, [&](const auto& each) {
+    wire::CaptionLine line = transcript.line(now, each.first);
+    const SourceTime posted = line.epoch == epoch ? line.posted : source_now - line.age;
+    Take take = each.second <= unbroken_until ? Take::kUnsealed : take_at(line.epoch, line.posted);
+    if (take == Take::kOffTheRecord) take = take_at(epoch, posted);
+    if (take == Take::kOffTheRecord) return false;
+    kept.push_back({std::move(line), take, posted});
+    return true;
+  });
+  return kept;
+}
+
+}  // namespace holdfast::inline core
