@@ -75,7 +75,8 @@ Seed 1 at c6d16b44 had 36 faults, on idle cores and with no stall. Two of the ru
 
 - **`recovery.key_caused` fails wrongly, 17 times.** Each of those keys was made 8 to 32 ms after a relay had seated one of the students whom `doors.py` seats and revokes, every 3 to 4 s.
   They are joiners, and so are owed a key, but the rule knows only the swarm's viewers. Each was sent the key that its relay had, and [asked for the next](keys-and-joins.md), as in 0.6.0. No key came too soon or went to a healthy viewer.
-  The checker is unchanged, so expect this failure on the lecture `page`.
+  Now each dial is owed the next key, if that comes within 2.5 s, and no other. The swarm's rule, a span of 4 s after each reason, would have excused every key of that lecture.
+  A run of seed 2 went from 26 such failures to none. `spoil.py` then found 26 with the dials left out, 27 with a second key 0.1 s after each owed one, and 31 with one 2 s after.
 - **`join.late`, once, is the known issue `late-join`.** The viewer asked at 105.5 s, within a power cut of all hosts. An encoder started at 106.5 s and led a second later. Its first key waited until 108.9 s, for the spacing from any key that it could not know of.
   The picture came 0.2 s after that key, and 250 ms too late.
 

@@ -3,7 +3,6 @@
 #include <deque>
 #include <span>
 
-#include "core/base/usable_cores.h"
 #include "lab/check/audience.h"
 #include "lab/check/completeness.h"
 #include "lab/check/encoder_checks.h"
@@ -16,6 +15,7 @@
 #include "lab/check/shards.h"
 #include "lab/check/time/host_times.h"
 #include "lab/check/time/stopwatch.h"
+#include "transport/net/process_room.h"
 
 namespace holdfast::inline lab {
 namespace check {
@@ -26,7 +26,7 @@ class Checker {
  public:
   Checker(const Records& records, const CheckOptions& options)
       : options_(options),
-        threads_(options.threads != 0 ? options.threads : usable_cores()),
+        threads_(options.threads != 0 ? options.threads : measure_room().busy_threads()),
         whole_(records),
         lectures_(split_by_lecture(records)),
         origins_(lectures_),

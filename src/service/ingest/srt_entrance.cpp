@@ -47,9 +47,10 @@ void SrtEntrance::run(const std::stop_token& stop) {
     const auto start = [&] {
       calls.push_back(std::async(std::launch::async, &SrtEntrance::serve, this, stop, *caller));
     };
-    if (caller && !try_to_start(start))
+    if (caller && !try_to_start(start)) {
       log_refused_call(caller->peer, "SRT",
                        std::string(Reception::explain(Reception::Refusal::kTooManyCalls)));
+    }
   }
 }
 

@@ -8,6 +8,7 @@
 
 #include "service/admin/admin.h"
 #include "service/records/usage_notes.h"
+#include "service/server/limit_watch.h"
 #include "service/server/signals.h"
 #include "service/settings/settings.h"
 #include "transport/http/server.h"
@@ -47,6 +48,7 @@ class ServerBasics {
   EventLoop loop_;
   ServerClock& clock_;
   Signals signals_;
+  LimitWatch limits_;  // its thread must inherit the blocked signals
   WallClock true_clock_;
   std::unique_ptr<RecordStore> records_;
   std::optional<UsageNotes> usage_;

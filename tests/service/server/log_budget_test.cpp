@@ -10,9 +10,10 @@ namespace {
 // Of so many in 30 s.
 int lines_kept(LogBudget& budget, std::string_view event, int count, const std::function<int(int)>& text) {
   int kept = 0;
-  for (int number = 0; number < count; ++number)
+  for (int number = 0; number < count; ++number) {
     kept +=
         budget.admit(Instant(number * Duration(30s) / count), event, std::to_string(text(number))) ? 1 : 0;
+  }
   return kept;
 }
 

@@ -1,0 +1,1 @@
+holdfast_test(holdfast_fetch holdfast_http holdfast_net)
