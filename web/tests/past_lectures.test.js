@@ -92,16 +92,21 @@ async function reloadWithNoRecordingToReturnTo(tab) {
   await tab.page.waitForFunction(() => history.state.place === undefined);
 }
 
+async function startCourse(scope) {
+  const [campus, input, browser] = await Promise.all([
+    startCampus(scope, { recorders: 1, relays: 1 }),
+    makeClapper(scope, 300),
+    launch(scope),
+  ]);
+  const { id } = await campus.book("physics", { input, title: "Forces", record: true, from: -1 });
+  const link = await campus.run("ticket", "--stream", "physics");
+  return { campus, browser, id, link };
+}
+
 scopedTest(
   "a recording has its name and its end, and one that cannot be reached is missed",
   async (scope) => {
-    const [campus, input, browser] = await Promise.all([
-      startCampus(scope, { recorders: 1, relays: 1 }),
-      makeClapper(scope, 300),
-      launch(scope),
-    ]);
-    const { id } = await campus.book("physics", { input, title: "Forces", record: true, from: -1 });
-    const link = await campus.run("ticket", "--stream", "physics");
+    const { campus, browser, id, link } = await startCourse(scope);
     const tab = await Rewinder.open(browser, link);
     await tab.untilLength(12);
     await campus.run("lecture", "end", id);
@@ -130,13 +135,7 @@ scopedTest(
 );
 
 scopedTest("a course's link leads from one lecture to the next, and back", async (scope) => {
-  const [campus, input, browser] = await Promise.all([
-    startCampus(scope, { recorders: 1, relays: 1 }),
-    makeClapper(scope, 300),
-    launch(scope),
-  ]);
-  const { id } = await campus.book("physics", { input, title: "Forces", record: true, from: -1 });
-  const link = await campus.run("ticket", "--stream", "physics");
+  const { campus, browser, id, link } = await startCourse(scope);
   const tab = await Rewinder.open(browser, link, { viewport: phone });
   await tab.watch(1);
   await listenAndReload(tab);

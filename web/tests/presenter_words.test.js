@@ -129,7 +129,7 @@ scopedTest("an early presenter is shown only from the start, or on pressing Star
   await Promise.all([presenter.untilState("live"), untilColour(student, red)]);
   await presenter.end();
 
-  const art = await campus.book("art", { from: 0.3, input: "" });
+  const art = await campus.book("art", { from: 0.5, input: "" });
   const punctual = await Presenter.open(browser, art.presenterLink, green);
   await punctual.press("share");
   await punctual.untilText("warning", /will see your screen.*within a minute/);
