@@ -43,50 +43,55 @@ std::array<std::uint8_t, 32> derive_key(std::string_view secret, std::string_vie
   return key;
 }
 
-// AES-SIV draws no nonce, so all control hosts sign the same bytes.
-class InputSeal {
- public:
-  explicit InputSeal(std::string_view secret) {
-    siv_cmac_aes128_set_key(&cipher_, derive_key(secret, "inputs").data());
-  }
+constexpr std::string_view kSealed = "sealed:";
 
-  void seal(BookedLecture& booking) const {
-    if (booking.input.empty() || booking.input == kTestInput) return;
-    Bytes sealed(booking.input.size() + SIV_DIGEST_SIZE);
-    siv_cmac_aes128_encrypt_message(&cipher_, sizeof booking.id, nonce_of(booking), 0, nonce_of(booking),
-                                    sealed.size(), sealed.data(), bytes_at(booking.input));
-    booking.input = std::string(kMark) + to_hex(sealed);
-  }
+std::string_view place_of(const BookedLecture& booking) {
+  return {reinterpret_cast<const char*>(&booking.id), sizeof booking.id};
+}
 
-  void open(BookedLecture& booking) const {
-    const std::string sealed =
-        booking.input.starts_with(kMark) ? from_hex(booking.input.substr(kMark.size())) : "";
-    if (sealed.size() <= SIV_DIGEST_SIZE) return;
-    Bytes plain(sealed.size() - SIV_DIGEST_SIZE);
-    if (siv_cmac_aes128_decrypt_message(&cipher_, sizeof booking.id, nonce_of(booking), 0, nonce_of(booking),
-                                        plain.size(), plain.data(), bytes_at(sealed)) == 1)
-      booking.input.assign(plain.begin(), plain.end());
-  }
+void seal_input(const Seal& seal, BookedLecture& booking) {
+  if (booking.input.empty() || booking.input == kTestInput) return;
+  const std::string sealed = seal.close(booking.input, place_of(booking));
+  booking.input = std::string(kSealed) + to_hex({bytes_at(sealed), sealed.size()});
+}
 
- private:
-  static constexpr std::string_view kMark = "sealed:";
+void open_input(const Seal& seal, BookedLecture& booking) {
+  if (!booking.input.starts_with(kSealed)) return;
+  booking.input =
+      seal.open(from_hex(booking.input.substr(kSealed.size())), place_of(booking)).value_or(booking.input);
+}
 
-  static const std::uint8_t* nonce_of(const BookedLecture& booking) {
-    return reinterpret_cast<const std::uint8_t*>(&booking.id);
-  }
-
-  siv_cmac_aes128_ctx cipher_{};
-};
-
-void change_inputs(Bulletin& bulletin, std::string_view secret,
-                   void (InputSeal::*change)(BookedLecture&) const) {
+void change_inputs(Bulletin& bulletin, std::string_view secret, void (*change)(const Seal&, BookedLecture&)) {
   if (secret.empty()) return;
-  const InputSeal seal(secret);
-  for (auto& [id, lecture] : bulletin.lectures) (seal.*change)(lecture.booking);
-  for (auto& [id, booking] : bulletin.closed) (seal.*change)(booking);
+  const Seal seal(secret, "inputs");
+  for (auto& [id, lecture] : bulletin.lectures) change(seal, lecture.booking);
+  for (auto& [id, booking] : bulletin.closed) change(seal, booking);
 }
 
 }  // namespace
+
+Seal::Seal(std::string_view secret, std::string_view purpose) : key_(derive_key(secret, purpose)) {}
+
+std::string Seal::close(std::string_view plain, std::string_view place) const {
+  siv_cmac_aes128_ctx cipher{};
+  siv_cmac_aes128_set_key(&cipher, key_.data());
+  std::string sealed(plain.size() + SIV_DIGEST_SIZE, '\0');
+  siv_cmac_aes128_encrypt_message(&cipher, place.size(), bytes_at(place), 0, bytes_at(place), sealed.size(),
+                                  reinterpret_cast<std::uint8_t*>(sealed.data()), bytes_at(plain));
+  return sealed;
+}
+
+std::optional<std::string> Seal::open(std::string_view sealed, std::string_view place) const {
+  if (sealed.size() <= SIV_DIGEST_SIZE) return std::nullopt;
+  siv_cmac_aes128_ctx cipher{};
+  siv_cmac_aes128_set_key(&cipher, key_.data());
+  std::string plain(sealed.size() - SIV_DIGEST_SIZE, '\0');
+  if (siv_cmac_aes128_decrypt_message(&cipher, place.size(), bytes_at(place), 0, bytes_at(place),
+                                      plain.size(), reinterpret_cast<std::uint8_t*>(plain.data()),
+                                      bytes_at(sealed)) != 1)
+    return std::nullopt;
+  return plain;
+}
 
 ControlKey::ControlKey(std::string_view secret) : private_(derive_key(secret, "control")) {
   ed25519_sha512_public_key(public_.data(), private_.data());
@@ -118,7 +123,7 @@ bool is_signed_by_any(std::span<const std::string> public_keys, std::string_view
 }
 
 std::string sign_bulletin(Bulletin bulletin, const ControlKey& key, std::string_view input_secret) {
-  change_inputs(bulletin, input_secret, &InputSeal::seal);
+  change_inputs(bulletin, input_secret, seal_input);
   const std::string json = write_bulletin(bulletin);
   const std::string signature = key.sign(json);
   return to_hex({bytes_at(signature), signature.size()}) + '\n' + json;
@@ -132,7 +137,7 @@ Bulletin open_bulletin(std::string_view signed_text, std::span<const std::string
   if (!is_signed_by_any(public_keys, json, from_hex(signed_text.substr(0, line_end))))
     throw std::invalid_argument("no key of control.public_keys has signed the bulletin");
   Bulletin bulletin = read_bulletin(json);
-  change_inputs(bulletin, input_secret, &InputSeal::open);
+  change_inputs(bulletin, input_secret, open_input);
   return bulletin;
 }
 

@@ -2,6 +2,7 @@
 
 #include <array>
 #include <cstdint>
+#include <optional>
 #include <span>
 #include <string>
 #include <string_view>
@@ -26,6 +27,19 @@ class ControlKey {
  private:
   std::array<std::uint8_t, 32> private_{};
   std::array<std::uint8_t, 32> public_{};
+};
+
+// AES-SIV, which draws no nonce, so all control hosts make the same bytes.
+class Seal {
+ public:
+  Seal(std::string_view secret, std::string_view purpose);
+
+  // `place` is not empty, and only the same opens it.
+  [[nodiscard]] std::string close(std::string_view plain, std::string_view place) const;
+  [[nodiscard]] std::optional<std::string> open(std::string_view sealed, std::string_view place) const;
+
+ private:
+  std::array<std::uint8_t, 32> key_;
 };
 
 bool is_public_key(std::string_view text);

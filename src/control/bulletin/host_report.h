@@ -62,6 +62,7 @@ struct HostOffer {
   Entrances entrances;
   // ControlLink sets this. Hosts of one machine share a clock and a network.
   std::string machine;
+  bool keeps_copies = false;  // of the catalogue, if it is asked to. ControlLink sets this too.
 
   friend bool operator==(const HostOffer&, const HostOffer&) = default;
 };
@@ -108,7 +109,9 @@ struct HostReport {
   // Of the certificate that an ingest host or a recorder serves, if it has one.
   std::chrono::sys_seconds certificate_starts;
   std::chrono::sys_seconds certificate_expires;
+  bool has_untold_stays = false;  // of a relay: attendance that control has not taken
   // ControlLink sets these.
+  bool has_copy = false;  // of the catalogue
   std::string version;
   std::uint32_t strain = 0;          // the limit of its host that it keeps reaching, counted from 1
   std::uint64_t life = 0;            // drawn at each start

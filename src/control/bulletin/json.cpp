@@ -37,6 +37,7 @@ void fields(auto io, Is<HostOffer> auto& self) {
   io("ports", self.ports);
   io("entrances", self.entrances);
   io("machine", self.machine);
+  io("keeps_copies", self.keeps_copies);
 }
 
 void fields(auto io, Is<EncoderReport> auto& self) {
@@ -72,6 +73,8 @@ void fields(auto io, Is<HostReport> auto& self) {
   io("free_bytes", self.free_bytes);
   io("certificate_starts", self.certificate_starts);
   io("certificate_expires", self.certificate_expires);
+  io("untold_stays", self.has_untold_stays);
+  io("has_copy", self.has_copy);
   io("version", self.version);
   io("strain", self.strain);
   io("life", self.life);

@@ -112,6 +112,7 @@ Catalogue::Catalogue(const std::string& place) : database_(open_database(place))
     presume_orders(database);
     RevocationTable(database).create();
     StudentTables(database).create();
+    CopiedTables(database).create();
   });
 }
 
@@ -352,16 +353,26 @@ bool Catalogue::raise_helm(std::uint64_t seen, std::size_t hosts_heard) {
 }
 
 void Catalogue::take_newer(std::span<const BookedLecture> copies) {
-  std::vector<BookedLecture> newer;
   for (const BookedLecture& copy : copies) {
     const std::optional<BookedLecture> own = find(copy.id);
-    if (!own) {
-      newer.push_back(copy);
-    } else {
-      newer.push_back(own->changed_at == sys_seconds{} ? reconciled(copy, *own) : reconciled(*own, copy));
-    }
+    BookedLecture both = copy;
+    if (own) both = own->changed_at == sys_seconds{} ? reconciled(copy, *own) : reconciled(*own, copy);
+    if (both != own) store({&both, 1});
+    raise_state(copy.id, copy.state);
   }
-  store(newer);
+}
+
+void Catalogue::take_rows(std::span<const CopiedRow> rows) {
+  std::map<std::string, std::vector<Database::Row>> tables;
+  for (const CopiedRow& row : rows) tables[row.at(0)].emplace_back(row.begin() + 1, row.end());
+  database_->transact([&] {
+    for (const Database::Row& row : tables["streams"]) note_stream(row[0]);
+    std::vector<BookedLecture> bookings;
+    std::ranges::transform(tables["bookings"], std::back_inserter(bookings), booking_of);
+    if (!bookings.empty()) change_bookings([&] { take_newer(bookings); });
+    revocations().take_rows(tables["revocations"]);
+    students().take_rows(tables["courses"], tables["students"], tables["stays"]);
+  });
 }
 
 bool Catalogue::catch_up(const Bulletin& theirs) {
@@ -388,7 +399,6 @@ bool Catalogue::catch_up(const Bulletin& theirs) {
     }
     take_newer(news);
     for (const BookedLecture& booking : news) {
-      raise_state(booking.id, booking.state);
       // Only a removal makes way for another lecture of the same start.
       for (const BookedLecture& other :
            select("starts_at = $1 AND stream = $2", {text_of(booking.from), booking.stream})) {

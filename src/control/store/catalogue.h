@@ -1,6 +1,7 @@
 #pragma once
 
 #include "control/steering/booking_desk.h"
+#include "control/store/copied_tables.h"
 #include "control/store/revocation_table.h"
 #include "control/store/student_tables.h"
 
@@ -64,9 +65,12 @@ class Catalogue {
   // Takes all that a host's bulletin knows and it does not, as after a restore. False if that is at most
   // revocations.
   bool catch_up(const Bulletin& theirs);
+  // Takes those rows of a copy that it lacks, or has an older state of.
+  void take_rows(std::span<const CopiedRow> rows);
   // A time that follows `now`, but by at most `step` with each call. It begins at the bulletin's.
   sys_seconds creep_toward(sys_seconds now, std::chrono::seconds step);
 
+  [[nodiscard]] CopiedTables copied() { return CopiedTables(*database_); }
   [[nodiscard]] RevocationTable revocations() { return RevocationTable(*database_); }
   [[nodiscard]] StudentTables students(sys_seconds now = {}) { return StudentTables(*database_, now); }
 

@@ -1,7 +1,9 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <memory>
+#include <set>
 #include <stdexcept>
 #include <string>
 #include <vector>
@@ -34,6 +36,21 @@ class Database {
 };
 
 std::unique_ptr<Database> open_sqlite(const std::string& path);
+
+// The numbers of the rows that a transaction has inserted or updated, by their tables.
+using TouchedRows = std::map<std::string, std::set<std::int64_t>, std::less<>>;
+
+class CommitWatcher {
+ public:
+  virtual ~CommitWatcher() = default;
+  // It is called within the transaction. What it gives is called after the commit and before any other, and
+  // must not throw.
+  virtual std::function<void()> before_commit(Database& database, const TouchedRows& touched) = 0;
+};
+
+// For every connection of this process to that file. Call it before a second thread has one.
+void watch_sqlite(const std::string& path, const std::shared_ptr<CommitWatcher>& watcher);
+
 // It turns by itself from a server that is lost, silent or read-only to one that takes writes.
 std::unique_ptr<Database> open_postgresql(const std::string& url);
 

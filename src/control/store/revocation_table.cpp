@@ -80,6 +80,15 @@ void RevocationTable::take_back(const Revocations& copy) {
   });
 }
 
+void RevocationTable::take_rows(const std::vector<Database::Row>& rows) {
+  for (const Database::Row& row : rows) {
+    // One that a host has handed back has the same stamp, and no names.
+    const char* later =
+        "SELECT 1 FROM revocations WHERE id = $1 AND (stamp > $2 OR (stamp = $2 AND kind <> ''))";
+    if (database_.run(later, {row[0], row[1]}).empty()) store({{word_of(row), row[4], row[5], row[6]}});
+  }
+}
+
 Revocations RevocationTable::words() {
   const auto rows = database_.run("SELECT id, stamp, lapses_at, undone FROM revocations", {});
   std::vector<Revocation> words(rows.size());

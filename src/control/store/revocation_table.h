@@ -17,6 +17,8 @@ class RevocationTable {
                                       std::vector<NamedRevocation> wanted);
   // Merges a host's copy in.
   void take_back(const Revocations& copy);
+  // As Catalogue::take_rows().
+  void take_rows(const std::vector<Database::Row>& rows);
 
   [[nodiscard]] Revocations words();
   // Zero if there is none.

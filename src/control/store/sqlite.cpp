@@ -8,6 +8,7 @@
 #include <map>
 #include <mutex>
 #include <stdexcept>
+#include <utility>
 
 #include "control/store/database.h"
 
@@ -35,6 +36,8 @@ class Turns {
     queue_.pop_front();
     moved_.notify_all();
   }
+
+  std::weak_ptr<CommitWatcher> watcher;
 
  private:
   std::mutex mutex_;
@@ -70,6 +73,11 @@ class Sqlite final : public Database {
     connection_.reset(opened);
     check(outcome == SQLITE_OK);
     close_to_others();
+    const auto note = [](void* touched, int change, const char* /*database*/, const char* table,
+                         sqlite3_int64 row) {
+      if (change != SQLITE_DELETE) (*static_cast<TouchedRows*>(touched))[table].insert(row);
+    };
+    sqlite3_update_hook(opened, note, &touched_);
     wait_for(kLongestWait);
     // With a log, no reader holds a writer up, nor a writer a reader.
     step("PRAGMA journal_mode = WAL", {});
@@ -101,13 +109,18 @@ class Sqlite final : public Database {
     const std::unique_ptr<Turns, void (*)(Turns*)> turn(turns_.get(), [](Turns* own) { own->pass(); });
     wait_for(deadline - Clock::now());
     step("BEGIN IMMEDIATE", {});
+    const std::shared_ptr<CommitWatcher> watcher = turns_->watcher.lock();
+    std::function<void()> after_commit = [] {};
     try {
+      touched_.clear();
       statements();
+      if (watcher) after_commit = watcher->before_commit(*this, std::exchange(touched_, {}));
       step("COMMIT", {});
     } catch (...) {
       sqlite3_exec(connection_.get(), "ROLLBACK", nullptr, nullptr, nullptr);
       throw;
     }
+    after_commit();
     // So the one file is the whole database, as its backups expect, unless a reader is in the way.
     wait_for(kLongestWaitForReaders);
     sqlite3_wal_checkpoint_v2(connection_.get(), nullptr, SQLITE_CHECKPOINT_TRUNCATE, nullptr, nullptr);
@@ -167,11 +180,16 @@ class Sqlite final : public Database {
 
   std::string path_;
   std::shared_ptr<Turns> turns_;
+  TouchedRows touched_;
   std::unique_ptr<sqlite3, int (*)(sqlite3*)> connection_;
   std::map<std::string, Statement> prepared_;
 };
 
 }  // namespace
+
+void watch_sqlite(const std::string& path, const std::shared_ptr<CommitWatcher>& watcher) {
+  turns_at(path)->watcher = watcher;
+}
 
 std::unique_ptr<Database> open_sqlite(const std::string& path) {
   return std::make_unique<Sqlite>(path);

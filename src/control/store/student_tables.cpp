@@ -14,6 +14,7 @@ constexpr std::array kStudentSchema{
     "CREATE TABLE IF NOT EXISTS nonces (nonce TEXT PRIMARY KEY, expires_at BIGINT NOT NULL)",
     "CREATE INDEX IF NOT EXISTS nonces_by_expiry ON nonces (expires_at)",
     "CREATE TABLE IF NOT EXISTS courses (id TEXT PRIMARY KEY, title TEXT NOT NULL, stream TEXT NOT NULL)",
+    "CREATE TABLE IF NOT EXISTS course_links (course TEXT PRIMARY KEY, linked_at BIGINT NOT NULL)",
     "CREATE TABLE IF NOT EXISTS students (id TEXT PRIMARY KEY, name TEXT NOT NULL, email TEXT NOT NULL, "
     "seen_at BIGINT NOT NULL)",
     "CREATE INDEX IF NOT EXISTS students_by_time ON students (seen_at)",
@@ -114,13 +115,19 @@ void StudentTables::note_student(sys_seconds now, const KnownStudent& student) {
 }
 
 std::string StudentTables::note_course(const std::string& id, const std::string& title) {
-  const auto rows = database_.run(
-      "INSERT INTO courses VALUES ($1, $2, '') ON CONFLICT (id) DO UPDATE SET title = $2 RETURNING stream",
+  database_.run(
+      "INSERT INTO courses VALUES ($1, $2, '') ON CONFLICT (id) DO UPDATE SET title = $2 "
+      "WHERE courses.title <> $2",
       {id, title});
-  return rows.at(0).at(0);
+  return database_.run("SELECT stream FROM courses WHERE id = $1", {id}).at(0).at(0);
 }
 
 PlatformCourse StudentTables::link_course(const std::string& id, const std::string& stream) {
+  database_.run(
+      "INSERT INTO course_links VALUES ($1, $2) ON CONFLICT (course) DO UPDATE SET linked_at = CASE WHEN "
+      "course_links.linked_at < excluded.linked_at THEN excluded.linked_at ELSE course_links.linked_at + 1 "
+      "END",
+      {id, text_of(now_)});
   const auto rows = database_.run(
       "INSERT INTO courses VALUES ($1, '', $2) ON CONFLICT (id) DO UPDATE SET stream = $2 RETURNING title",
       {id, stream});
@@ -176,6 +183,36 @@ void StudentTables::add_stays(std::vector<Stay> stays) {
   std::vector<Database::Row> rows;
   for (const auto& [lecture, student, from, until] : stays)
     rows.push_back({format_lecture_id(lecture), student, text_of(from), text_of(until)});
+  store_stays(std::move(rows));
+}
+
+void StudentTables::take_rows(const std::vector<Database::Row>& courses,
+                              const std::vector<Database::Row>& students,
+                              const std::vector<Database::Row>& stays) {
+  for (const Database::Row& row : courses) {
+    const auto own = database_.run(
+        "SELECT title, stream, COALESCE(linked_at, 0) FROM courses LEFT JOIN course_links ON course = id "
+        "WHERE id = $1",
+        {row[0]});
+    if (own.empty() || own[0][0].empty()) note_course(row[0], row[1]);
+    // A link of release 0.7.0 has no time.
+    if (own.empty() ||
+        std::pair(time_of(own[0][2]), !own[0][1].empty()) < std::pair(time_of(row[3]), !row[2].empty()))
+      StudentTables(database_, time_of(row[3])).link_course(row[0], row[2]);
+  }
+  for (const Database::Row& row : students) {
+    const auto own = database_.run("SELECT seen_at, name, email FROM students WHERE id = $1", {row[0]});
+    if (own.empty() || time_of(own[0][0]) <= time_of(row[3])) {
+      note_student(time_of(row[3]), {row[0], row[1], row[2]});
+    } else if (own[0][1].empty() || own[0][2].empty()) {
+      note_student(time_of(own[0][0]),
+                   {row[0], own[0][1].empty() ? row[1] : "", own[0][2].empty() ? row[2] : ""});
+    }
+  }
+  store_stays(stays);
+}
+
+void StudentTables::store_stays(std::vector<Database::Row> rows) {
   database_.transact([&] {
     database_.insert("stays", std::move(rows),
                      "ON CONFLICT (lecture, student, starts_at) DO UPDATE SET ends_at = excluded.ends_at "

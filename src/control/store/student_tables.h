@@ -44,6 +44,9 @@ class StudentTables {
   [[nodiscard]] std::vector<std::string> ids_behind(const std::vector<std::string>& texts);
 
   void add_stays(std::vector<Stay> stays);
+  // As Catalogue::take_rows().
+  void take_rows(const std::vector<Database::Row>& courses, const std::vector<Database::Row>& students,
+                 const std::vector<Database::Row>& stays);
   // Names, and whole lectures' attendance. With zero days, what was taken is kept for as long as was last
   // set. It deletes in small transactions, and stops once `goes_on`, which is called between two, is false.
   // True if it has deleted any.
@@ -58,6 +61,7 @@ class StudentTables {
   // Each row has an id, a name, an address and when it was seen.
   void fold(const std::vector<Database::Row>& students);
   void fold_the_rest();
+  void store_stays(std::vector<Database::Row> rows);
   std::size_t forget_some_names(sys_seconds before);
   // `after` is the start and the lecture up to which all that is left must stay.
   std::size_t forget_some_stays(sys_seconds before, Database::Row& after);

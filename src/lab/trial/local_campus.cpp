@@ -114,7 +114,7 @@ HttpResponse LocalCampus::carry(const HttpRequest& call) try {
   report.offer.address = addresses_.of_server(relay);
   if (const std::scoped_lock lock(mutex_); !clock_ || !paths_.connects(clock_->now(), relay))
     return {.status = kUnreachable, .body = "no route"};
-  auto [status, body, time_ms, is_stale] = poster_.post(call.target, write_report(report));
+  auto [status, body, time_ms, is_stale, wants_a_keeper] = poster_.post(call.target, write_report(report));
   if (status == 200) {
     auto bulletin = std::make_shared<Bulletin>(open_bulletin(body, std::vector{key_.public_key()}));
     const std::scoped_lock lock(mutex_);

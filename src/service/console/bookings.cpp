@@ -180,6 +180,7 @@ bool retire_host(const Sources& sources, const std::string& host, std::ostream& 
   const auto is_lost = [&] { return own.value("state", "") == "lost"; };
   // What it last said may no longer hold once it is down, and release 0.6.0 says nothing.
   const auto is_needed = [&] {
+    if (own.value("has_attendance", false)) return true;
     return host.starts_with("recorder-") && (is_lost() || !own.value("handed_over", false));
   };
   const bool is_free = comes_true(60s, [&] {
@@ -196,7 +197,14 @@ bool retire_host(const Sources& sources, const std::string& host, std::ostream& 
     return own.value("lectures", 0) == 0 && ((own.value("viewers", 0) == 0 && !is_needed()) || is_lost());
   });
   print_host(own, out);
-  if (is_needed() && own.value("lectures", 0) == 0) {
+  if (own.value("has_attendance", false) && own.value("lectures", 0) == 0 &&
+      (is_free || own.value("viewers", 0) == 0)) {
+    out << (is_free
+                ? "It is down, and may have attendance that control lacks. Start it, and run this again.\n"
+                : "It has attendance that control has not taken. Keep it running, and run this again.\n");
+    return false;
+  }
+  if (host.starts_with("recorder-") && is_needed() && own.value("lectures", 0) == 0) {
     out << (is_free
                 ? "It is down, and may have the only copy of some recordings. Keep its disk.\n"
                 : "It may have the only copy of some recordings. Keep it running until another recorder can "

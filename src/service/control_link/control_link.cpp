@@ -10,7 +10,7 @@
 #include "control/bulletin/control_key.h"
 #include "control/bulletin/merging.h"
 #include "control/plan/durable_file.h"
-#include "service/control_link/poster.h"
+#include "service/control_link/copy_keeper.h"
 #include "service/server/log.h"
 #include "service/server/server_basics.h"
 #include "transport/net/clock.h"
@@ -51,7 +51,9 @@ const char* certificate_fault(const HostReport& report) {
 
 struct ControlLink::Shared {
   Shared(const ServerSettings& own, HostId id)
-      : settings(own), file(file_of(own, id)), is_recorder(id.kind == HostKind::kRecorder) {}
+      : settings(own), file(file_of(own, id)), is_recorder(id.kind == HostKind::kRecorder) {
+    if (CopyKeeper::is_able(own)) keeper.emplace(own, id);
+  }
 
   void load() try {
     if (!std::filesystem::exists(file)) return;
@@ -164,6 +166,8 @@ struct ControlLink::Shared {
     next->version = HOLDFAST_VERSION;
     next->life = life;
     next->offer.machine = machine;
+    next->offer.keeps_copies = keeper.has_value();
+    next->has_copy = keeper && keeper->has_copy();
     const auto clock = std::chrono::system_clock::now();
     next->clock_ms = static_cast<std::uint64_t>(clock.time_since_epoch() / 1ms);
     next->has_campus_time = campus_origin && abs(clock - *campus_origin -
@@ -188,6 +192,7 @@ struct ControlLink::Shared {
     if (!said) return false;
     const Instant asked_at = monotonic_now();
     Poster::Answer reply = control.post("/reports", write_report(*said));
+    if (keeper) keeper->set_wanted(reply.wants_a_keeper);
     if (reply.time_ms != 0) note_time(asked_at, said->clock_ms, reply.time_ms);
     if (reply.status == kControlIsBehind) reply = control.post("/bulletin", text());
     if (reply.status != 200 && reply.status != kUpToDate)
@@ -245,6 +250,7 @@ struct ControlLink::Shared {
   const bool is_recorder;
   const std::uint64_t life = draw_seed();
   const std::string machine = boost::asio::ip::host_name();
+  std::optional<CopyKeeper> keeper;
   std::condition_variable changed;
   std::mutex mutex;  // guards what follows, and is never held while the disk or the network is waited for
   std::optional<HostReport> report;
@@ -277,6 +283,12 @@ ControlLink::ControlLink(EventLoop& loop, const ServerSettings& settings, HostId
     shared->store();
     return SideThread::Sequel();
   });
+  if (shared_->keeper) {
+    copier_.emplace(loop, kHostReportPeriod / 2, [shared = shared_](bool /*is_asked*/) {
+      shared->keeper->serve();
+      return SideThread::Sequel();
+    });
+  }
   for (const std::string& address : settings.control) {
     callers_.emplace_back(loop, kHostReportPeriod,
                           [this, shared = shared_, address,
@@ -288,6 +300,7 @@ ControlLink::ControlLink(EventLoop& loop, const ServerSettings& settings, HostId
 }
 
 ControlLink::~ControlLink() {
+  if (shared_->keeper) shared_->keeper->stop();
   const std::scoped_lock lock(shared_->mutex);
   shared_->is_closed = true;
   shared_->changed.notify_all();

@@ -59,6 +59,7 @@ class ControlLink {
   std::shared_ptr<const Bulletin> bulletin_;
   std::function<void()> on_bulletin_;
   std::optional<SideThread> storer_;
+  std::optional<SideThread> copier_;
   std::deque<SideThread> callers_;
 };
 

@@ -58,6 +58,7 @@ struct Poster::Line {
     const auto time = parser.get()["X-Holdfast-Time"];
     std::from_chars(time.begin(), time.end(), answer.time_ms);
     answer.is_stale = parser.get().count("X-Holdfast-Stale") > 0;
+    answer.wants_a_keeper = parser.get().count("X-Holdfast-Keeper") > 0;
     return answer;
   }
 

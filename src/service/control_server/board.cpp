@@ -51,9 +51,15 @@ void Board::post(CampusView view) {
   std::swap(view_, view);
 }
 
+void Board::note_copy_fault(std::string fault) {
+  const std::scoped_lock lock(mutex_);
+  copy_fault_ = std::move(fault);
+}
+
 CampusView Board::view() const {
   const std::scoped_lock lock(mutex_);
   CampusView view = view_;
+  view.copy_fault = copy_fault_;
   view.are_standbys_behind = are_standbys_behind_;
   view.hosts = roll_.hosts(monotonic_now(), *view.bulletin);
   view.now =

@@ -17,7 +17,8 @@ struct CampusView {
   std::map<LectureId, std::string> faults;  // of open lectures that lack a host
   std::string database_fault;
   bool are_standbys_behind = false;  // those of its database
-  bool steers = false;               // and no other control host does
+  std::string copy_fault;
+  bool steers = false;  // and no other control host does
   HeardHosts hosts;
   sys_seconds now;  // the campus's time
 };
@@ -45,6 +46,7 @@ class Board {
   // All of it but the hosts and the time. From one thread only.
   void post(CampusView view);
   void note_standbys(bool are_behind) { are_standbys_behind_ = are_behind; }
+  void note_copy_fault(std::string fault);
   // Between storing an operator's change and confirming it.
   void count_change() { ++changes_; }
   [[nodiscard]] std::uint64_t changes() const { return changes_; }
@@ -64,6 +66,7 @@ class Board {
   mutable std::mutex mutex_;
   HostRoll roll_;
   CampusView view_;
+  std::string copy_fault_;
   Posted posted_;
 };
 

@@ -137,6 +137,7 @@ void add_encoders(std::map<LectureId, RosterLecture>& lectures, const CampusView
 Roster roster_of(sys_seconds now, const ControlSettings& settings, const CampusView& view) {
   Roster roster{.revision = view.bulletin->revision,
                 .public_key = ControlKey(settings.signing_keys.at(0)).public_key()};
+  roster.fault = view.copy_fault;
   if (view.are_standbys_behind)
     roster.fault = "Its database's standby is behind, so no change is confirmed. Mend or stop that server.";
   if (!view.database_fault.empty())

@@ -73,10 +73,11 @@ struct ControlApi::Clerk {
   boost::asio::thread_pool thread{1};
 };
 
-ControlApi::ControlApi(ControlSettings settings, const std::string& database, Board& board,
+ControlApi::ControlApi(ControlSettings settings, const std::string& database, Board& board, CopyDesk* copies,
                        std::function<void()> on_change, HttpHandler sign_in)
     : settings_(std::move(settings)),
       board_(board),
+      copies_(copies),
       on_change_(std::move(on_change)),
       sign_in_(std::move(sign_in)),
       for_questions_(std::make_unique<Clerk>(database)),
@@ -105,6 +106,7 @@ HttpResponse ControlApi::hear(const HttpRequest& request) try {
   const std::uint64_t theirs = report.revision;
   const std::uint64_t revoked = report.revoked;
   const std::string signature = report.signature;
+  const bool is_keeper = copies_ != nullptr && copies_->is_keeper(report.offer.id);
   const bool is_agent = report.offer.id.kind == HostKind::kAgent;
   const bool is_recorder = report.offer.id.kind == HostKind::kRecorder;
   if ((is_agent || report.offer.id.kind == HostKind::kIngest) &&
@@ -123,6 +125,7 @@ HttpResponse ControlApi::hear(const HttpRequest& request) try {
       posted->revision == theirs && (theirs == 0 || posted->signed_bulletin->starts_with(signature));
   HttpResponse response =
       has_it ? HttpResponse{.status = 204} : HttpResponse{.body = *posted->signed_bulletin};
+  if (is_keeper) response.headers.emplace("X-Holdfast-Keeper", "1");
   // Another control host may have gone on, so the host must ask other servers what is revoked.
   if (is_stale) response.headers.emplace("X-Holdfast-Stale", "1");
   // A time that is too early only makes an agent wait. Others would judge links and date recordings by it.
@@ -146,7 +149,13 @@ HttpResponse ControlApi::operator()(const HttpRequest& request) {
   }
   if (request.method == "POST" && request.path() == "/reports") return hear(request);
   if (request.method == "POST" && request.path() == "/launches") return pass_to_sign_in(request);
+  if (request.method == "POST" && request.path() == "/copies")
+    return copies_ != nullptr ? copies_->answer(request) : plain(404, "its database is PostgreSQL");
   return pass_to_clerk(request);
+}
+
+bool ControlApi::may_lack_bookings() const {
+  return copies_ != nullptr && copies_->may_lack_bookings(board_.view().hosts);
 }
 
 HttpResponse ControlApi::pass_to_sign_in(const HttpRequest& request) {
@@ -179,10 +188,19 @@ HttpResponse ControlApi::pass_to_clerk(HttpRequest request) {
       std::this_thread::sleep_for(10ms);
     while (is_change(asked) && monotonic_now() < came_at + kLongestCatchingUp && may_be_behind(board_.view()))
       std::this_thread::sleep_for(10ms);
+    while (!is_from_host(asked) && may_lack_bookings()) {
+      if (monotonic_now() >= hosts_deadline) return plain(503, "it is taking its catalogue back from a copy");
+      std::this_thread::sleep_for(10ms);
+    }
     HttpResponse response = route(settings_, clerk->catalogue, board_.view(), asked);
     if (is_change(asked)) board_.count_change();
     if (asked.method == "POST") on_change_();
-    return confirm_changes(board_, clerk->catalogue, asked, std::move(response), hosts_deadline);
+    response = confirm_changes(board_, clerk->catalogue, asked, std::move(response), hosts_deadline);
+    // Hosts keep an end and a retirement in the bulletin.
+    const bool needs_copy = (is_change(asked) || asked.path() == "/stays") &&
+                            response.status != kEndIsStored && !asked.path().starts_with("/hosts/");
+    return copies_ != nullptr && needs_copy ? copies_->confirm(std::move(response), hosts_deadline)
+                                            : response;
   });
   const std::shared_future<HttpResponse> answer = task.get_future();
   boost::asio::post(clerk->thread, [own = std::move(task)]() mutable { own(); });

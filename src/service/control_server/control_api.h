@@ -1,6 +1,7 @@
 #pragma once
 
 #include "service/control_server/board.h"
+#include "service/control_server/copy_desk.h"
 #include "service/settings/control_settings.h"
 #include "transport/http/message.h"
 
@@ -10,8 +11,8 @@ namespace holdfast::inline service {
 // needs the database waits its turn on another thread.
 class ControlApi {
  public:
-  // `on_change` is called on that thread, after a change has been stored.
-  ControlApi(ControlSettings settings, const std::string& database, Board& board,
+  // `on_change` is called on that thread, after a change has been stored. `copies` is null with PostgreSQL.
+  ControlApi(ControlSettings settings, const std::string& database, Board& board, CopyDesk* copies,
              std::function<void()> on_change, HttpHandler sign_in);
   ~ControlApi();
 
@@ -25,9 +26,11 @@ class ControlApi {
   HttpResponse hear(const HttpRequest& request);
   HttpResponse pass_to_sign_in(const HttpRequest& request);
   HttpResponse pass_to_clerk(HttpRequest request);
+  [[nodiscard]] bool may_lack_bookings() const;
 
   ControlSettings settings_;
   Board& board_;
+  CopyDesk* copies_;
   std::function<void()> on_change_;
   HttpHandler sign_in_;
   Instant first_asked_at_ = kNever;

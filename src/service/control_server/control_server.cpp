@@ -27,7 +27,7 @@ std::string database_of(const ControlSettings& settings) {
 HttpServerConfig listener_config(const ControlSettings& settings, const ControlApi& api,
                                  const HttpHandler& handler) {
   HttpServerConfig config = admin_listener_config(settings.server, handler);
-  config.max_connections += kMaxHosts;
+  config.max_connections += 2 * kMaxHosts;
   config.may_send_much = [&api](const HttpRequest& head) { return api.may_post(head); };
   return config;
 }
@@ -60,6 +60,9 @@ ControlServer::ControlServer(const ControlSettings& settings, ServerClock& clock
                 if (signal == SIGTERM) basics_.loop().stop();
               }),
       board_(std::make_shared<Board>(ControlKey(settings.signing_keys.at(0)), settings.server.input_secret)),
+      copies_(is_postgresql_url(settings.database)
+                  ? nullptr
+                  : std::make_unique<CopyDesk>(basics_.loop(), settings, database_of(settings), *board_)),
       clock_note_(basics_.loop(), kHostReportPeriod,
                   [note = std::make_shared<ClockNote>(settings.server.state_dir, board_)](bool /*is_asked*/) {
                     note->keep();
@@ -74,12 +77,12 @@ ControlServer::ControlServer(const ControlSettings& settings, ServerClock& clock
       sweeper_(basics_.loop(), kSteeringRound,
                [sweeper = std::make_shared<Sweeper>(database_of(settings), board_,
                                                     std::chrono::days(settings.attendance_days)),
-                stop = stop_.get_token()](bool /*is_asked*/) {
-                 sweeper->turn(stop);
+                copy = copies_ ? copies_->copy() : nullptr, stop = stop_.get_token()](bool /*is_asked*/) {
+                 if (sweeper->turn(stop) && copy) copy->note_expiry();
                  return SideThread::Sequel();
                }),
       api_(
-          settings, database_of(settings), *board_, [this] { helm_.ask(); },
+          settings, database_of(settings), *board_, copies_.get(), [this] { helm_.ask(); },
           sign_in_handler(basics_.loop(), settings, database_of(settings), board_)),
       listener_(listener_config(
           settings, api_,

@@ -22,6 +22,7 @@ class ControlServer {
  private:
   ServerBasics basics_;
   std::shared_ptr<Board> board_;
+  std::unique_ptr<CopyDesk> copies_;  // with SQLite
   SideThread clock_note_;
   SideThread helm_;
   std::stop_source stop_;

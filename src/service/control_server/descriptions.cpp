@@ -129,6 +129,8 @@ ordered_json Descriptions::host(const HeardHost& host) const {
       {"viewers", host.report.viewers}};
   if (host.is_retired && offer.id.kind == HostKind::kRecorder)
     json["handed_over"] = host.report.has_handed_over;
+  if (host.is_retired && offer.id.kind == HostKind::kRelay && view_.bulletin->takes_attendance)
+    json["has_attendance"] = !host.has_reported || host.report.has_untold_stays;
   if (host.has_twin) json["fault"] = "Two hosts report under this id. Give each its own --id.";
   if (!host.fault().empty()) json["fault"] = host.fault();
   return json;

@@ -115,7 +115,7 @@ class StudentExchange {
                0) {
       throw ApiRefusal(404, "no such course is known");
     }
-    return describe(catalogue_.students().link_course(cell("course"), cell("stream")));
+    return describe(catalogue_.students(now_).link_course(cell("course"), cell("stream")));
   }
 
   ordered_json revoke(bool undoes) try {

@@ -44,6 +44,12 @@ std::vector<Stay> AttendanceBook::untold() {
   return untold_;
 }
 
+bool AttendanceBook::is_told() {
+  const std::unique_lock lock(mutex_, std::try_to_lock);
+  const std::scoped_lock seen_lock(seen_mutex_);
+  return is_loaded_ && lock.owns_lock() && untold_.empty() && seen_.empty();
+}
+
 void AttendanceBook::strike_out(std::span<const Stay> told) {
   const std::scoped_lock lock(mutex_);
   std::erase_if(untold_, [told](const Stay& stay) { return std::ranges::binary_search(told, stay); });

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <mutex>
 
 #include "control/timetable/attendance.h"
@@ -17,8 +18,13 @@ class AttendanceBook {
   std::vector<Stay> untold();
   // `told` is a part of what untold() gave. A stay that has grown since remains.
   void strike_out(std::span<const Stay> told);
+  // What an earlier run kept has been added.
+  void note_loaded() { is_loaded_ = true; }
+  // Control has all of it. It does not wait either, and is false while it cannot tell.
+  bool is_told();
 
  private:
+  std::atomic<bool> is_loaded_ = false;
   std::mutex seen_mutex_;
   std::vector<Stay> seen_;
   std::mutex mutex_;  // guards the rest

@@ -26,9 +26,10 @@ class StayKeeper {
   }
 
   void serve(AttendanceBook& book) try {
-    if (file_.empty()) return;
+    if (file_.empty()) return book.note_loaded();
     const std::scoped_lock lock(mutex_);
     if (!is_loaded_) load(book);
+    book.note_loaded();
     std::string text = write_stays(book.untold());
     if (text.empty()) {
       fs::remove(file_);

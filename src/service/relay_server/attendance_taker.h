@@ -22,6 +22,7 @@ class AttendanceTaker {
 
   // Those who have a seat just now.
   void add(std::vector<Stay> seen);
+  [[nodiscard]] bool has_untold() const { return !book_->is_told(); }
 
  private:
   std::shared_ptr<AttendanceBook> book_;

@@ -280,6 +280,7 @@ void ServedStreams::keep_house(Instant now, HostReport report, bool has_lapsed_c
   report.offer.site = settings_.site;
   report.offer.address = own_address_.value_or(Address{});
   if (!own_address_) report.fault = "Other servers cannot call it: " + own_address_.error() + '.';
+  report.has_untold_stays = attendance_ && attendance_->has_untold();
   report.carried = server_.host->carried();
   if (has_lapsed_certificate) report.fault = "Its certificate has expired.";
   control_->report(std::move(report));

@@ -1,0 +1,29 @@
+# Copies of an SQLite catalogue
+
+**Problem.** The default campus had one control host and one file. Hosts' bulletins brought back only open lectures, ends and revocations, so one dead disk lost the term's bookings, every order and all attendance.
+
+**Wanted.** Nothing confirmed is lost with one machine. No other host can read a name. What expires leaves the copies. A control host that starts empty must not overwrite the only copy.
+
+| option | why not |
+|---|---|
+| A periodic `VACUUM INTO`, sent to other hosts | It loses what was confirmed since. Three years are 1.9 GB, so it cannot be frequent. |
+| Shipping the pages of SQLite's log | A copy is good only as a whole, and only in place of the catalogue. An empty control host has confirmed new things before anyone restores it, and those would be lost. |
+| SQLite's changesets | An update carries only its changed columns, so one missing record spoils later ones. |
+| Requiring PostgreSQL | It is no default, and needs a standby of its own. |
+| **Whole rows that tell their own age** | Chosen. |
+
+These were reasoned, and only the last was built.
+
+**Design.** Every copied row merges by a rule that ignores order and repeats: the later change and order of a booking, the later link of a course, the higher stamp of a revocation, the later end of a stay. So a base needs no snapshot, a restore is a merge into a running catalogue, and an old backup heals like an empty one.
+
+- SQLite's update hook names the rows of each commit. They are sealed and appended to a log beside the catalogue. A base has all rows, read after that log began.
+- A keeper only mirrors those files. It links no SQLite, and has no key.
+- The catalogue notes, in the same transaction, how much of each file it covers. Whatever a host has beyond that is taken back before it may be deleted.
+- Deletions are not logged. A part is made anew after an expiry, at most at 20 kB of its size a second, and daily.
+- The timetable and the students are two parts, so that bookings are back in seconds while years of attendance follow.
+
+**A wrong guess.** With SQLite's log I first left checkpoints to SQLite. An existing test copied the file of a killed control host and put it back, as 0.7.0's manual allows, and the crash's log was then replayed into the backup. Each commit is now checkpointed unless a reader is in the way, and a log beside a file that has none is dropped.
+
+**Costs.** Each start of control makes both parts anew. The seal's key is control's signing key, so its config file must be kept.
+
+**Next.** Keep the students' base over a restart. Compress it. Give PostgreSQL without a standby the same copies.

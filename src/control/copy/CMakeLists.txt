@@ -1,0 +1,2 @@
+find_package(nlohmann_json REQUIRED)
+holdfast_library(holdfast_bulletin PRIVATE holdfast_net holdfast_plan nlohmann_json::nlohmann_json)

@@ -1,0 +1,289 @@
+#include "service/control_server/copy_desk.h"
+
+#include <boost/asio/post.hpp>
+#include <ranges>
+
+#include "control/steering/keepers.h"
+#include "service/control_server/routes.h"
+#include "service/server/log.h"
+#include "service/server/once_ready.h"
+#include "transport/net/clock.h"
+#include "transport/net/wait.h"
+
+namespace holdfast::inline service {
+namespace {
+
+using Verb = CopyTask::Verb;
+using Parts = CatalogueCopy::Parts;
+
+constexpr Duration kRound = 100ms;
+// A keeper with nothing to do is answered after so long, or as soon as there is something.
+constexpr Duration kLongestHold = 1s;
+constexpr Duration kCallLasts = 5s;
+constexpr Duration kFailureLasts = 1min;
+// A keeper on control's own machine guards only against the loss of one file, so nobody waits long for it.
+constexpr Duration kLongestWaitAtHome = 500ms;
+
+std::uint64_t size_in(const CopyFiles& files, const std::string& name) {
+  return files.contains(name) ? files.at(name) : 0;
+}
+
+bool has(const CopyFiles& files, const CatalogueCopy::File& file) {
+  return size_in(files, file.name) >= file.size;
+}
+
+bool has_base(const CopyFiles& files, const CatalogueCopy::Part& part) {
+  return part.is_whole && !part.has_gap && has(files, part.base);
+}
+
+// In the order in which changes wait for them.
+std::vector<CatalogueCopy::File> files_of(const Parts& parts) {
+  return {parts[0].last_log, parts[0].log, parts[1].last_log, parts[1].log, parts[0].base, parts[1].base};
+}
+
+HttpResponse held(HttpResponse response, const CatalogueCopy& copy, std::uint64_t version, Instant until) {
+  if (copy.version() != version || monotonic_now() >= until) return response;
+  return {.later = [response, &copy, version, until] { return held(response, copy, version, until); }};
+}
+
+}  // namespace
+
+CopyDesk::CopyDesk(EventLoop& loop, const ControlSettings& settings, const std::string& database,
+                   Board& board)
+    : board_(board),
+      copy_(std::make_shared<CatalogueCopy>(database, settings.signing_keys.at(0))),
+      catalogue_(database),
+      started_at_(monotonic_now()),
+      kept_at_(started_at_) {
+  for (const std::string& key : settings.signing_keys) seals_.push_back(copy_seal(key));
+  watch_sqlite(database, copy_);
+  for (const CopyPart part : {CopyPart::kTimetable, CopyPart::kStudents}) {
+    makers_.emplace_back(loop, 5 * kRound,
+                         [part, copy = copy_, own = std::shared_ptr(open_database(database)),
+                          stop = stop_.get_token()](bool /*is_asked*/) {
+                           copy->keep_up(part, *own, stop);
+                           return SideThread::Sequel();
+                         });
+  }
+  chooser_ = std::jthread([this](const std::stop_token& stop) {
+    while (sleep_until(stop, monotonic_now() + kRound)) choose();
+  });
+}
+
+CopyDesk::~CopyDesk() {
+  stop_.request_stop();
+}
+
+void CopyDesk::choose() {
+  const HeardHosts hosts = board_.view().hosts;
+  const Instant now = monotonic_now();
+  const std::scoped_lock lock(mutex_);
+  std::erase_if(failed_at_, [now](const auto& each) { return each.second < now - kFailureLasts; });
+  std::set<HostId> present;
+  for (const auto& [id, since] : keepers_) {
+    present.insert(id);
+    // One whose disk hangs reports on, and calls no more.
+    const Instant called_at = std::max(since, callers_.contains(id) ? callers_.at(id).heard_at : kLongAgo);
+    if (called_at < now - 2 * kLongestHold) failed_at_[id] = now;
+  }
+  const auto failed = std::views::keys(failed_at_);
+  const std::set<HostId> chosen =
+      choose_keepers(hosts, board_.machine(), present, {failed.begin(), failed.end()});
+  std::erase_if(keepers_, [&](const auto& each) { return !chosen.contains(each.first); });
+  for (const HostId id : chosen) keepers_.try_emplace(id, now);
+  elsewhere_.clear();
+  for (const auto& [id, host] : hosts) {
+    if (could_keep_elsewhere(host, board_.machine())) elsewhere_.insert(id);
+  }
+  board_.note_copy_fault(fault(now));
+}
+
+// With the lock held.
+std::string CopyDesk::fault(Instant now) {
+  const Parts parts = copy_->parts();
+  if (elsewhere_.empty() || is_kept(std::exchange(last_parts_, parts))) kept_at_ = now;
+  if (kept_at_ < now - kCallLasts)
+    return "No other machine takes a copy of its catalogue, so no change is confirmed.";
+  for (const auto& [id, caller] : callers_) {
+    if (caller.unreadable.empty() || caller.heard_at < now - kCallLasts) continue;
+    return "The copy of its catalogue on " + format_host_id(id) +
+           " is damaged, or is of a key that "
+           "control.signing_keys lacks. Add that key, or delete " +
+           *caller.unreadable.begin() + " there.";
+  }
+  return "";
+}
+
+// With the lock held.
+bool CopyDesk::is_kept(const Parts& since) const {
+  return std::ranges::any_of(callers_, [&](const auto& each) {
+    return (elsewhere_.empty() || elsewhere_.contains(each.first)) &&
+           each.second.heard_at > monotonic_now() - kCallLasts && has_everything(each.second, since);
+  });
+}
+
+bool CopyDesk::is_keeper(HostId host) const {
+  const std::scoped_lock lock(mutex_);
+  return keepers_.contains(host);
+}
+
+bool CopyDesk::may_lack_bookings(const HeardHosts& hosts) const {
+  const Instant now = monotonic_now();
+  const std::scoped_lock lock(mutex_);
+  return std::ranges::any_of(hosts, [&](const auto& each) {
+    const auto caller = callers_.find(each.first);
+    if (caller == callers_.end()) return each.second.report.has_copy && now < started_at_ + kCallLasts;
+    return caller->second.hands_in_timetable && caller->second.heard_at > now - kCallLasts;
+  });
+}
+
+HttpResponse CopyDesk::answer(const HttpRequest& request) {
+  std::packaged_task<HttpResponse()> task([this, request, until = monotonic_now() + kLongestHold] {
+    try {
+      if (request.is_abandoned()) return plain(503, "its caller has given up");
+      const std::uint64_t version = copy_->version();
+      const CopyTask next = serve(read_copy_call(request.body));
+      const HttpResponse response{.content_type = "application/octet-stream", .body = write_copy_task(next)};
+      return next.verb == Verb::kNone ? held(response, *copy_, version, until) : response;
+    } catch (const std::invalid_argument& error) {
+      return plain(400, error.what());
+    } catch (const std::runtime_error& error) {
+      return plain(503, error.what());
+    }
+  });
+  const std::shared_future<HttpResponse> response = task.get_future();
+  boost::asio::post(thread_, [own = std::move(task)]() mutable { own(); });
+  response.wait_for(1ms);
+  return once_ready(response);
+}
+
+bool CopyDesk::take_back(const CopyCall& call) {
+  const CopyPiece& piece = call.piece;
+  const OpenedRows opened = open_rows(seals_, piece);
+  catalogue_.transact([&] {
+    catalogue_.take_rows(opened.rows);
+    catalogue_.copied().cover(piece.file, piece.offset, opened.end);
+  });
+  taken_at_ = monotonic_now();
+  if (piece.offset == 0 && !opened.rows.empty()) {
+    log_event(LogLevel::kWarn, "catalogue taken back from a copy",
+              {{"host", format_host_id(call.host)}, {"file", piece.file}});
+  }
+  board_.count_change();
+  return !opened.is_damaged;
+}
+
+// Newer files first, and a log before its base, so that no lecture opens as it was booked before a change.
+std::optional<CopyTask> CopyDesk::next_to_take(const Caller& caller) {
+  for (const auto& [name, size] : caller.files | std::views::reverse) {
+    const std::uint64_t covered = catalogue_.copied().covered(name);
+    if (covered < size && !caller.unreadable.contains(name) && !caller.read_out.contains(name))
+      return CopyTask{Verb::kRead, {name, covered}};
+  }
+  return std::nullopt;
+}
+
+// With the lock held.
+std::optional<CopyTask> CopyDesk::next_to_remove(HostId host, const Caller& caller,
+                                                 const Parts& parts) const {
+  const bool keeps = keepers_.contains(host);
+  const auto has_all = [&](HostId keeper) {
+    return callers_.contains(keeper) && callers_.at(keeper).had_all_at > std::max(taken_at_, caller.kept_at);
+  };
+  if (keeps ? caller.had_all_at != caller.heard_at
+            : keepers_.empty() || !std::ranges::all_of(std::views::keys(keepers_), has_all))
+    return std::nullopt;
+  for (const auto& [name, size] : caller.files) {
+    const bool is_wanted = keeps && std::ranges::count(files_of(parts), name, &CatalogueCopy::File::name) > 0;
+    if (!is_wanted && !caller.unreadable.contains(name)) return CopyTask{Verb::kRemove, {name}};
+  }
+  return std::nullopt;
+}
+
+CopyTask CopyDesk::serve(const CopyCall& call) {
+  // Only this thread changes a caller.
+  std::unique_lock lock(mutex_);
+  if (callers_.size() >= kMaxHosts && !callers_.contains(call.host)) return {};
+  Caller caller = callers_.contains(call.host) ? callers_.at(call.host) : Caller{};
+  lock.unlock();
+  caller.files = call.files;
+  std::erase_if(caller.unreadable, [&](const std::string& name) { return !call.files.contains(name); });
+  if (const CopyPiece& piece = call.piece; !piece.file.empty()) {
+    if (!take_back(call)) caller.unreadable.insert(piece.file);
+    if (piece.bytes.size() < kCopyPieceBytes) caller.read_out.insert(piece.file);
+  }
+  std::optional<CopyTask> task = next_to_take(caller);
+  caller.hands_in_timetable = task && task->piece.file.starts_with(kCopyParts[0]);
+  const Parts parts = copy_->parts();
+  const std::vector<CatalogueCopy::File> wanted = files_of(parts);
+  const auto lacked = std::ranges::find_if(wanted, [&](const auto& file) { return !has(call.files, file); });
+  caller.heard_at = monotonic_now();
+  const bool has_bases = has_base(call.files, parts[0]) && has_base(call.files, parts[1]);
+  if (!task && has_bases && lacked == wanted.end()) caller.had_all_at = caller.heard_at;
+  caller.has_had_timetable =
+      has_base(call.files, parts[0]) || (caller.has_had_timetable && !parts[0].has_gap);
+  lock.lock();
+  const bool keeps = keepers_.contains(call.host);
+  if (call.has_failed) failed_at_[call.host] = caller.heard_at;
+  if (keeps) caller.kept_at = caller.heard_at;
+  if (!keeps) caller.has_had_timetable = false;
+  callers_[call.host] = caller;
+  if (!task) task = next_to_remove(call.host, caller, parts);
+  const bool do_all_have_it = std::ranges::all_of(std::views::keys(keepers_), [&](HostId id) {
+    return callers_.contains(id) && std::ranges::all_of(parts, [&](const CatalogueCopy::Part& part) {
+             return has_base(callers_.at(id).files, part);
+           });
+  });
+  lock.unlock();
+  if (keeps && do_all_have_it) copy_->drop_last_logs(parts);
+  // What is taken back is logged anew, and that goes first. So no change waits for years of attendance.
+  const bool is_urgent = lacked != wanted.end() && lacked->name != parts[1].base.name;
+  if (!keeps || lacked == wanted.end() || (task && (!is_urgent || caller.hands_in_timetable)))
+    return task.value_or(CopyTask{});
+  CopyPiece piece = copy_->folder().read(lacked->name, size_in(call.files, lacked->name));
+  piece.bytes.resize(std::min<std::uint64_t>(piece.bytes.size(), lacked->size - piece.offset));
+  return {Verb::kAppend, std::move(piece)};
+}
+
+// With the lock held.
+bool CopyDesk::has_everything(const Caller& keeper, const Parts& since) const {
+  const Parts now = copy_->parts();
+  for (std::size_t at = 0; at < now.size(); ++at) {
+    const bool is_in_log = !since.at(at).has_gap && has(keeper.files, since.at(at).log);
+    const bool is_in_base =
+        now.at(at).log.name != since.at(at).log.name && has_base(keeper.files, now.at(at));
+    if (!is_in_log && !is_in_base) return false;
+  }
+  // A repeat writes nothing, and its first try may have been before this process began.
+  return keeper.has_had_timetable;
+}
+
+HttpResponse CopyDesk::confirm(HttpResponse stored, Instant deadline) const {
+  const Parts since = copy_->parts();
+  const std::scoped_lock lock(mutex_);
+  if (elsewhere_.empty()) deadline = std::min(deadline, monotonic_now() + kLongestWaitAtHome);
+  return {.later = [this, stored = std::move(stored), since, deadline] {
+    return confirm(stored, since, deadline);
+  }};
+}
+
+HttpResponse CopyDesk::confirm(HttpResponse stored, const Parts& since, Instant deadline) const {
+  if (stored.later) stored = stored.later();
+  if (!stored.later) {
+    const std::scoped_lock lock(mutex_);
+    const bool is_late = monotonic_now() >= deadline;
+    if (is_kept(since) || stored.status / 100 != 2 || (elsewhere_.empty() && (is_late || keepers_.empty())))
+      return stored;
+    if (is_late) {
+      return plain(
+          503,
+          "that is stored, but no other machine has a copy of it yet, so the loss of the control host "
+          "would undo it; repeat this");
+    }
+  }
+  return {.later = [this, stored = std::move(stored), since, deadline] {
+    return confirm(stored, since, deadline);
+  }};
+}
+
+}  // namespace holdfast::inline service
