@@ -74,6 +74,8 @@ class ControlTest(ProcessTest):
         return self.serve("relay", "--config", self.hosts_config, "--id", number, "--listen", self.place(number),
                           "--admin-listen", admin, *arguments)
 
+    agent_keeps = False  # its bulletins on a disk, as a switch of recording needs
+
     def offer_encoders(self, count):
         """Reports as an agent does, and runs none."""
         host = own_loopback()
@@ -87,7 +89,7 @@ class ControlTest(ProcessTest):
             revision = 0
             while not ended.wait(0.3):
                 with contextlib.suppress(OSError, http.client.HTTPException):
-                    said = {"offer": offer, "revision": revision, "kept": revision}
+                    said = {"offer": offer, "revision": revision, "kept": revision if self.agent_keeps else 0}
                     status, text = self.call("/reports", said, headers, index, 2)
                     if status != 204:
                         revision = json.loads(text.partition("\n")[2])["revision"] if status == 200 else 0

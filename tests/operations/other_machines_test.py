@@ -125,6 +125,7 @@ class OtherMachinesTest(WithMachines, ControlTest):
         until("a confirmation", is_confirmed_once_kept)
 
     def test_a_pause_outlasts_a_bulletin_that_the_last_release_has_stored(self):
+        self.agent_keeps = True
         hall = {"stream": "hall", "from": in_seconds(-60), "until": in_seconds(3600)}
         lecture = self.api("/lectures", hall | {"record": "yes"})["lecture"]
         self.until_door(self.api("/tickets", {"lecture": lecture})["ticket"], "open")

@@ -132,6 +132,7 @@ class SqliteTest(RunningTest):
         self.assertRegex(self.holdfast("lecture", "list"), r"\A\w{16} .* planned  hall  Zoë's\n\Z")
 
     def test_a_booking_that_is_changed_keeps_the_fields_that_are_left_out(self):
+        self.agent_keeps = True
         def fields():
             lecture, = self.api("/lectures")["lectures"]
             lecture |= self.api(f"/lectures/{lecture['lecture']}/keys", "{}")

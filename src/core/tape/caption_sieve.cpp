@@ -3,6 +3,12 @@
 #include "core/wire/link_messages.h"
 
 namespace holdfast::inline core {
+namespace {
+
+// Whoever reads the leader's clock is behind it by the way between them.
+constexpr Duration kLongestWay = 250ms;
+
+}  // namespace
 
 void CaptionSieve::learn(const FrameHeader& header) {
   const TakeSpan& told = header.marks.span;
@@ -17,7 +23,7 @@ void CaptionSieve::learn(const FrameHeader& header) {
 Take CaptionSieve::take_at(std::uint32_t epoch, SourceTime posted) const {
   if (!spans_.contains(epoch)) return Take::kOffTheRecord;
   for (const auto& [take, span] : spans_.at(epoch)) {
-    if (span.from <= posted && posted < std::min(span.until, span.ended)) return take;
+    if (span.from <= posted && posted + kLongestWay < std::min(span.until, span.ended)) return take;
   }
   return Take::kOffTheRecord;
 }

@@ -16,9 +16,10 @@ class RecordSwitches : public testing::Test {
     bulletin.lectures[id] = {.booking = {.id = id, .stream = "law", .record = true}, .agents = {1, 2}};
     hosts[{HostKind::kRelay, 1}] = {};
     hosts[{HostKind::kRecorder, 1}].report.offer.id = {HostKind::kRecorder, 1};
-    for (const std::uint32_t number : {1, 2})
+    for (const std::uint32_t number : {1, 2}) {
       agent(number).report.encoders = {
           {.lecture = id, .slot = number - 1, .holds_slot = true, .revision = 1}};
+    }
     turn();
     tell({1, 2});
   }

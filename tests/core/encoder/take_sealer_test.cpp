@@ -16,9 +16,10 @@ class Sealing : public testing::Test {
   FrameMarks frame(Duration at, FrameKind kind = FrameKind::kSharedKey, std::uint8_t read = 0,
                    std::uint8_t refresh = 0, Duration late = {}) {
     FrameHeader header{.epoch = Epoch{1}, .id = FrameId{2}, .kind = kind};
-    if (!is_key(kind))
+    if (!is_key(kind)) {
       std::tie(header.reference, header.read_slot, header.refresh_slot) =
           std::tuple(FrameId{1}, read, refresh);
+    }
     Bytes payload{1, 2, 3};
     mark_picture(payload, kStart + at, {kStart + at - late, kStart + at - late});
     sealer.seal(header, kStart + at, payload);

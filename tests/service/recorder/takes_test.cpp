@@ -114,8 +114,11 @@ class Takes : public testing::TestWithParam<int> {
     fleet.add_viewer(1);
     fleet.tamper = [this](const Packet& packet) { return carry(packet); };
     delays_ = {{kLongAgo, 0s}};
-    for (Instant at = began + 10s; GetParam() % 2 == 0 && at < began + kLecture; at += 4s + up_to(30s))
+    for (Instant at = began + 10s; GetParam() % 2 == 0 && at < began + kLecture; at += 4s + up_to(30s)) {
       delays_[at] = dice_.below(2) * up_to(12s);
+      story += "From " + std::to_string(to_seconds(at - began)) + " s the sender is " +
+               std::to_string(delays_[at] / 1ms) + " ms late\n";
+    }
     date_sources();
     order(GetParam() % 3 != 0);
     for (const std::size_t index : {0, 1}) tell(index);
@@ -171,8 +174,12 @@ class Takes : public testing::TestWithParam<int> {
   std::map<std::string, Instant> posted_at;
   std::set<Instant> unattended;  // no recorder ran
   std::set<Instant> host_faults;
+  std::string story;
 
  private:
+  void note(const std::string& what) {
+    story += std::to_string(to_seconds(fleet.now() - began)) + " s: " + what + '\n';
+  }
   Duration up_to(Duration most) { return Duration(dice_.below(most.count())); }
   void after(Duration wait, std::function<void()> work) {
     agenda_.emplace(fleet.now() + wait, std::move(work));
@@ -195,6 +202,7 @@ class Takes : public testing::TestWithParam<int> {
   }
 
   void order(bool is_on) {
+    note(is_on ? "on" : "off");
     const auto revision = static_cast<std::uint32_t>(switches.size() + 1);
     switches.push_back({{revision, is_on ? Take{revision + 1} : Take::kOffTheRecord}, fleet.now()});
     for (const std::size_t relay : {1, 2, 3})
@@ -205,6 +213,7 @@ class Takes : public testing::TestWithParam<int> {
   }
   void tell(std::size_t index) {
     if (fleet.now() < wakes_at_.at(index)) return after(100ms, [=, this] { tell(index); });
+    note("encoder " + std::to_string(index) + " is told");
     Switch& last = switches.back();
     last.told_at.at(index) = std::min(last.told_at.at(index), fleet.now());
     give_duty(index);
@@ -231,9 +240,11 @@ class Takes : public testing::TestWithParam<int> {
     const std::size_t index = dice_.below(2);
     if (const std::uint64_t kind = dice_.below(3); kind == 0) {
       const Duration span = up_to(6s);
+      note("encoder " + std::to_string(index) + " stands for " + std::to_string(span / 1ms) + " ms");
       wakes_at_.at(index) = fleet.now() + span;
       fleet.pause_encoder(span, index);
     } else if (kind == 1) {
+      note("encoder " + std::to_string(index) + " restarts");
       restarts_.insert(fleet.now());
       fleet.restart_encoder(screen(), index,
                             {.index = static_cast<std::uint32_t>(index),
@@ -243,6 +254,7 @@ class Takes : public testing::TestWithParam<int> {
       give_duty(index);
     } else {
       const std::size_t relay = 2 + index;
+      note("relay " + std::to_string(relay) + " restarts");
       fleet.restart_relay(relay);
       fleet.relay(relay).set_recording(switches.back().is_on() ? RecordingState::kKept
                                                                : RecordingState::kOff);
@@ -256,8 +268,14 @@ class Takes : public testing::TestWithParam<int> {
       if (kind != 0) agenda_.emplace(at, [&, until = at + up_to(25s)] { recorder.full_until = until; });
       if (kind == 1) continue;
       const Instant cut_at = at + up_to(10s);
-      agenda_.emplace(cut_at, [&] { recorder.cut_power(); });
-      agenda_.emplace(cut_at + up_to(20s), [&] { recorder.start(dice_.next(), up_to(2h) - 1h); });
+      agenda_.emplace(cut_at, [&] {
+        note("a recorder loses power");
+        recorder.cut_power();
+      });
+      agenda_.emplace(cut_at + up_to(20s), [&] {
+        note("a recorder starts");
+        recorder.start(dice_.next(), up_to(2h) - 1h);
+      });
     }
   }
 
@@ -296,9 +314,10 @@ class JudgedTakes : public Takes {
     for (const SimulatedRecorder& each : recorders) ArchiveWriter(folder_, LectureId{1}).write(each.disk);
     ArchiveReader reader({folder_});
     reader.read_to_end();
-    std::set<std::uint64_t> played;
+    // At a takeover both leaders may send one capture, and either will do.
+    std::set<std::pair<Epoch, std::uint32_t>> played;
     while (const auto entry = reader.next()) {
-      if (entry->frame) played.insert(entry->frame->picture_checksum());
+      if (entry->frame) played.emplace(entry->frame->header().epoch, capture_of(entry->frame->header().id));
     }
     // A take's picture begins with a checkpoint, for which a recorder must be there to ask.
     constexpr Duration kCheckpointTakes = 4s;
@@ -314,7 +333,7 @@ class JudgedTakes : public Takes {
         asked_since.reset();
       } else if (has_begun && captured < began + kLecture) {
         ++judged;
-        ASSERT_TRUE(played.contains(event.checksum))
+        ASSERT_TRUE(played.contains({event.epoch, capture_of(event.frame)}))
             << "a picture of " << to_seconds(captured - began) << " s";
       } else if (!asked_since) {
         asked_since = captured;
@@ -338,7 +357,7 @@ class JudgedTakes : public Takes {
           << "sound of " << to_seconds(captured - began) << " s";
     }
     for (const auto& [text, at] : posted_at) {
-      if (!is_public(at - 100ms) || !is_public(at + 100ms)) continue;
+      if (!is_public(at - 100ms) || !is_public(at + 300ms)) continue;
       ++judged;
       ASSERT_TRUE(lines.contains(text)) << "a caption of " << to_seconds(at - began) << " s";
     }
@@ -372,6 +391,7 @@ INSTANTIATE_TEST_SUITE_P(Seed, JudgedTakes, testing::Range(1, seeds() + 1),
 
 TEST_P(JudgedTakes, KeepAllThatWasOnTheRecordAndNothingElse) {
   play();
+  SCOPED_TRACE(story);
   date_captures();
   for (const SimulatedRecorder& each : recorders) {
     for (const ArchiveEntry& entry : each.given) ASSERT_NO_FATAL_FAILURE(expect_nothing_private(entry));
