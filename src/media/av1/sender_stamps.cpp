@@ -11,6 +11,8 @@ namespace {
 constexpr std::size_t kMostLines = 8;
 // Over twice the longest hold, at 60 a second.
 constexpr std::size_t kMostPictures = 1024;
+// As long as a second of pictures, so most often with a key among them.
+constexpr int kSureRun = 32;
 // A line that begins later than this after the other's last picture is a new call, even with the same clip.
 constexpr Duration kLongestPause = 1s;
 // A standby that has just taken over may still be reading what it had missed.
@@ -28,9 +30,8 @@ void SenderStamps::note(Instant at, const SenderStamp& stamp) {
   const std::scoped_lock lock(mutex_);
   auto line = std::ranges::find(lines_, stamp.line, &Line::id);
   if (line == lines_.end()) {
-    if (lines_.size() == kMostLines)
-      lines_.erase(
-          std::ranges::min_element(lines_, {}, [](const Line& each) { return each.pictures.back().at; }));
+    const auto last_seen = [](const Line& each) { return each.pictures.back().at; };
+    if (lines_.size() == kMostLines) lines_.erase(std::ranges::min_element(lines_, {}, last_seen));
     line = lines_.insert(lines_.end(), {.id = stamp.line, .began_at = at});
   } else if (line->pictures.back().time == stamp.time) {
     return;
@@ -70,15 +71,36 @@ SenderStamp SenderStamps::find(std::uint16_t line, Duration time) const {
   return {line, picture == found->pictures.rend() ? 0 : picture->print, time};
 }
 
-// A still screen's packets recur, and so do a loop's. Only one that `own` has had once tells a place.
+// Packets recur on a still screen, in a loop, and wherever two pictures change alike. So one tells a place
+// only if `own` has had it once, and the pictures before it agree too.
 SenderStamps::Offset SenderStamps::by_prints(const Line& own, const Line& shown) {
-  std::vector<Sighting> sorted(own.pictures.begin(), own.pictures.end());
-  std::ranges::sort(sorted, {}, &Sighting::print);
+  std::vector<Sighting> by_print(own.pictures.begin(), own.pictures.end());
+  std::vector<Sighting> by_time = by_print;
+  std::ranges::sort(by_print, {}, &Sighting::print);
+  std::ranges::sort(by_time, {}, &Sighting::time);
+  const auto count_agreeing = [&](auto picture, Duration offset) {
+    int count = 0;
+    for (; picture != shown.pictures.rend() && count < kSureRun; ++picture) {
+      const Duration time = picture->time - offset;
+      if (time < by_time.front().time - kSameTime) break;
+      const auto twin = std::ranges::lower_bound(by_time, time - kSameTime, {}, &Sighting::time);
+      if (twin == by_time.end() || twin->time > time + kSameTime || picture->print == 0) continue;
+      if (twin->print != picture->print) return 0;
+      ++count;
+    }
+    return count;
+  };
+
+  Offset unsure;
   for (auto picture = shown.pictures.rbegin(); picture != shown.pictures.rend(); ++picture) {
-    const auto twins = std::ranges::equal_range(sorted, picture->print, {}, &Sighting::print);
-    if (picture->print != 0 && twins.size() == 1) return picture->time - twins.front().time;
+    const auto twins = std::ranges::equal_range(by_print, picture->print, {}, &Sighting::print);
+    if (twins.size() != 1) continue;
+    const Duration offset = picture->time - twins.front().time;
+    const int agreeing = count_agreeing(picture, offset);
+    if (agreeing == kSureRun) return offset;
+    if (agreeing > 0 && !unsure) unsure = offset;
   }
-  return std::nullopt;
+  return unsure;
 }
 
 SenderStamps::Offset SenderStamps::by_delays(const Line& own, const Line& shown) {

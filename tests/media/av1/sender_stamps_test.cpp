@@ -66,6 +66,14 @@ TEST_F(TwoLines, ThatAreInStepInALoopStaySoForAStandbyThatHasJustStarted) {
   EXPECT_EQ(stamps.lead(own(150), shown(150)), 0s);
 }
 
+// A picture that changes in the same way as an earlier one can give the same packet.
+TEST_F(TwoLines, AreNotTiedByAPacketThatComesAgainWhileOneIsStalled) {
+  print = [](int number) { return (number % 15 == 0 ? number : number % 240) + 1; };
+  read(0, 220);
+  show(0, 255);
+  EXPECT_EQ(stamps.lead(own(220), shown(255)), -35 * kPeriod);
+}
+
 TEST_F(TwoLines, AreNotTiedIfOneIsALaterCallWithTheSameClip) {
   show(0, 99);
   read(0, 10, 6s);
