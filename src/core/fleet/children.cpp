@@ -347,17 +347,14 @@ Load Children::load(Instant now) const {
   return sum;
 }
 
-// A spare reports to its own parent, unless no leader hears it.
+// Spares may feed each other in a ring. So one is left to its own parent, unless no leader hears it there.
 FrameId Children::carried() const {
   FrameId least{UINT64_MAX};
   for (const auto& child : children_) {
-    const std::optional<wire::Report>& report = child->report();
-    if (child->is_counted()) {
-      least = std::min(least, report && report->epoch == cache_.epoch() ? report->carried : FrameId{});
-    } else if (child->attach().role == wire::ChildRole::kSpare && child->progress() &&
-               child->progress()->cut_off) {
-      return {};
-    }
+    const std::optional<wire::Progress>& its = child->progress();
+    if (child->is_counted())
+      least = std::min(least, its && its->run.epoch == cache_.epoch() ? its->carried : FrameId{});
+    if (child->attach().role == wire::ChildRole::kSpare && its && its->cut_off) return {};
   }
   return least;
 }

@@ -1,5 +1,6 @@
 #include "core/fleet/parent_link.h"
 
+#include "core/base/fleet_datagram.h"
 #include "core/base/loopback.h"
 #include "core/fleet/leadership.h"
 #include "core/fleet/timing.h"
@@ -8,8 +9,10 @@ namespace holdfast::inline core {
 namespace {
 
 constexpr int kAttachesPerReferral = 6;
-// What is left of a receipt's 256 bytes holds this many.
+constexpr std::size_t kMaxReceiptBytes = 256;
 constexpr std::size_t kMaxRuns = 24;
+// So many leave room for all of a receipt's other fields.
+constexpr std::size_t kRunsThatAlwaysFit = 4;
 
 }  // namespace
 
@@ -117,7 +120,11 @@ void ParentLink::poll(Instant now, const wire::Requests& requests, const wire::P
                         .requests = requests,
                         .progress = progress,
                         .arrivals = arrivals_.describe(now)};
-  receipt.arrivals.runs.resize(std::min(receipt.arrivals.runs.size(), kMaxRuns));
+  std::vector<wire::Arrivals::Run>& runs = receipt.arrivals.runs;
+  runs.resize(std::min(runs.size(), kMaxRuns));
+  while (runs.size() > kRunsThatAlwaysFit &&
+         kFleetIdsBytes + wire::write(receipt).view().size() > kMaxReceiptBytes)
+    runs.pop_back();
   upward_->send(now, asked_, session_, receipt);
 }
 

@@ -23,6 +23,7 @@ struct StreamState {
   bool is_carrying_members = false;  // from an earlier session, and no report of this one has been heard yet
   Duration lag_limit = kRootLagLimit - kLagMarginPerHop;  // how far behind a member may be
   std::uint64_t received_bytes = 0;
+  FrameId carried{};                           // as in wire::Progress
   std::uint8_t deepest_level = kDeepestLevel;  // an overloaded relay sends viewers no deeper frame
 };
 

@@ -62,6 +62,8 @@ Instant Trunk::poll(Instant now) {
   if (is_review_due) review(now);
   if (std::exchange(requests_changed_, false) || sections_.requests().key)
     tree_.request(now, sections_.requests());
+  if (stream_.stream_status.guaranteed_kbps != 0)
+    stream_.carried = std::min(admission_.carried(now), tree_.children().carried());
   tree_.poll_upward(now);
   if (now >= next_review_at_) review(now);  // it has just moved to another parent
   const Instant ask_at = publish(now);
@@ -109,7 +111,6 @@ void Trunk::send_report(Instant now) {
   if (stream_.is_carrying_members && (!tally.cited.empty() || sections_.has_members()))
     report.holdings.frames.clear();
   box_office_.fill_in(now, report);
-  report.carried = std::min(admission_.carried(now), children.carried());
   last_report_at_ = now;
   tree_.uplink().send_report(now, std::move(report), sections_.own().view(),
                              tally.cited.size() + sections_.citations(), [&] {

@@ -176,12 +176,14 @@ struct Progress {
   std::uint32_t fleet_relays = 0;
   std::uint32_t recent_audience = 0;
   FrameId checkpoint{};
+  FrameId carried{};  // of a dense lecture: every link here and below has carried all frames up to this
   SenderStamp newest_stamp;  // of the frame of `newest_captured`
 
   [[nodiscard]] FrameId entry() const { return std::max(newest_key, checkpoint); }
 
   static void fields(auto& io, auto& self) {
     io.tagged(30, self.checkpoint);
+    io.tagged(70, self.carried);
     io.tagged(140, self.newest_stamp);
     Run::fields(io, self.run);
     Standing::fields(io, self.standing);

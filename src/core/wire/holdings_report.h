@@ -23,7 +23,6 @@ struct Report {
   Holdings holdings;
   Load load;
   bool takes_children = false;
-  FrameId carried{};  // of a dense lecture: every link here and below has carried all frames up to this
 
   static void fields(auto& io, auto& self) {
     io.number(self.number);
@@ -36,7 +35,6 @@ struct Report {
     io.duration(self.holdings.staleness);
     load_fields(io, self.load);
     io.list(self.load.claims, Load::kMaxListed, [&](auto& mark) { io.fixed(mark); });
-    io.tagged(70, self.carried);
   }
 };
 

@@ -30,7 +30,7 @@ Bytes random_bytes(Random random, std::size_t size) {
 // their price, and keep part of the window for a new page, which may take nearly all of it.
 double wanted_bytes(double price, double change, const FrameRoom& room) {
   constexpr double kKeptForAPage = 0.4;
-  constexpr double kFullQualityFrom = 0.8;
+  constexpr double kFullQualityFrom = 0.6;
   const double window = room.window;
   const double most = room.bytes - std::min(1.0 * room.refill, room.bytes / 2.0);
   if (change > kKeptForAPage * window) return std::min(price, most);

@@ -117,8 +117,7 @@ TEST(Message, TheFullestReportOfAWeekLongStreamKeepsTo256Bytes) {
                                      .lent = kViewers,
                                      .missing = kViewers,
                                      .newcomers = kViewers,
-                                     .claims = std::vector<std::uint32_t>(Load::kMaxListed)},
-                            .carried = frame};
+                                     .claims = std::vector<std::uint32_t>(Load::kMaxListed)}};
   EXPECT_LE(kFleetIdsBytes + bytes_of(report).size(), 256U);
 }
 

@@ -506,6 +506,7 @@ wire::Progress Uplink::progress(Instant now) const {
           .fleet_relays = stream_.stream_status.fleet.relays,
           .recent_audience = stream_.stream_status.recent_audience,
           .checkpoint = cache.checkpoint_id(),
+          .carried = stream_.carried,
           .newest_stamp = cache.newest_stamp()};
 }
 
