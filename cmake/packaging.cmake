@@ -21,6 +21,11 @@ install(DIRECTORY scenarios DESTINATION ${CMAKE_INSTALL_DATADIR}/holdfast)
 # Laid out as in the repository, so that the links between them work in both.
 holdfast_install_in_both(DIRECTORY docs journal TYPE DOC)
 holdfast_install_in_both(FILES README.md CHANGELOG.md TYPE DOC)
+file(GLOB_RECURSE pages_beside_code RELATIVE ${PROJECT_SOURCE_DIR} CONFIGURE_DEPENDS src/README.md bench/README.md)
+foreach(page IN LISTS pages_beside_code)
+  cmake_path(GET page PARENT_PATH folder)
+  holdfast_install_in_both(FILES ${page} DESTINATION ${CMAKE_INSTALL_DOCDIR}/${folder})
+endforeach()
 holdfast_install_in_both(FILES LICENSE TYPE DOC RENAME copyright)
 
 # A build may do without these, and a package may not.

@@ -10,7 +10,7 @@ from xml.etree import ElementTree
 
 from rig import HOLDFAST, SOURCE, ProcessTest
 
-PAGES = ("*.md", "docs/*.md", "journal/*.md", "journal/bugs/*.md")
+PAGES = ("*.md", "docs/*.md", "journal/*.md", "journal/bugs/*.md", "src/**/README.md", "bench/**/README.md")
 
 
 @cache

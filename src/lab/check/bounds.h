@@ -34,7 +34,7 @@ inline constexpr std::uint32_t kMaxReportBytes = 256;
 inline constexpr Duration kSeatKept = 5s;
 inline constexpr Duration kLongestSeatedFault = 30s;
 
-// Where the promises give no number. docs/promises.md gives the reasons.
+// Where the promises give no number. README.md gives the reasons.
 inline constexpr Duration kFeedingPause = 250ms;
 
 inline constexpr Duration kSameMoment = 100ms;

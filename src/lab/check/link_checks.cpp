@@ -9,7 +9,7 @@
 namespace holdfast::inline lab::check {
 namespace {
 
-// What a seat must have of the link, as docs/promises.md words it.
+// What a seat must have of the link, as README.md words it.
 constexpr double kSeatOverRate = 1.25;
 constexpr double kDenseSeatUpkeepMbps = 0.1;
 constexpr double kBytesPerKbit = 125;

@@ -29,7 +29,7 @@ inline constexpr std::array<std::string_view, kCheckCount> kCheckNames{
     "references", "checksums", "common",     "membership", "recovery", "return",
     "join",       "no_hiding", "key_frames", "merging",    "seats",    "masked"};
 
-// The ways in which a check can fail. docs/promises.md words each.
+// The ways in which a check can fail. README.md words each.
 enum class Rule : std::uint8_t {
   kUnconfirmedReference,
   kUnknownFrame,
