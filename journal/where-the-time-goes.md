@@ -1,6 +1,6 @@
 # Where the time goes
 
-One table for each big change of the main job, `scenarios/lecture.json` at full size, the newest last. Each is the output of `holdfast check RECORDS --time`, whose [method](../docs/records.md#where-the-time-goes) is in the manual.
+One table for each big change of the main job, `scenarios/lecture.json` at full size, the newest last. Each is the output of `holdfast check RECORDS --time`, whose [method](../src/service/records/README.md#where-the-time-goes) is in the manual.
 
 ## 0.7.0 (88df3d68)
 

@@ -1,4 +1,7 @@
-"""Reads a run through `holdfast dump`, as docs/records.md describes it. Times are microseconds from the run's start."""
+"""Reads a run through `holdfast dump`, as src/service/records/README.md describes it.
+
+Times are microseconds from the run's start.
+"""
 
 import json
 import subprocess

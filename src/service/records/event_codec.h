@@ -8,7 +8,7 @@
 
 #include "service/records/record_store.h"
 
-// The bytes of a log. docs/records.md is the specification.
+// The bytes of a log. README.md is the specification.
 namespace holdfast::inline service {
 
 // A version only adds kinds and fields, so one reader serves them all.

@@ -288,7 +288,7 @@ TEST_F(RecordsTest, DumpsOneViewersTimelineAcrossLogs) {
 // The numbers are part of the format.
 TEST(RecordsDoc, ListsEveryKindOfEventByItsNumber) {
   std::ostringstream doc;
-  doc << std::ifstream(HOLDFAST_SOURCE_DIR "/docs/records.md").rdbuf();
+  doc << std::ifstream(HOLDFAST_SOURCE_DIR "/src/service/records/README.md").rdbuf();
   for (std::uint8_t kind = 0; event_name(EventKind{kind}) != "unknown"; ++kind) {
     EXPECT_THAT(doc.str(), HasSubstr("| " + std::to_string(kind + 1) + " | `" +
                                      std::string(event_name(EventKind{kind})) + "`"));
