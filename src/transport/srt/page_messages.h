@@ -4,7 +4,7 @@
 
 #include "core/wire/message.h"
 
-// What the presenter's page, an ingest host and an encoder tell each other. See docs/protocol.md.
+// What the presenter's page, an ingest host and an encoder tell each other. See core/wire/README.md.
 namespace holdfast::inline transport {
 
 // A packet of Opus, or a part of an AV1 picture.
