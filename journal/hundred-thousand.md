@@ -5,7 +5,7 @@ The latest runs are under [A broken relay's viewers on many hosts](#a-broken-rel
 **Problem.** The largest real run had been 10,000 viewers in one region. The targets for 100,000 were: no violation of checks 1, 2, 3, 9 or 10, nor of check 4's
 rules on who may be counted; at most 1% of viewers with a raw gap over 400 ms; a first picture within 1.5 s at p99; and no more CPU or traffic at the root than at 10,000.
 
-**Method.** `bench/fleet`, as in [the manual](../docs/load-test.md#a-large-test-on-many-hosts), on the hosts that are [described below](#runs-2-and-4-in-full). A rehearsal in network namespaces showed that a relay takes
+**Method.** `bench/fleet`, as in [the manual](../bench/fleet/README.md), on the hosts that are [described below](#runs-2-and-4-in-full). A rehearsal in network namespaces showed that a relay takes
 20 Mbit/s from its two parents, so that a hub would send over 1 Gbit/s, and these hosts manage a few hundred. We cut the frames to a fifth. So these runs test the numbers of
 connections, frames and reports, and not the lecture's bytes. Viewers shared their home relay's host; spares and moved viewers crossed the network.
 

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Writes the folder that every host of a load test needs: the fleet's config, the scenario and the faults.
 
-It holds fresh secrets, so keep it out of version control. docs/load-test.md has the steps.
+It holds fresh secrets, so keep it out of version control. README.md has the steps.
 """
 
 import argparse

@@ -2,7 +2,7 @@
 
 #include "lab/scenario/field.h"
 
-// What the readers of a scenario's sections share. The limits are listed in docs/scenarios.md.
+// What the readers of a scenario's sections share. The limits are listed in README.md.
 namespace holdfast::inline lab {
 
 inline constexpr std::size_t kMaxScenarioBytes = std::size_t{4} << 20;
