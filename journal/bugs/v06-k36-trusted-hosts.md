@@ -23,4 +23,7 @@ The keys must differ, since those of 0.6.0 follow from what every relay has. The
 
 **What a relay's host can still do.** It reads the streams, takes captions, speaks for a server, and serves the presenter's page. So it must still be one that you trust.
 
-**Still open** for a campus with the files of 0.6.0. The first test of this bug used such files, and is back in `operations.open_holes` as the known issue `trusted-hosts`.
+**Second fix,** for a campus with the files of 0.6.0. Control derives a secret from `control.token`, and tells it to pool and ingest hosts with the answer to each report. They keep it on disk. The bulletin says from when it counts, which is once no such host of an older release is in service.
+Inputs are sealed from then on. Presenters' keys change only for lectures that start after all that were booked, since a term's keys may be in halls' encoders. `operations.lent_secret` and `operations.open_holes` test it.
+
+Refusing to start without the key was the other option. It is simpler and stronger, but stops a campus in the middle of an upgrade, and changes every key. What the fix cannot do is tell a pool host from an intruder on a relay who claims to be one, since both have the same file.

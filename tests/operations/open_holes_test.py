@@ -30,7 +30,6 @@ class OpenHolesTest(CourseTest):
         self.serve_course(with_picture=True)
         self.assertLessEqual(sum(watching([self.person(1, self.link, tab) for tab in range(1, 7)])), 2)
 
-    @known_issue("trusted-hosts", r"\[True, True\] != \[False, False\]")
     def test_a_relays_host_with_the_files_of_060_has_no_cameras_password_and_no_presenters_key(self):
         self.serve_course()
         lecture, _ = self.book("botany", 0, 3600, "--input", "rtsp://camera:its-password@127.0.0.1:1")

@@ -88,6 +88,9 @@ struct Bulletin {
   std::map<LectureId, std::vector<RecordingPause>> pauses;
   // The last life of each retired host that is listed no more, since it may only have been silent.
   std::map<HostId, std::uint64_t> retired_lives;
+  // Of a campus with no control.input_secret: zero until its pool and ingest hosts all borrow one from
+  // control. Lectures of earlier starts keep the keys that have been handed out.
+  sys_seconds secret_lent_from;
 
   friend bool operator==(const Bulletin&, const Bulletin&) = default;
 
@@ -95,6 +98,9 @@ struct Bulletin {
   [[nodiscard]] sys_seconds horizon() const;
   // False for one that is open, or is yet to be.
   [[nodiscard]] bool has_ended(LectureId id) const;
+  [[nodiscard]] bool has_lent_secret(LectureId id) const {
+    return secret_lent_from != sys_seconds{} && start_by_id(id) >= secret_lent_from;
+  }
   // It is over, and never opened.
   [[nodiscard]] bool was_cancelled(LectureId id) const { return closed.contains(id) && !ended.contains(id); }
   void end(sys_seconds now, LectureId id);

@@ -62,7 +62,8 @@ struct HostOffer {
   Entrances entrances;
   // ControlLink sets this. Hosts of one machine share a clock and a network.
   std::string machine;
-  bool keeps_copies = false;  // of the catalogue, if it is asked to. ControlLink sets this too.
+  bool keeps_copies = false;    // of the catalogue, if it is asked to. ControlLink sets this too.
+  bool borrows_secret = false;  // if its file has no control.input_secret. Likewise.
 
   friend bool operator==(const HostOffer&, const HostOffer&) = default;
 };

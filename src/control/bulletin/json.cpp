@@ -38,6 +38,7 @@ void fields(auto io, Is<HostOffer> auto& self) {
   io("entrances", self.entrances);
   io("machine", self.machine);
   io("keeps_copies", self.keeps_copies);
+  io("borrows_secret", self.borrows_secret);
 }
 
 void fields(auto io, Is<EncoderReport> auto& self) {
@@ -161,6 +162,7 @@ void fields(auto io, Is<Bulletin> auto& self) {
   io("attendance", self.takes_attendance);
   io("pauses", self.pauses);
   io("retired_lives", self.retired_lives);
+  io("secret_lent_from", self.secret_lent_from);
 }
 
 void require(bool holds, const char* cause) {

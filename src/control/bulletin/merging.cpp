@@ -139,6 +139,7 @@ Bulletin merged(const Bulletin& own, const Bulletin& theirs) {
   const Bulletin& later = is_theirs_later ? theirs : own;
   const Bulletin& earlier = is_theirs_later ? own : theirs;
   Bulletin next = later;
+  next.secret_lent_from = std::max(own.secret_lent_from, theirs.secret_lent_from);
   take_ends(next, earlier);
   take_lectures(next, earlier);
   std::uint64_t last_number = std::max(own.revision, theirs.revision);

@@ -264,6 +264,13 @@ std::vector<BookedLecture> Catalogue::during(sys_seconds from, sys_seconds until
                 {text_of(from - kLongestLecture), text_of(until), text_of(from)});
 }
 
+sys_seconds Catalogue::first_unused_start() {
+  sys_seconds first(1s);
+  const auto last = "starts_at >= (SELECT max(starts_at) FROM bookings) - " + to_string(kLongestLecture / 1s);
+  for (const BookedLecture& booking : select(last, {})) first = std::max(first, start_by_id(booking.id) + 1s);
+  return first;
+}
+
 std::vector<BookedLecture> Catalogue::to_steer(sys_seconds now) {
   const sys_seconds last = now + kChangeOfLectures + kLongestLecture;
   std::vector<BookedLecture> bookings = during(now - kEndListedFor, last);

@@ -48,6 +48,8 @@ class Catalogue {
   [[nodiscard]] std::vector<BookedLecture> list(const Selection& selection);
   // All that overlap that time, in no order.
   [[nodiscard]] std::vector<BookedLecture> during(sys_seconds from, sys_seconds until);
+  // No lecture that was ever booked has an id of this time or a later one.
+  [[nodiscard]] sys_seconds first_unused_start();
   // All that steer() needs.
   [[nodiscard]] std::vector<BookedLecture> to_steer(sys_seconds now);
 

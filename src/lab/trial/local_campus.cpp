@@ -114,13 +114,13 @@ HttpResponse LocalCampus::carry(const HttpRequest& call) try {
   report.offer.address = addresses_.of_server(relay);
   if (const std::scoped_lock lock(mutex_); !clock_ || !paths_.connects(clock_->now(), relay))
     return {.status = kUnreachable, .body = "no route"};
-  auto [status, body, time_ms, is_stale, wants_a_keeper] = poster_.post(call.target, write_report(report));
-  if (status == 200) {
-    auto bulletin = std::make_shared<Bulletin>(open_bulletin(body, std::vector{key_.public_key()}));
+  Poster::Answer answer = poster_.post(call.target, write_report(report));
+  if (answer.status == 200) {
+    auto bulletin = std::make_shared<Bulletin>(open_bulletin(answer.body, std::vector{key_.public_key()}));
     const std::scoped_lock lock(mutex_);
     disks_.at(relay).store(clock_->now(), std::move(bulletin));
   }
-  return {.status = static_cast<int>(status), .body = std::move(body)};
+  return {.status = static_cast<int>(answer.status), .body = std::move(answer.body)};
 } catch (const std::exception& error) {
   return {.status = kUnreachable, .body = error.what()};
 }

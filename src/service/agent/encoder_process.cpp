@@ -91,6 +91,7 @@ std::unique_ptr<EncoderProcess> EncoderProcess::adopt(EventLoop& loop, const std
 void EncoderProcess::tell(const Duty& duty) {
   if (!line_.send(bytes_of(write_duty(duty)))) return;
   told_plan_ = duty.lecture().plan;
+  told_secret_ = duty.server.input_secret;
   told_origin_ = duty.campus_origin.value_or(CampusTime{});
 }
 

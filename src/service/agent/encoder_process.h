@@ -38,8 +38,8 @@ class EncoderProcess {
   [[nodiscard]] bool has_ended() const { return has_ended_; }
   [[nodiscard]] const std::optional<Pulse>& pulse() const { return pulse_; }
   [[nodiscard]] const std::string& last_words() const { return last_words_; }
-  [[nodiscard]] bool was_told(const LecturePlan& plan, CampusTime origin) const {
-    return told_plan_ == plan && abs(told_origin_ - origin) < 100ms;
+  [[nodiscard]] bool was_told(const LecturePlan& plan, CampusTime origin, const std::string& secret) const {
+    return told_plan_ == plan && abs(told_origin_ - origin) < 100ms && told_secret_ == secret;
   }
 
   void tell(const Duty& duty);
@@ -64,6 +64,7 @@ class EncoderProcess {
   std::string last_words_;
   LecturePlan told_plan_;
   CampusTime told_origin_;
+  std::string told_secret_;
   Duration silence_{};
 };
 

@@ -61,12 +61,17 @@ void Post::keep(Instant now, CampusTime time, const Bulletin& bulletin, LectureI
   if (!process_ && now >= next_start_at_ && is_due(wall, open.booking, place.address)) start(now);
   if (!process_) return;
   if (now - started_at_ > kSteadyAfter) failures_ = 0;
-  if (const CampusTime origin = time - now.time_since_epoch(); !process_->was_told(open.plan, origin)) {
-    const AgentSettings& own = host_.settings;
+  const AgentSettings& own = host_.settings;
+  const std::string secret =
+      own.server.input_secret + (bulletin.has_lent_secret(lecture) ? host_.control.lent_secret() : "");
+  if (const CampusTime origin = time - now.time_since_epoch();
+      !process_->was_told(open.plan, origin, secret)) {
+    ServerSettings server = own.server;
+    server.input_secret = secret;
     const Duration on_for =
         bulletin.pauses.contains(lecture) ? now - host_.takes.at(lecture).second : kAlways;
-    process_->tell({own.server, own.site, own.threads, own.playout_ms, slot, excerpt_for(open, bulletin),
-                    origin, on_for});
+    process_->tell(
+        {server, own.site, own.threads, own.playout_ms, slot, excerpt_for(open, bulletin), origin, on_for});
   }
   kill_if_hung();
 }

@@ -57,10 +57,11 @@ struct ControlLink::Shared {
 
   void load() try {
     if (!std::filesystem::exists(file)) return;
+    std::ifstream(secret_file()) >> lent_secret;
+    stored_secret = lent_secret;
     std::ostringstream text;
     text << std::ifstream(file, std::ios::binary).rdbuf();
-    newest =
-        std::make_shared<Bulletin>(open_bulletin(text.str(), settings.control_keys, settings.input_secret));
+    newest = std::make_shared<Bulletin>(open_bulletin(text.str(), settings.control_keys, secret()));
     set_recalled(true);
     newest_text = stored_text = std::make_shared<std::string>(text.str());
     stored = followed = newest->revision;
@@ -68,6 +69,21 @@ struct ControlLink::Shared {
   } catch (const std::exception& error) {
     log_event(LogLevel::kWarn, "stored bulletin not read",
               {{"cause", error.what()}, {"effect", "it waits for the control service"}});
+  }
+
+  [[nodiscard]] std::filesystem::path secret_file() const { return file.string() + "-secret"; }
+
+  std::string secret() {
+    const std::scoped_lock lock(mutex);
+    return settings.input_secret.empty() ? lent_secret : settings.input_secret;
+  }
+
+  // False if it had that one.
+  bool borrow(const std::string& lent) {
+    const std::scoped_lock lock(mutex);
+    if (lent.empty() || std::exchange(lent_secret, lent) == lent || newest_text->empty()) return false;
+    newest = std::make_shared<Bulletin>(open_bulletin(*newest_text, settings.control_keys, lent));
+    return true;
   }
 
   // False if that changes no plan.
@@ -101,8 +117,16 @@ struct ControlLink::Shared {
   }
 
   // Gives why it could not.
-  [[nodiscard]] std::string write_to_disk(const std::string& text) const try {
-    if (!file.empty()) replace_file(file, {reinterpret_cast<const std::uint8_t*>(text.data()), text.size()});
+  [[nodiscard]] std::string write_to_disk(const std::string& text) try {
+    if (file.empty()) return "";
+    const auto replace = [](const std::filesystem::path& path, const std::string& content) {
+      replace_file(path, {reinterpret_cast<const std::uint8_t*>(content.data()), content.size()});
+    };
+    if (const std::string lent = secret(); settings.input_secret.empty() && lent != stored_secret) {
+      replace(secret_file(), lent);
+      stored_secret = lent;
+    }
+    replace(file, text);
     return "";
   } catch (const std::runtime_error& error) {
     return std::string("It cannot store its plans in fleet.state_dir: ") + error.what();
@@ -146,8 +170,7 @@ struct ControlLink::Shared {
   }
 
   bool take(std::string text, Poster& control) {
-    auto bulletin =
-        std::make_shared<const Bulletin>(open_bulletin(text, settings.control_keys, settings.input_secret));
+    auto bulletin = std::make_shared<const Bulletin>(open_bulletin(text, settings.control_keys, secret()));
     // A recorder that begins late has lost the lecture's start.
     return !hands_back(*bulletin, control) &&
            take(std::move(text), std::move(bulletin),
@@ -167,6 +190,7 @@ struct ControlLink::Shared {
     next->life = life;
     next->offer.machine = machine;
     next->offer.keeps_copies = keeper.has_value();
+    next->offer.borrows_secret = true;
     next->has_copy = keeper && keeper->has_copy();
     const auto clock = std::chrono::system_clock::now();
     next->clock_ms = static_cast<std::uint64_t>(clock.time_since_epoch() / 1ms);
@@ -197,9 +221,10 @@ struct ControlLink::Shared {
     if (reply.status == kControlIsBehind) reply = control.post("/bulletin", text());
     if (reply.status != 200 && reply.status != kUpToDate)
       throw std::runtime_error(reply.body.substr(0, std::min(reply.body.find('\n'), kLongestCause)));
+    const bool has_new_secret = borrow(reply.lent_secret);
     const bool is_newer = reply.status == 200 && take(std::move(reply.body), control);
     note_answer(address, asked_at, reply.is_stale);
-    return is_newer || set_recalled(false);
+    return is_newer || has_new_secret || set_recalled(false);
   } catch (const std::invalid_argument& error) {
     note(address, error.what(), /*is_unreadable=*/true);
     return false;
@@ -251,8 +276,10 @@ struct ControlLink::Shared {
   const std::uint64_t life = draw_seed();
   const std::string machine = boost::asio::ip::host_name();
   std::optional<CopyKeeper> keeper;
+  std::string stored_secret;  // the storer's own
   std::condition_variable changed;
   std::mutex mutex;  // guards what follows, and is never held while the disk or the network is waited for
+  std::string lent_secret;
   std::optional<HostReport> report;
   Instant reported_at;
   std::shared_ptr<const Bulletin> newest = std::make_shared<Bulletin>();
@@ -311,9 +338,13 @@ std::pair<std::uint64_t, std::shared_ptr<const std::string>> ControlLink::signed
   return {shared_->newest->revision, shared_->newest_text};
 }
 
+std::string ControlLink::lent_secret() const {
+  return shared_->settings.input_secret.empty() ? shared_->secret() : "";
+}
+
 void ControlLink::take_from_peer(std::string signed_text) try {
   const auto bulletin = std::make_shared<Bulletin>(
-      open_bulletin(signed_text, shared_->settings.control_keys, shared_->settings.input_secret));
+      open_bulletin(signed_text, shared_->settings.control_keys, shared_->secret()));
   bulletin->set_recalled(true);
   if (!forgets_lectures(*bulletin, *bulletin_) && shared_->take(std::move(signed_text), bulletin, {}))
     follow();

@@ -32,6 +32,8 @@ class ControlLink {
   [[nodiscard]] const Bulletin& bulletin() const { return *bulletin_; }
   // For other threads to keep.
   [[nodiscard]] std::shared_ptr<const Bulletin> share() const { return bulletin_; }
+  // In place of a control.input_secret. Empty if this host's file has one.
+  [[nodiscard]] std::string lent_secret() const;
   // The newest as control signed it, with its revision.
   [[nodiscard]] std::pair<std::uint64_t, std::shared_ptr<const std::string>> signed_bulletin() const;
   // Follows it as if it had read it from its own disk, if it is sound and newer.

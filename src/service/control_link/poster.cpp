@@ -59,6 +59,7 @@ struct Poster::Line {
     std::from_chars(time.begin(), time.end(), answer.time_ms);
     answer.is_stale = parser.get().count("X-Holdfast-Stale") > 0;
     answer.wants_a_keeper = parser.get().count("X-Holdfast-Keeper") > 0;
+    answer.lent_secret = std::string(parser.get()["X-Holdfast-Inputs"]);
     return answer;
   }
 

@@ -17,6 +17,7 @@ class Poster {
     std::uint64_t time_ms = 0;  // the campus's, if it says
     bool is_stale = false;      // that control host cannot read its database
     bool wants_a_keeper = false;
+    std::string lent_secret;
   };
 
   // `address` is HOST:PORT. Beyond loopback the server must have the certificate that follows from the admin

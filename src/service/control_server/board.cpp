@@ -9,9 +9,10 @@
 
 namespace holdfast::inline service {
 
-Board::Board(const ControlKey& key, std::string input_secret)
+Board::Board(const ControlKey& key, std::string input_secret, bool is_lent)
     : key_(key),
       input_secret_(std::move(input_secret)),
+      is_secret_lent_(is_lent),
       machine_(boost::asio::ip::host_name()),
       roll_(monotonic_now(), machine_) {}
 
@@ -30,8 +31,9 @@ void Board::expect_time(sys_seconds time) {
 void Board::post(CampusView view) {
   Posted posted = posted_;
   if (view.bulletin != view_.bulletin) {
+    const bool seals = !is_secret_lent_ || view.bulletin->secret_lent_from != sys_seconds{};
     posted = {view.bulletin->revision,
-              std::make_shared<std::string>(sign_bulletin(*view.bulletin, key_, input_secret_)),
+              std::make_shared<std::string>(sign_bulletin(*view.bulletin, key_, seals ? input_secret_ : "")),
               view.bulletin->revocations.newest_stamp()};
   }
   if (view.database_fault.empty()) posted.read_at = monotonic_now();

@@ -37,7 +37,10 @@ class Board {
     bool is_time_agreed = false;  // or else it errs on the early side
   };
 
-  Board(const ControlKey& key, std::string input_secret);
+  // A secret that `is_lent` seals the inputs only once the bulletin says so.
+  Board(const ControlKey& key, std::string input_secret, bool is_lent = false);
+
+  [[nodiscard]] bool lends_secret() const { return is_secret_lent_; }
 
   // Nothing if it would be one host too many.
   std::optional<Posted> hear(HostReport report, const Address& sender = {});
@@ -60,6 +63,7 @@ class Board {
  private:
   const ControlKey key_;
   const std::string input_secret_;
+  const bool is_secret_lent_;
   const std::string machine_;
   std::atomic<bool> are_standbys_behind_ = false;
   std::atomic<std::uint64_t> changes_ = 0;

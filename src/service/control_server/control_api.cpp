@@ -8,6 +8,7 @@
 
 #include "core/wire/lecture_id.h"
 #include "service/access/secrets.h"
+#include "service/control_server/lent_secret.h"
 #include "service/control_server/open_changes.h"
 #include "service/control_server/requests.h"
 #include "service/control_server/routes.h"
@@ -95,7 +96,8 @@ bool ControlApi::may_post(const HttpRequest& request) const {
     return request.target == std::string(kLectures) + id + '/' + order &&
            same_secret(shown, lecture_proof(secret, order, id));
   };
-  const std::string secret = settings_.server.presenters_secret();
+  const LectureId lecture{parse_hex_id(id).value_or(0)};
+  const std::string secret = presenters_secret_of(settings_, *board_.view().bulletin, lecture);
   if (proves("end", settings_.server.fleet_secret) || proves("start", secret) || proves("start-page", secret))
     return true;
   return settings_.token.empty() || same_secret(shown, settings_.token);
@@ -109,7 +111,8 @@ HttpResponse ControlApi::hear(const HttpRequest& request) try {
   const bool is_keeper = copies_ != nullptr && copies_->is_keeper(report.offer.id);
   const bool is_agent = report.offer.id.kind == HostKind::kAgent;
   const bool is_recorder = report.offer.id.kind == HostKind::kRecorder;
-  if ((is_agent || report.offer.id.kind == HostKind::kIngest) &&
+  const bool needs_secret = is_agent || report.offer.id.kind == HostKind::kIngest;
+  if (needs_secret &&
       !same_secret(request.header("x-holdfast-inputs"), input_proof(settings_.server.input_secret)))
     return plain(403, "this host has another control.input_secret");
   const std::optional<Board::Posted> posted = board_.hear(std::move(report), request.peer);
@@ -125,6 +128,8 @@ HttpResponse ControlApi::hear(const HttpRequest& request) try {
       posted->revision == theirs && (theirs == 0 || posted->signed_bulletin->starts_with(signature));
   HttpResponse response =
       has_it ? HttpResponse{.status = 204} : HttpResponse{.body = *posted->signed_bulletin};
+  if (needs_secret && board_.lends_secret())
+    response.headers.emplace("X-Holdfast-Inputs", input_secret_of(settings_));
   if (is_keeper) response.headers.emplace("X-Holdfast-Keeper", "1");
   // Another control host may have gone on, so the host must ask other servers what is revoked.
   if (is_stale) response.headers.emplace("X-Holdfast-Stale", "1");

@@ -9,6 +9,7 @@
 #include "service/control_server/campus_roster.h"
 #include "service/control_server/clock_note.h"
 #include "service/control_server/helm.h"
+#include "service/control_server/lent_secret.h"
 #include "service/control_server/sign_in.h"
 #include "service/control_server/sweeper.h"
 #include "service/server/log.h"
@@ -59,7 +60,8 @@ ControlServer::ControlServer(const ControlSettings& settings, ServerClock& clock
               [this](int signal) {
                 if (signal == SIGTERM) basics_.loop().stop();
               }),
-      board_(std::make_shared<Board>(ControlKey(settings.signing_keys.at(0)), settings.server.input_secret)),
+      board_(std::make_shared<Board>(ControlKey(settings.signing_keys.at(0)), input_secret_of(settings),
+                                     settings.server.input_secret.empty())),
       copies_(is_postgresql_url(settings.database)
                   ? nullptr
                   : std::make_unique<CopyDesk>(basics_.loop(), settings, database_of(settings), *board_)),

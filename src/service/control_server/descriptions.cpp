@@ -5,6 +5,7 @@
 #include "control/timetable/times.h"
 #include "core/wire/lecture_id.h"
 #include "service/access/secrets.h"
+#include "service/control_server/lent_secret.h"
 #include "transport/net/addresses.h"
 
 namespace holdfast::inline service {
@@ -97,7 +98,7 @@ ordered_json Descriptions::lecture(const BookedLecture& booking) const {
 }
 
 ordered_json Descriptions::keys(const BookedLecture& booking, const ControlSettings& settings) const {
-  const std::string secret = settings.server.presenters_secret();
+  const std::string secret = presenters_secret_of(settings, *view_.bulletin, booking.id);
   const std::string id = format_lecture_id(booking.id);
   const std::string key = presenter_key(secret, booking.id);
   return {{"lecture", id},

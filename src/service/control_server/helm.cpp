@@ -4,6 +4,7 @@
 
 #include "control/steering/steering.h"
 #include "core/wire/lecture_id.h"
+#include "service/control_server/lent_secret.h"
 #include "service/server/log.h"
 #include "transport/net/clock.h"
 
@@ -77,6 +78,7 @@ void Helm::read(sys_seconds now, const Catalogue::Revisions& stored) {
 Bulletin Helm::decide(sys_seconds now, const HeardHosts& hosts) {
   Steered steered = steer(now, *view_.bulletin, hosts, bookings_);
   steer_students(now, hosts, steered.bulletin);
+  lend_secret(now, hosts, steered.bulletin);
   view_.faults = std::move(steered.faults);
   return std::move(steered.bulletin);
 }
@@ -113,6 +115,16 @@ void Helm::steer_students(sys_seconds now, const HeardHosts& hosts, Bulletin& ne
   if (next.takes_attendance == view_.bulletin->takes_attendance &&
       next.revocations == view_.bulletin->revocations && std::ranges::none_of(hosts, differs))
     return;
+  next.revision = view_.bulletin->revision + 1;
+  next.made_at = now;
+}
+
+void Helm::lend_secret(sys_seconds now, const HeardHosts& hosts, Bulletin& next) {
+  const bool was_lent = next.secret_lent_from != sys_seconds{};
+  if (!board_->lends_secret() || hosts.empty() || do_all_borrow(hosts).value_or(was_lent) == was_lent) return;
+  // A new campus has handed out no other key.
+  const sys_seconds first = view_.bulletin->revision == 0 ? sys_seconds(1s) : catalogue_.first_unused_start();
+  next.secret_lent_from = was_lent ? sys_seconds{} : first;
   next.revision = view_.bulletin->revision + 1;
   next.made_at = now;
 }

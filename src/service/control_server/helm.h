@@ -21,6 +21,7 @@ class Helm {
   Bulletin decide(sys_seconds now, const HeardHosts& hosts);
   void publish(sys_seconds now, const HeardHosts& hosts, Bulletin next);
   void steer_students(sys_seconds now, const HeardHosts& hosts, Bulletin& next);
+  void lend_secret(sys_seconds now, const HeardHosts& hosts, Bulletin& next);
   bool take_helm(const Catalogue::Revisions& stored, const HeardHosts& hosts);
 
   std::string database_;

@@ -9,6 +9,7 @@
 #include "service/access/student_id.h"
 #include "service/access/ticket.h"
 #include "service/control_server/descriptions.h"
+#include "service/control_server/lent_secret.h"
 #include "service/control_server/requests.h"
 #include "service/control_server/student_routes.h"
 #include "service/server/log.h"
@@ -257,7 +258,7 @@ class Exchange {
 
   HttpResponse catch_up() {
     const Bulletin theirs =
-        open_bulletin(request_.body, settings_.server.control_keys, settings_.server.input_secret);
+        open_bulletin(request_.body, settings_.server.control_keys, input_secret_of(settings_));
     if (catalogue_.catch_up(theirs)) {
       log_event(
           LogLevel::kWarn, "catalogue was behind",

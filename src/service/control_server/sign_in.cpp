@@ -13,6 +13,7 @@
 #include "service/access/secrets.h"
 #include "service/access/ticket.h"
 #include "service/control_server/early_answers.h"
+#include "service/control_server/lent_secret.h"
 #include "service/control_server/platform_keys.h"
 #include "service/control_server/requests.h"
 #include "service/lti/launch_pages.h"
@@ -65,7 +66,7 @@ class SignInDesk {
  public:
   SignInDesk(EventLoop& loop, const ControlSettings& settings, const std::string& database,
              const std::shared_ptr<const Board>& board)
-      : presenters_secret_(settings.server.presenters_secret()),
+      : settings_(settings),
         key_(settings.signing_keys.front()),
         tool_(settings.lti, settings.page_url, settings.server.fleet_secret),
         platform_keys_(loop, settings.lti.keys_url),
@@ -256,11 +257,11 @@ class SignInDesk {
     if (!coming.empty()) ticket.expires = std::max(ticket.expires, coming.front().until);
     const std::string link = tool_.url() + "/#ticket=" + sign_ticket(ticket, key_);
     if (!launch.is_instructor) return see_other(link);
-    return instructors_page(ticket.stream, coming, link,
+    return instructors_page(bulletin, ticket.stream, coming, link,
                             takes_instructors_keys(bulletin) ? ids_of(ticket) : std::vector<RevocationId>());
   }
 
-  [[nodiscard]] HttpResponse instructors_page(const std::string& stream,
+  [[nodiscard]] HttpResponse instructors_page(const Bulletin& bulletin, const std::string& stream,
                                               const std::vector<BookedLecture>& coming,
                                               const std::string& students_link,
                                               const std::vector<RevocationId>& ids) const {
@@ -268,7 +269,8 @@ class SignInDesk {
     for (const BookedLecture& lecture : coming) {
       if (!lecture.input.empty() || links.size() == kLecturesOffered) continue;
       links.push_back({"Present " + (lecture.title.empty() ? stream : lecture.title),
-                       presenter_link(tool_.url(), presenters_secret_, lecture.id, ids),
+                       presenter_link(tool_.url(), presenters_secret_of(settings_, bulletin, lecture.id),
+                                      lecture.id, ids),
                        format_time(lecture.from)});
     }
     const char* advice =
@@ -278,7 +280,7 @@ class SignInDesk {
     return choice_page("Your lectures in " + stream, advice, links);
   }
 
-  std::string presenters_secret_;
+  ControlSettings settings_;
   ControlKey key_;
   LtiTool tool_;
   PlatformKeys platform_keys_;

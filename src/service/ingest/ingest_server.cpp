@@ -116,7 +116,7 @@ HttpsIdentity IngestServer::watch_certificate(const IngestSettings& settings) {
 }
 
 Reception& IngestServer::informed_reception() {
-  reception_.follow(control_.share());
+  reception_.follow(control_.share(), control_.lent_secret());
   revocations_.take(control_.bulletin());
   return reception_;
 }

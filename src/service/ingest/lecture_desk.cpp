@@ -169,7 +169,7 @@ void LectureDesk::ask_when_it_opens(HttpCalls& calls, LectureId lecture, const B
 void LectureDesk::give_order(HttpCalls& calls, LectureId lecture, const std::string& order) {
   const std::string id = format_lecture_id(lecture);
   const std::string proof =
-      lecture_proof(order == "end" ? settings_.fleet_secret : settings_.presenters_secret(), order, id);
+      lecture_proof(order == "end" ? settings_.fleet_secret : reception_.secret_of(lecture), order, id);
   const std::string path = "/lectures/" + id + '/' + order;
   const std::string verb = order == "end" ? "end" : "start";
   const std::string failure = "cannot " + verb + " the lecture at ";

@@ -46,9 +46,10 @@ std::string_view Reception::explain(Refusal refusal) {
   return kCauses.at(raw(refusal));
 }
 
-void Reception::follow(std::shared_ptr<const Bulletin> bulletin) {
+void Reception::follow(std::shared_ptr<const Bulletin> bulletin, std::string lent_secret) {
   const std::scoped_lock lock(mutex_);
   bulletin_.swap(bulletin);
+  lent_secret_.swap(lent_secret);
 }
 
 std::shared_ptr<const Bulletin> Reception::bulletin() const {
@@ -56,8 +57,13 @@ std::shared_ptr<const Bulletin> Reception::bulletin() const {
   return bulletin_;
 }
 
+std::string Reception::secret_of(LectureId lecture) const {
+  const std::scoped_lock lock(mutex_);
+  return bulletin_->has_lent_secret(lecture) ? presenters_secret_ + lent_secret_ : presenters_secret_;
+}
+
 std::string Reception::key_of(LectureId lecture) const {
-  return presenter_key(presenters_secret_, lecture);
+  return presenter_key(secret_of(lecture), lecture);
 }
 
 bool Reception::is_full_for(LectureId lecture) const {

@@ -30,11 +30,13 @@ class Reception {
   Reception(std::string copier, std::string presenters_secret)
       : copier_(std::move(copier)), presenters_secret_(std::move(presenters_secret)) {}
 
-  void follow(std::shared_ptr<const Bulletin> bulletin);
+  // `lent_secret` counts only for the lectures that the bulletin gives it to.
+  void follow(std::shared_ptr<const Bulletin> bulletin, std::string lent_secret = "");
   // The campus's.
   void set_time(sys_seconds time) { time_ = time; }
   [[nodiscard]] sys_seconds time() const { return time_; }
   [[nodiscard]] std::shared_ptr<const Bulletin> bulletin() const;
+  [[nodiscard]] std::string secret_of(LectureId lecture) const;
   // What its presenter must show.
   [[nodiscard]] std::string key_of(LectureId lecture) const;
   // Why a new call would be in vain, even with that key.
@@ -56,6 +58,7 @@ class Reception {
   std::string presenters_secret_;
   mutable std::mutex mutex_;
   std::shared_ptr<const Bulletin> bulletin_ = std::make_shared<Bulletin>();
+  std::string lent_secret_;
   std::multiset<LectureId> calls_;
   std::multiset<LectureId> lapsed_;  // of those
   CallPlaces places_;

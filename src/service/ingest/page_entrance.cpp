@@ -31,7 +31,6 @@ bool shuts_out_any(const Revocations& revocations, const std::vector<RevocationI
 PageEntrance::PageEntrance(const Address& listen, HttpsIdentity identity, const ServerSettings& settings,
                            Reception& reception)
     : reception_(reception),
-      presenters_secret_(settings.presenters_secret()),
       desk_(settings, reception),
       server_({.listen = listen,
                .handler = [this](const HttpRequest& request) { return answer(request); },
@@ -51,7 +50,7 @@ void PageEntrance::shut_out(const std::shared_ptr<const Revocations>& revocation
 
 tl::expected<PageEntrance::Presenter, HttpResponse> PageEntrance::admit(const HttpRequest& request) const {
   const LectureId lecture{parse_hex_id(request.query("lecture")).value_or(0)};
-  const auto ids = ids_in_page_key(presenters_secret_, lecture, request.query("key"));
+  const auto ids = ids_in_page_key(reception_.secret_of(lecture), lecture, request.query("key"));
   if (!ids) return tl::unexpected(to_any_page(403, "this needs a lecture and its presenter's key"));
   if (ids->empty()) return Presenter{lecture};
   const std::shared_ptr<const Revocations> revocations = revocations_.get();

@@ -54,7 +54,6 @@ class PageEntrance final : private WebSocketListener {
   void run(const std::stop_token& stop);
 
   Reception& reception_;
-  std::string presenters_secret_;
   Snapshot<std::shared_ptr<const Revocations>> revocations_;
   LectureDesk desk_;
   std::mutex mutex_;  // also for the server's one sender
