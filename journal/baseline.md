@@ -110,7 +110,7 @@ On those two it came at 30 s, just when the swarm was at its latest. So the rig 
 | all figures from `trial` | 8f9d3cd9, and e217a50f for 0.5.0 |
 | the tables from `sim` | a few commits from 8f9d3cd9 |
 
-`docs/webrtc.md` has the figures of 4dceb5b.
+[Beside WebRTC](webrtc.md) has the figures of 4dceb5b.
 
 ### Trials that the manual no longer gives
 

@@ -1,5 +1,5 @@
 // Draws frozen time against delay, one mark a sample, from lines like those of freezes.mjs.
-//   node bench/browser/plot.mjs < bench/browser/webrtc.jsonl > docs/webrtc.svg
+//   node bench/browser/plot.mjs < bench/browser/webrtc.jsonl > journal/webrtc.svg
 import { readFileSync } from "node:fs";
 
 /** @typedef {{system: string, case: string, frozen_ms: number, delay_p50_ms: number}} Sample */

@@ -1,6 +1,6 @@
 # Beside WebRTC
 
-This page compares Holdfast with Janus, a WebRTC server, using Chromium as the viewer and 8% loss each way. It was measured with [an earlier release](../journal/baseline.md), at a cap of 8 Mbit/s. At the same delay of about 0.3 s, Holdfast did not freeze in six one-minute samples, and Janus
+This entry compares Holdfast with Janus, a WebRTC server, using Chromium as the viewer and 8% loss each way. It was measured with [an earlier release](baseline.md), at a cap of 8 Mbit/s. At the same delay of about 0.3 s, Holdfast did not freeze in six one-minute samples, and Janus
 froze 9 to 26 times in each. Janus was at its best with a buffer of 500 ms, and then froze 14 times in six minutes. Holdfast froze at none of its settings.
 
 Holdfast pays for that in bytes. It sent 38% more on a short link and 53% more on a long one, which misses our target of 10%. Janus with the browser's default buffer has the lowest median delay, but was
@@ -32,7 +32,7 @@ On the long link a setting of 64 ms gains nothing, because the player needs abou
 ### Why it takes more bytes
 
 Janus forwards one chain of deltas, and resends what is lost. Holdfast may send a frame only once the viewer has confirmed its reference, so most frames
-[predict from further back](architecture.md#one-frame-down), and are larger. That is most of the difference. The rest is parity, which saves the round trip that a resend takes.
+[predict from further back](../docs/architecture.md#one-frame-down), and are larger. That is most of the difference. The rest is parity, which saves the round trip that a resend takes.
 
 ## An outage of 1 s, six times a minute
 
@@ -67,7 +67,7 @@ The first pictures after an outage are a replay on the way to the live edge, whi
 npm --prefix web ci
 node bench/browser/freezes.mjs 20:8 100:8 20:0.1:1000 100:2:1000    # round trip : loss : outage
 node bench/browser/freezes.mjs --playout-ms 500 20:8 100:8
-node bench/browser/plot.mjs < bench/browser/webrtc.jsonl > docs/webrtc.svg
+node bench/browser/plot.mjs < bench/browser/webrtc.jsonl > journal/webrtc.svg
 ```
 
 `bench/browser/webrtc.jsonl` holds all 48 samples, each with the load at its end.
