@@ -1,5 +1,8 @@
 #!/usr/bin/env python3
-"""Prints the simulated tables of docs/performance.md. With --before, an older build's figures follow in brackets."""
+"""Prints the simulated tables of docs/performance.md and journal/figures-of-0.7.0.md.
+
+With --before, an older build's figures follow in brackets.
+"""
 
 import argparse
 import hashlib
