@@ -122,3 +122,85 @@ These targets of speed were missed, besides [those in the manual](../docs/perfor
 - Viewers on a radio that is far too small for them freeze often (`cases/crowded-radio.json`).
 - Past a round trip of 140 ms the delay grows steeply, as `satellite` shows. Past 270 ms a viewer [watches a few seconds late](../docs/player.md#far-and-thin-links).
 - Real AV1 can be harder than the synthetic stream. Heavy scrolling and full-screen film [miss 30 frames a second](../docs/picture.md#the-encoders-host) on a small encoder, and a join after a scroll takes a larger key frame.
+
+## Large fleets
+
+| relays | the encoder feeds | the busiest relay feeds | hops from the encoder |
+|---|---|---|---|
+| 100 | 12 or 13 | 27 | 2 |
+| 200 | 10 to 14 | 42 to 65 | 2 |
+| 1,000 | 13 to 17 | 72 | 3 |
+| 10,000, enough for 1,000,000 viewers | 20 | 72 | 4 |
+
+These are from `sim`, with a few viewers on each relay, while hubs fail. All twelve checks held. At a cap of 8, 72 streams reserve 720 Mbit/s, so a link of 1 Gbit/s is enough for any server. The encoder needs more only if the fleet
+has over 30 sites, or grows by dozens of relays while the others are full.
+
+**100,000 viewers have not yet held the promises on real hosts.** The aim is two runs in which nobody is refused, evicted or stuck, and at most 0.1% have a raw gap over 250 ms. Each column here is one run of [`bench/fleet`](../bench/fleet/README.md),
+a few commits short of this release. It lasts 100 s, and breaks seven relays and the leader. Half of the last run's records were lost, so it could not be checked.
+
+| viewers; relays | 6,786; 16 | 100,063; 236 | 100,063; 236 |
+|---|---|---|---|
+| checks that fail | 4, once | 4 to 8 | unknown |
+| viewers ever refused; cases of eviction; of being stuck | 0; 0; 0 | 211; 130; 2,031 | unknown |
+| viewers with a raw gap over 250 ms | 0.04% | 3.2% | 4.7% of 51,339 |
+| the same, on the hosts whose swarm was never 100 ms late | | 0.36% of 89,094 | 1.0% of 45,352 |
+| worst raw gap, s | 0.33 | 64 | at least 70 |
+| first picture p99; failover p99, ms | 780; 119 | 984; 19,595 | unknown |
+
+The hosts were virtual machines of 6 vCPUs, in regions 2, 40 and 90 ms from the encoders, of which the small run had two. Each had one relay on two cores. These are the test's limits:
+
+- The network was a tunnel on the hosts' own cores, so **the frames were a fifth of the lecture's size**, and there was no sound.
+- Most viewers ran on their first relay's host. Those of the hubs and of the relays that a fault names, 8% in the first large run, were spread over their region.
+- Before each large run, the 15 of 251 hosts that did worst in `fitness.py` were left out. The hypervisor still took up to 60% of a host's CPU, and hosts differ in speed by a factor of 2.
+
+Every gap over 2 s was on a host that could not run its simulated viewers in time. On the hosts that kept up, nearly all long gaps came with the leader's death. No run has starved hosts on purpose.
+[The journal](hundred-thousand.md#a-broken-relays-viewers-on-many-hosts) has every run, and what they leave open.
+
+## A full link
+
+A seat reserves more than the stream's cap, because lost packets must be repaired. To show that the reserve is enough, `bench/seats/full_link.py` simulates a relay whose link has
+about 60 seats, with 100 viewers asking for them. The stream then stays at its cap for a minute, with one slide flip. Each row is one run.
+
+*Used* is what a viewer is sent when there is room, and *reserved* is its share of the full link. Both are multiples of the cap, and packet headers add 6% to the first. The
+figures in brackets are for the same viewers on a link that is ten times as fast.
+
+| cap | viewers' links | used | reserved | lowest frame rate | median delay, ms | checks |
+|---|---|---|---|---|---|---|
+| 8 | mixed | 1.11 | 1.27 | 26.4 (28.0) | 234 (239) | all hold |
+| 8 | campus_weak | 1.22 | 1.41 | 28.8 (28.4) | 239 (237) | all hold |
+| 8 | home_weak | 1.24 | 1.46 | 28.8 (28.2) | 295 (237) | all hold |
+| 8 | far | 1.32 | 1.52 | 26.4 (25.8) | 494 (403) | all hold |
+| 3.2 | mixed | 1.13 | 1.27 | 28.4 (28.4) | 233 (239) | all hold |
+| 3.2 | campus_weak | 1.25 | 1.43 | 29.0 (28.5) | 233 (237) | all hold |
+| 3.2 | home_weak | 1.30 | 1.46 | 28.7 (28.4) | 238 (237) | all hold |
+| 3.2 | far | 1.44 | 1.49 | 25.9 (28.2) | 541 (360) | all hold |
+
+The *mixed* links are those of the whole audience of `scenarios/lecture.json`, and the others are its three worst kinds. The frame rate is under 30 because the content needs
+a little more than the cap.
+
+## Beside MediaMTX
+
+Each server had one core and 200 viewers of a 3.27 Mbit/s source. The three ran at the same time, three times, on a Zen 5 VM with 32 vCPUs at a load average of 15.
+
+| server | share of a core | Gbit/s for a core | memory for each viewer |
+|---|---|---|---|
+| MediaMTX 1.17.1 | 0.80 to 0.98 | 0.7 to 0.9 | 4.2 MB |
+| Holdfast, with batches split | 0.41 to 0.49 | 2.0 to 2.4 | 0.1 MB |
+| Holdfast | 0.24 to 0.30 | 3.3 to 3.9 | 0.1 MB |
+
+MediaMTX's WebRTC readers lost 3% of their packets on a veth pair with no delay, and asked for resends. Holdfast's viewers had the links of `one-relay.json`, and all twelve checks held. Holdfast sends more bytes for the same
+source, so compare the shares of a core. Its rows are from the first command below, and from the second around it:
+
+```sh
+bench/relay/relay_cost.py --source-mbps 3.27 --max-mbps 8 --viewers 200 --join-seconds 4 --seconds 26
+unshare -n sh -c 'ip link set lo up gso_max_segs 1; ...'
+```
+
+## Under overload
+
+A relay counts its seats for a stream at the cap. It can still be overloaded if its core slows down, or another process takes part of it. The relay then
+[moves viewers away, or lowers the frame rate](../docs/servers.md#when-capacity-falls). It also moves viewers away from [a link that is slower than `relay.egress_mbps` says](../docs/servers.md#a-link-that-is-slower-than-its-setting),
+which `bench/overload/slow_link.py` tries.
+
+`bench/overload/overload.py` tries a crowd, heavier content and a busy neighbour on your own host. It has not been run again for 0.7.0.
+When it last was, on slow and unsteady cores, the frame rate fell as low as 8 a second, which fails check 8.

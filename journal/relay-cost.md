@@ -243,7 +243,7 @@ making the simulated viewers send fewer would change no browser.
 
 A third less needs fewer batches than one and a half for each frame. That means sending several frames in one batch, which the gate forbids for frames that depend on each other.
 
-MediaMTX was measured again, and the figures are in [the manual](../docs/capacity.md#beside-mediamtx). On the idle Zen 3, 250 readers filled its core in both runs that completed, and it left losses unrepaired. There Holdfast took 0.32 to 0.35 of a core for 249 viewers, or 0.49 to 0.55 with batches split.
+MediaMTX was measured again, and the figures are in [the manual](figures-of-0.7.0.md#beside-mediamtx). On the idle Zen 3, 250 readers filled its core in both runs that completed, and it left losses unrepaired. There Holdfast took 0.32 to 0.35 of a core for 249 viewers, or 0.49 to 0.55 with batches split.
 Its cap of 4 Mbit/s was too near the source's rate, we think, since both versions failed check 8 in those runs.
 
 ## The swarm's share
