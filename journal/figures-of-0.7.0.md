@@ -204,3 +204,16 @@ which `bench/overload/slow_link.py` tries.
 
 `bench/overload/overload.py` tries a crowd, heavier content and a busy neighbour on your own host. It has not been run again for 0.7.0.
 When it last was, on slow and unsteady cores, the frame rate fell as low as 8 a second, which fails check 8.
+
+## The encoder
+
+The synthetic stream of `scenarios/lecture.json`, which the other benchmarks use, charges 90 kB for a page turn and 720 kB for a join key. So real
+content can be harder than it is: on dense page turns, on joins after a scroll or to a photograph, and in the time that encoding takes.
+
+These times are medians from [the runs that measured the bytes](../docs/picture.md#measurements), with the check of the pixels on four threads, on Zen 5. Four clips shared the 4 cores, so the last three columns are high.
+
+| content | CPU time for a frame, ms | time to check its pixels, ms | time to make a join key, ms | time to decode it, ms |
+|---|---|---|---|---|
+| typing, slides and photographs, when coded whole | 14 to 16 | 3 | 180 to 360 | 70 to 110 |
+| scrolling, or a film on a slide | 23 to 60 | 4 to 7 | 230 to 1,400 | 50 to 200 |
+| a film that fills the screen | 81 | 10 | 300 | 80 |
