@@ -149,7 +149,7 @@ The load average moved between 13 and 41, and waiting for a core is stretched fo
 ## What is missed
 
 The aims were 28 frames a second on one core, and 10 within 1 s of live on a core four times slower. At a load average of 5 to 10, the quietest that we had, 34 of 36 runs
-met them, and [the manual](../docs/player.md#the-players-own-decoder) has those figures. The two misses are WebKitGTK on one core, at 26.7 and 26.8. So the load was only part of the cause:
+met them, and [the manual](figures-of-0.7.0.md#the-players-own-decoder) has those figures. The two misses are WebKitGTK on one core, at 26.7 and 26.8. So the load was only part of the cause:
 it needs 32 to 34 ms a picture even then. On a busier machine:
 
 - With the whole browser on one core, WebKitGTK reached 28 in some runs, and 22 to 26 in most. It needs 28 to 39 ms a picture, as the machine's

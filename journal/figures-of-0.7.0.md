@@ -217,3 +217,70 @@ These times are medians from [the runs that measured the bytes](../docs/picture.
 | typing, slides and photographs, when coded whole | 14 to 16 | 3 | 180 to 360 | 70 to 110 |
 | scrolling, or a film on a slide | 23 to 60 | 4 to 7 | 230 to 1,400 | 50 to 200 |
 | a film that fills the screen | 81 | 10 | 300 | 80 |
+
+## Real browsers
+
+These figures are from real browsers that watch AV1 at 2560x1440 with the default [delay setting](../docs/presenting.md#choose-the-delay). The machine was a VM with 32 vCPUs of AMD EPYC (Zen 5), Debian 12
+and no GPU, and it was busy with other work, at a load average of 20 to 70 unless another is given. [Beside WebRTC](webrtc.md) compares the freezes.
+
+### The player's own decoder
+
+The browser's AV1 is removed here, and the encoder makes 30 frames a second. The first two columns put the whole browser on one core, drawing included. The next two make every
+decode take four times as long.
+
+| engine | frames a second on one core: film | scrolling | four times slower: film | scrolling | first picture with WebCodecs / with dav1d |
+|---|---|---|---|---|---|
+| Chromium | 30.0 | 30.0 | 18.4 to 21.2, at most 0.71 s late | 12.8 to 13.7, at most 0.81 s late | 1.84 / 1.98 s |
+| Firefox | 29.7 to 30.1 | 29.1 to 30.0 | 13.5 to 15.9, at most 0.80 s late | 12.3 to 14.7, at most 0.88 s late | 2.05 / 2.11 s |
+| WebKitGTK | 26.7 to 28.6 | 26.8 to 29.0 | 15.3 to 16.9, at most 0.83 s late | 11.8 to 12.3, at most 0.96 s late | 2.37 / 2.50 s |
+
+Each frame rate is the range of three runs of `node bench/browser/devices.mjs pace ENGINE CLIP` with `--core N` or `--slowness 4`, on the clips of `bench/av1/make_clips.py`. The window is 1280 pixels wide,
+or 1024 in WebKitGTK. The load average was 5 to 10. They are from a build that took [up to a third more CPU](every-browser.md#what-is-left-to-save-in-webkitgtk) than this one, which has been timed only on busy hosts.
+Every picture that was compared equalled a loss-free decode. A first picture is the median of 7 visits by `devices.mjs join`, 100 ms away, with nothing cached and on a Zen 3 host.
+
+**Fast scrolling leaves one core little to spare.** [On a busy host](every-browser.md#what-is-missed) WebKitGTK mostly shows 17 to 24 frames a second of it, and 4 to 8 with slowed decodes.
+If the whole browser has only a quarter of one such core (`--core N --slowness 4`), each engine shows at most 3 frames a second of either clip, seconds late.
+
+### On far and thin links
+
+| link | lowest frames a second | picture's age, p50 / p99 | sound and picture apart, p90 / p99 | holes in the sound a minute |
+|---|---|---|---|---|
+| 300 ms | 29.9 | 1.5 / 1.6 s | 48 / 55 ms | 0.25 |
+| 600 ms | 29.9 | 4.9 / 4.9 s | 46 / 49 ms | 0.42 |
+| 1 Mbit/s | 17.8 | 7 / 16 s | 0.4 / 4.9 s | 1.5 |
+| 0.5 Mbit/s | 7.6 | 20 / 46 s | 18 / 26 s | 1.3 |
+
+These rows are not from browsers. Each is 12 viewers in one `holdfast trial --input` of 110 s, on a lecture from `bench/av1/make_lecture.py`. [The journal](time-shift.md#figures) has the method.
+
+### Turning to a photograph
+
+| browser | longest gap at a page turn, p50 | worst of each run | with dav1d, p50 | worst of each run |
+|---|---|---|---|---|
+| Chromium | 34 ms | 99, 50, 100 ms | 34 ms | 117, 100, 100 ms |
+| Firefox | 35 to 40 ms | 69, 66, 104 ms | 34 to 38 ms | 93, 104, 103 ms |
+
+Each cell is three 30 s runs of `node bench/browser/gaps.mjs flips BROWSER photos.ts [--own-decoder]`, at a load average of 14 to 23. The clip turns a page every 2 s, and the link is a clean one of 20 Mbit/s.
+When the machine has no idle core, [gaps reach 220 to 470 ms](every-browser.md#gaps-that-are-not-the-pages).
+
+### Holes in the sound
+
+| link | transport | holes a minute in Chromium | in Firefox |
+|---|---|---|---|
+| 10 ms, no loss | WebTransport | 0 | 0 |
+| `campus_weak` of `scenarios/lecture.json` | WebTransport | 0 | 0 |
+| 20 ms, 2% loss | WebSocket | 0 | 0.5 |
+| 100 ms, 2% loss | WebSocket | 0.5 | 0 |
+
+Each cell is a two-minute run of `node bench/browser/sound.mjs BROWSER LINK [--websocket]`, which plays speech over slides that flip every 10 s. A hole is a run of packets that do not reach the
+sound card in time, even if the player fills it.
+
+### Browsers when servers fail
+
+| browser | longest gap in the picture when a relay fails | when the encoder fails | in 10 s with no fault | holes in the sound, in all |
+|---|---|---|---|---|
+| Chromium | 104, 101, 101 ms | 103, 52, 99 ms | 101, 50, 54 ms | 1, 0, 0; it lasted 20 ms |
+| Firefox | 112, 102, 106 ms | 107, 56, 102 ms | 103, 50, 46 ms | 2, 0, 1; they lasted 60 to 80 ms |
+
+Each row is three runs of `node bench/browser/faults.mjs BROWSER webtransport --no-pixels`, the first at a load average of 50 to 80 and the others at 12 to 22. The browser is 100 ms from four relays and two encoders, and loses 2% of its packets each way. Its relay
+is killed, paused, cut off from viewers and cut off from servers, five times each. The leading encoder is killed or paused five times. Each fault lasts 2.5 s, and none made the encoder send
+everyone a key frame. Without `--no-pixels`, the script also compares every picture with a loss-free decode.

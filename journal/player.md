@@ -182,3 +182,38 @@ loss-free decode; it hands out only RGB, so it cannot be compared with dav1d. Th
 viewers and 40 relays, all on that desktop. The browsers keep no records, so the checks see them through the relays' alone. It was last run on
 version 0.2.0, where that version's ten checks held. Each of the browsers' 9,159 pictures had the encoder's checksum, and the 3,769 that
 two browsers of a kind both displayed had the same pixels.
+
+## The player's rules in 0.7.0
+
+[The students' page](../docs/player.md) says what each state means for them. These are the rules by which the player chooses one.
+
+| the bar says | whose problem it is | how the player knows |
+|---|---|---|
+| Reconnecting | not known yet | There has been no picture for a second. |
+| Paused | the instructor's | The relay says that the source is disconnected. |
+| Interrupted | the encoder's | The relay answers, but says that nothing reaches it. |
+| Cannot connect | the relays' or the network's | No relay is heard, and a request to one fails at once. Over HTTPS, a network that wants a sign-in looks the same, so the notice names both. |
+| Sign in | the network's | A request to a relay is answered with somebody else's web page. |
+| Waiting | the fleet's | Relays answer but give no seat, or say that no key frame can be made. |
+| No other server | the relay's or the student's | For 5 s there has been no live picture, and other relays have said that they are full. The player shows what its own relay still gives. |
+| No connection | probably the student's | No relay is heard, and a request to one gets no answer. A fleet's only relay looks the same if it hangs. |
+| Offline | the student's | Requests fail, and the browser says that it has no network. |
+| Slow connection | the student's | The relay says that the link cannot carry the stream, or pictures keep coming over 2 s late. |
+| Slow device | the student's | Pictures keep coming over 2 s late, and the decoder takes 400 ms for each. |
+| Blocked | the network's | The relay has answered web requests for 6 s, but no connection for the stream has carried a byte. |
+| Cannot start | a proxy's or an extension's | The player's Worker has failed twice in a row. The notice gives the error. |
+
+| link | how the player knows | it is behind by |
+|---|---|---|
+| far | No round trip has been under 270 ms. | 1.5 s at 300 ms, 3 s at 400 ms and 5 s at 600 ms |
+| thin | It has never carried much over 1.6 Mbit/s, and after the first 8 s (30 s on WebSocket) a picture is 1.5 s late. | 4 to 20 s. Picture and sound pause together whenever that grows. It shrinks by 5 ms a second. |
+
+- A picture that has stood for a second turns grey, unless the connection or the device is merely slow. A page that is full learns of the lecture's end within about 10 s.
+- A student who plays late is told of the instructor's pause as late.
+- The cost of an hour is measured in this lecture once it has played for 20 s, without the packets' headers and the upload.
+- The picture is held back by up to 300 ms to match wireless earphones, except in Firefox on Linux, where asking for their delay can freeze the browser.
+- A lost packet of sound is concealed, and a longer loss fades out. A page that is kept from running for over 200 ms also leaves a hole.
+- Downloads come from another relay if the page's own sends nothing for 4 s. A player that has not started after 20 s starts again, and waits twice as long.
+- If UDP is suddenly blocked, the player changes to WebSocket after 0.2 s, while it shows the frames that it has in hand. In Chromium, `node bench/browser/gaps.mjs udp chromium` measures a longest gap of 0.1 s. After two breaks of the student's own link within four minutes, it waits 1.4 s instead.
+- An iPhone lets only a video fill its screen. So the button hands the picture and its captions to the system's player, and takes it back when there is a notice to read.
+- In a player of up to 240 pixels' height, a notice shrinks to its headline until it is pointed at or tapped.

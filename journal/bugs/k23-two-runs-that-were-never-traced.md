@@ -24,5 +24,5 @@ We ran `devices.mjs pace webkit scrolling.mkv --slowness 4`, with the encoder, t
 
 Two more runs on those quiet cores gave no figures, and we did not keep their errors. In three runs beside a build or short simulations we read the player's state every 4 s. Each showed pictures to the end, and came back from over 5 s late to under 1 s.
 
-So the symptom comes with a lack of CPU. The benchmark waits for "Live", which a picture that is over 2 s late never is, and [the manual](../../docs/player.md#devices) says that such a device shows late pictures.
+So the symptom comes with a lack of CPU. The benchmark waits for "Live", which a picture that is over 2 s late never is, and [the manual](../../docs/embedding.md#devices) says that such a device shows late pictures.
 The first run was at a load average of 15 to 49, which fits. It cannot be proved to have been the same.

@@ -14,7 +14,7 @@ std::optional<std::string> local_network_warning(const std::vector<Address>& add
   if (local == addresses.end() || open == addresses.end()) return std::nullopt;
   return fmt::format(
       "{} is public and {} is private, so a student who does not allow local network access cannot fail over "
-      "to the second; see docs/player.md",
+      "to the second; see docs/embedding.md",
       format_ip(*open), format_ip(*local));
 }
 

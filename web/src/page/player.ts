@@ -35,7 +35,7 @@ const rejoinSeatedMs = 600_000;
 const reloadMs = 2000;
 const silenceMs = 3000;
 
-/** For a page's own scripts and for tests; docs/player.md lists them. */
+/** For a page's own scripts and for tests; docs/embedding.md lists them. */
 function announce(name: "status" | "picture", detail: unknown): void {
   dispatchEvent(new CustomEvent(`holdfast:${name}`, { detail }));
 }
