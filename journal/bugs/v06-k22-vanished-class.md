@@ -12,6 +12,6 @@
 
 **Wrong guesses.** We first took it for impossible, since a class that has gone looks like one that is cut off. But the long hold is for a fault of the relay, which the newcomer disproves. The first test had no loss, and passed without the fix.
 
-**What stays.** A silent viewer keeps its seat for about 10 s, and then a reservation for 5 s, as [Seats](../../docs/internals.md#seats) promises.
+**What stays.** A silent viewer keeps its seat for about 10 s, and then a reservation for 5 s, as [Seats](../rules-of-0.7.0.md#seats) promises.
 
 **Cost.** A class behind one dead link now loses its seats to newcomers from elsewhere after that time, as it always did if one classmate stayed connected.

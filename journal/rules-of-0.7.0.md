@@ -1,6 +1,7 @@
-# Internals
+# The fine rules of 0.7.0
 
-This page has the thresholds and exceptions behind [Architecture](architecture.md), for those who change the code. An operator needs none of it.
+These are the thresholds and exceptions behind [the architecture](../docs/architecture.md), as they stood in that release. The code names each at its constant, and is the authority from here on. Paths are under `src/core/`.
+Keep this entry for what a redesign must still cover.
 
 ## Delivery
 
@@ -121,7 +122,7 @@ One whole viewer among more than there were ends the second case. Each trial tha
 | downloads of the player's files | Together they get half of what the stream leaves of `relay.egress_mbps`, and at least 5% of it or 1 Mbit/s. |
 | a TLS handshake | The client may send 32 KiB. Unfinished hellos share 32 MiB, and the later steps and unfinished records 96 MiB, which is 1,500 handshakes, or less with under 2 GiB of memory. Past either, the oldest is closed, but never a WebSocket. A client that has hung up before its turn gets none. |
 | a request | It may have 16 KiB of headers and 16 KiB of body, and must arrive within 10 s. Unfinished requests share 4 MiB, and past that the oldest is closed. |
-| messages from a WebSocket | Each has at most 1,180 bytes, and at most 1,000 are read a second. The relay closes it past [500 a second](protocol.md), or after 30 s of silence. One that sends 5 KiB more than its messages explain, such as pings or empty fragments, takes turns within another 25% of the thread, and costs no seats. |
+| messages from a WebSocket | Each has at most 1,180 bytes, and at most 1,000 are read a second. The relay closes it past [500 a second](../docs/protocol.md), or after 30 s of silence. One that sends 5 KiB more than its messages explain, such as pings or empty fragments, takes turns within another 25% of the thread, and costs no seats. |
 | what waits to be sent on a WebSocket | 64 KiB, and 16 KiB more in the kernel. The rest is dropped, and repaired like any other loss. |
 
 A relay with no certificate files announces each of its own for 5 days, and then uses it for 5 days.
@@ -133,17 +134,17 @@ A lone encoder that restarts gets the transcript back from the relays at one or 
 
 ## Verdicts
 
-Each server sends each encoder a small heartbeat outside the tree, from which the [fleet page](monitoring.md#the-fleet-page) is made. One fault makes everything downstream look bad, so an area is blamed only on its own evidence.
+Each server sends each encoder a small heartbeat outside the tree, from which the [fleet page](../docs/monitoring.md#the-fleet-page) is made. One fault makes everything downstream look bad, so an area is blamed only on its own evidence.
 
 The students' card is amber if anybody froze in the last minute, if viewers have no live picture, or if most have been guests for 8 s. It is red if a class is cut off, or if the last 10 s had a freeze for every tenth
 viewer, and at least three, over 3 s or more. If no area is blamed then, it says that the cause is not known.
 
 | area | is blamed when |
 |---|---|
-| source | The input is not live, no frame was made for 3 s, or over a third of its captures are skipped. Or its sound is *absent* (no packet for 3 s) or *silent* (under -60 dBFS for 20 s). A source that has not started is red if the [lecture](lectures.md) has begun, even before a restart of every server. If a relay copies the source and is down, the card names that relay. |
+| source | The input is not live, no frame was made for 3 s, or over a third of its captures are skipped. Or its sound is *absent* (no packet for 3 s) or *silent* (under -60 dBFS for 20 s). A source that has not started is red if the [lecture](../docs/lectures.md) has begun, even before a restart of every server. If a relay copies the source and is down, the card names that relay. |
 | encoder | An encoder stood still for over 300 ms, held back a wrong picture, or has a full link, or all its relays lose packets, get next to no frames in time, or are cut off together. Or no encoder ran for a while in mid-lecture. |
-| encoder, if there are two | No single one leads, one runs with the other's id, they name different voters, or [no key frame can be made](operations.md#when-nobody-can-join). Or the standby is missing, has restarted, is not [ready](monitoring.md#a-ready-standby), or lacks the source or the sound that the leader has. |
-| relays | A relay is in an amber or a red [state](monitoring.md#a-relays-state). The area is red when most relays are missing, when a server of another protocol version asks to join, or when frames are made and none has become common for 9 s. |
+| encoder, if there are two | No single one leads, one runs with the other's id, they name different voters, or [no key frame can be made](../docs/operations.md#when-nobody-can-join). Or the standby is missing, has restarted, is not [ready](../docs/monitoring.md#a-ready-standby), or lacks the source or the sound that the leader has. |
+| relays | A relay is in an amber or a red [state](../docs/monitoring.md#a-relays-state). The area is red when most relays are missing, when a server of another protocol version asks to join, or when frames are made and none has become common for 9 s. |
 | students' links | Most viewers have poor links. Or at least three viewers, and 1 in 50, are too far away. Or 1 in 50 froze while no server had a fault, and two of these are true: they are at least three, their links are poor, or the freezes go on. It is red for 5 minutes if three quarters of a class of five or more fall silent within 20 s in mid-lecture, and do not come back. |
 | capacity | A join was refused in the last 10 s, under a tenth of the seats are free, a relay is overloaded, or no key frame can be made. It is red if no relay has a seat, if joins are refused while the fleet is full, or if refusals go on for 10 s beside free seats. The card names the limit, and the setting that raises it. |
 
