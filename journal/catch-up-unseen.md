@@ -3,7 +3,7 @@
 **Problem.** A far viewer that came back from an outage was sent one step of a replay, showed that frame of 5 to 8 s ago, and half a second later went on from a key. The student saw a flash of the past, and the checker a key for a viewer that had a picture.
 That broke a check in 30 of 100 outages of `search --one-fault`. A page that woke showed one old frame and froze again, in 6 of 100. The relay meanwhile guessed the viewer's deadline from four constants, by whether it had watched or had a pass.
 
-**The design** is in [Architecture](../docs/architecture.md#a-viewers-absence). The viewer keeps the deadline, shows nothing stale before it, and tells the relay how long it has.
+**The design** is in [Architecture](../src/core/README.md#a-viewers-absence). The viewer keeps the deadline, shows nothing stale before it, and tells the relay how long it has.
 
 ## What was tried
 

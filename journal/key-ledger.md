@@ -4,7 +4,7 @@
 and passed it on in a handover that was good for 1.8 s. Three faults let a viewer count again with no key: `counted-for-a-moment`, `early-key`, and seed 91002382 of `search --wide`.
 All three have one cause. The fact lived at a relay that could be lost, so timers had to guess when it still held. The attendee had one enum, three flags and six instants for it, and the viewer three tenures.
 
-**The design** is in [Architecture](../docs/architecture.md#the-key-ledger). Four choices made it small.
+**The design** is in [Architecture](../src/core/README.md#the-key-account). Four choices made it small.
 
 - **One tenure is one membership.** A relay never promotes a viewer twice on one credit. A demotion ends the tenure, and the release pays for the next. So nothing can be promoted again while another relay's claim is open, which was 91002382.
   It also replaced the 605 ms that a demoted viewer had to rest: the release waits for the root, which is what that rest guessed at.
