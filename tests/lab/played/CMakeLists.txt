@@ -32,4 +32,4 @@ holdfast_play(24 1 scenarios/cases/crowded-door.json tests/lab/sim/found/far_vie
 holdfast_play(10 1 scenarios/deep-queues.json tests/lab/sim/found/*.json)
 
 get_directory_property(tests TESTS)
-holdfast_when_testing("holdfast_schedule(SIMULATED SECONDS 5 TESTS ${tests})")
+holdfast_when_testing("holdfast_schedule(SIMULATED SECONDS 5 BOOKING 100 TESTS ${tests})")
