@@ -4,7 +4,7 @@ include_guard(GLOBAL)
 cmake_policy(VERSION 3.25)
 
 # Tests come in bursts, so their averages may book only this much of a core, in hundredths.
-set(bookable 55)
+set(bookable 50)
 set(least_booking 20)
 
 set(jobs $ENV{JOBS})

@@ -45,5 +45,5 @@ function(holdfast_test)
   set_target_properties(${name}_test PROPERTIES CROSSCOMPILING_EMULATOR "${run}")
   gtest_discover_tests(${name}_test TEST_PREFIX ${name}. DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 120
     PROPERTIES LABELS ${name})
-  holdfast_when_testing("holdfast_schedule(${kind} SECONDS 1 BOOKING 70 TESTS \${${name}_test_TESTS})")
+  holdfast_when_testing("holdfast_schedule(${kind} SECONDS 1 BOOKING 50 TESTS \${${name}_test_TESTS})")
 endfunction()

@@ -36,7 +36,8 @@ def read(file: Path) -> list[Test]:
 def print_times(tests: list[Test]) -> None:
     print("# Seconds, hundredths of a core, and the test. tools/test_report.py writes this for cmake/schedule.cmake.")
     for test in sorted(tests, key=lambda test: test.name):
-        if test.status == "run" and test.seconds >= SHORTEST_KEPT_S and test.cpu_seconds:
+        fits_a_cmake_list = not re.search(r"[][;\\]", test.name)
+        if test.status == "run" and test.seconds >= SHORTEST_KEPT_S and test.cpu_seconds and fits_a_cmake_list:
             print(round(test.seconds), 5 * math.ceil(20 * test.cpu_seconds / test.seconds), test.name)
 
 
