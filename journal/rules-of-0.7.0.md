@@ -172,3 +172,13 @@ The page also blames a relay that [has found its link slow](#finding-a-slow-link
 
 A link that drops packets without queueing them, as a policer or `fq_codel` does, looks like one that all of the relay's viewers share. The relay needs up to 15 s to tell, and until then the page calls both unknown.
 A route that has become longer looks like a queue at first. A delay that has lasted 50 s, with no loss, skipped capture or suffering class, is taken for a route.
+
+## Access
+
+- A tab's second seat counts as another device after 15 s.
+- A course link gets no seat that is booked for a lecture that is on, or that begins before this one ends. Seats that it took before the booking stay taken.
+- In a hall, a link's pass opens no lecture that begins after the link's end. The exception is the first lecture after the making of a link with no `--from`.
+- On a campus, a platform's student who comes before the lecture opens gets a pass to wait with. A relay exchanges it for the pass of the stream's next lecture. It opens no recording, and lasts at most a day.
+- A relay that reaches no control host with a working database learns of a revocation from another relay or from its lectures' encoders. That outlasts its restart.
+- A relay or a recorder that starts admits nobody until it has heard what is revoked: from control, from a relay that has heard, or from all the relays. An ingest host waits as long before it takes an [instructor's own link](../docs/sign-in.md#what-a-launch-gives).
+- After a restore the hosts hand the revocations back, and the list shows those by their ids alone. One that was undone counts toward the campus's limit for 400 days more.
