@@ -182,3 +182,38 @@ A route that has become longer looks like a queue at first. A delay that has las
 - A relay that reaches no control host with a working database learns of a revocation from another relay or from its lectures' encoders. That outlasts its restart.
 - A relay or a recorder that starts admits nobody until it has heard what is revoked: from control, from a relay that has heard, or from all the relays. An ingest host waits as long before it takes an [instructor's own link](../docs/sign-in.md#what-a-launch-gives).
 - After a restore the hosts hand the revocations back, and the list shows those by their ids alone. One that was undone counts toward the campus's limit for 400 days more.
+
+## A relay's colours
+
+| state | colour | meaning |
+|---|---|---|
+| good | green | It serves students, or it has `max_viewers = 0` and is there to vote. |
+| attaching, draining | blue | It is looking for a parent, or is handing its viewers over. |
+| awaited | grey | The encoder has just started, or a campus has just given the relay this lecture. |
+| suspect | grey | Most of its viewers' links have just turned poor, and [its own link may be the cause](#whose-link-is-at-fault). |
+| unheard | amber | The config lists it, and this encoder has never heard it. It may be drained, down or cut off. |
+| stopped | amber if the config lists it, or if it dropped viewers | It has drained and exited. The row says how many viewers it still had. |
+| down | amber | The encoder no longer hears it. It has died, hangs or is cut off. |
+| detached | red | It runs, but it has had no parent for 5 s. |
+| detoured | amber | It cannot reach this encoder, but is fed and heard through other relays. |
+| rejected | red | Its `fleet.stream` or its protocol version is not the encoder's. |
+| doubled | red | Two relays run with its id. |
+| expired | red | Its certificate has expired or has not begun, so no student can connect. Its seats do not count as free, and other relays redirect nobody to it. |
+| unreached | amber for a minute, and then grey until a student comes | Its viewers, at least three, fell silent and went on at other relays. While it is amber, its seats do not count as free. |
+| underfed | red | For 5 s it has got under half as many frames in time as another relay does. Its seats do not count as free. |
+| unstable | red | It has restarted with no drain three times in a minute, and has not yet stayed up. |
+| lossy | amber, or red past 15% | The link from its parent loses over 5% of packets, or did in the last minute. |
+| congested | amber, or red while most of its viewers suffer | Its own link, or the link to it, is full or was in the last minute, or it still has fewer seats for that reason. |
+| overloaded | amber | It has lowered the frame rate to keep up, or did in the last minute. |
+| strained, wasteful | amber | It keeps reaching [a limit of its host](../docs/monitoring.md#limits-of-a-host). |
+| paused, restarted, interrupted | amber | In the last minute it stood still, restarted with no drain, or was cut off while no other server had stopped. |
+| slow | amber or red | Most of its viewers, and at least three, freeze or fall behind although their links are clean. |
+
+A relay is down after 2 to 3 s of silence, or about 10 s in a fleet of 1,000. One that a config file lists never leaves the page, so [retire](../docs/operations.md#retire-a-relay) one that is gone for good.
+
+## The campus's page and `status`
+
+- A host whose loop stands still counts as silent. For 5 s after the control host itself has started or stood still, silent hosts are *awaited*.
+- A relay also shows the worst [state](../docs/monitoring.md#a-relays-state) that a live lecture sees it in. A lecture whose encoders do not answer is unknown, and red if their agents are silent too.
+- A source that stops within 15 minutes of the booked end is only amber, unless it was lost with its ingest host. A lecture that no recorder keeps is red, and a lecture that has ended is never in trouble.
+- `status` does not count a relay's overload of under 3 s, but a link can stay lossy for half a minute after it has healed. It counts a standby of which the running encoder does not know.
