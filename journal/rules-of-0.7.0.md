@@ -217,3 +217,7 @@ A relay is down after 2 to 3 s of silence, or about 10 s in a fleet of 1,000. On
 - A relay also shows the worst [state](../docs/monitoring.md#a-relays-state) that a live lecture sees it in. A lecture whose encoders do not answer is unknown, and red if their agents are silent too.
 - A source that stops within 15 minutes of the booked end is only amber, unless it was lost with its ingest host. A lecture that no recorder keeps is red, and a lecture that has ended is never in trouble.
 - `status` does not count a relay's overload of under 3 s, but a link can stay lossy for half a minute after it has healed. It counts a standby of which the running encoder does not know.
+
+## Certificates
+
+- A relay's new certificate must be for servers, name the hosts of `advertise` and `fleet.url`, and lead to a CA that the host trusts or to the old one's own.
