@@ -221,3 +221,11 @@ A relay is down after 2 to 3 s of silence, or about 10 s in a fleet of 1,000. On
 ## Certificates
 
 - A relay's new certificate must be for servers, name the hosts of `advertise` and `fleet.url`, and lead to a CA that the host trusts or to the old one's own.
+
+## Inputs
+
+- RTSP uses TCP if the server offers it.
+- A hole of over 10 s in MPEG-TS timestamps is skipped. With no sound track, one of up to 20 minutes counts as a still screen.
+- A still screen with no sound track stays live for as long as its pipe is open or its host answers. A host that stops answering is given up after 5 s, or 3 s for RIST.
+- An HLS list may change its codecs, headers and timestamps at any discontinuity, and goes on after what was played whatever becomes of its server. If only the list of its sound stops, the picture stands for a few seconds and then goes on without it.
+- An SRT listener measures the round trip at each call, and a caller once at its start. `tlpktdrop` is always on, because libsrt 1.5.1 can hang at a lost packet without it.
