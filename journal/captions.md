@@ -49,7 +49,7 @@ The first layout kept the newest text in sight, so a long post on a phone lost i
 - Lines were posted at 20 a second to a fleet with a standby, and one encoder was killed. Of 300 posts, 108 were taken and shown in order, and the rest got 429. The posting relay sent at most 39 messages
   a second to one server, as did the other relays, and 105 in all against their 94. The largest had 243 bytes.
 
-[The manual](../docs/captions.md#measured) has the skew against the sound.
+[The manual](figures-of-0.7.0.md#captions) has the skew against the sound.
 
 ## What is left
 

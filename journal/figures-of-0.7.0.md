@@ -284,3 +284,17 @@ sound card in time, even if the player fills it.
 Each row is three runs of `node bench/browser/faults.mjs BROWSER webtransport --no-pixels`, the first at a load average of 50 to 80 and the others at 12 to 22. The browser is 100 ms from four relays and two encoders, and loses 2% of its packets each way. Its relay
 is killed, paused, cut off from viewers and cut off from servers, five times each. The leading encoder is killed or paused five times. Each fault lasts 2.5 s, and none made the encoder send
 everyone a key frame. Without `--no-pixels`, the script also compares every picture with a loss-free decode.
+
+## Captions
+
+The table shows how long after its sound a caption appeared, so a negative time is early. The machine had 32 vCPUs of AMD EPYC, and was busy at a load average of 43.
+
+| browser | link | transport | lines shown | least / p50 / most |
+|---|---|---|---|---|
+| Chromium | 2 ms, no loss | WebTransport | 40 of 40 | -56 / -49 / 30 ms |
+| Chromium | 100 ms, 8% loss | WebTransport | 40 of 40 | -87 / -72 / 18 ms |
+| Chromium | 100 ms, no loss | WebSocket | 40 of 40 | -78 / -60 / -2 ms |
+| Firefox | 100 ms, 2% loss | WebTransport | 40 of 40 | -18 / -10 / 67 ms |
+
+Each row is one run of `node bench/browser/captions.mjs BROWSER RTT_MS LOSS_PERCENT [--websocket]`. It writes a beep to the encoder's input as it posts each line, so the time that the input
+takes makes a caption look early. The page notes when it adds the line, and when the beep is due at the sound card.

@@ -130,6 +130,8 @@ A relay with no certificate files announces each of its own for 5 days, and then
 ## Captions
 
 A joiner gets the last three lines of the minute before, and one who was cut off the last 5 minutes. Each line stays in sight for at least 1.5 s. A row starts with U+200F or U+200E where a browser would guess its direction wrongly.
+In a split, a side gets the lines that were posted only to the other when it heals. Those that later lines have overtaken by then go only into the transcript.
+On a campus, unless the lecture has been recorded throughout, the lines that a relay stored come back after its restart only once control tells it the time.
 A lone encoder that restarts gets the transcript back from the relays at one or two lines a second.
 
 ## Verdicts
