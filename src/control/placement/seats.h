@@ -25,9 +25,6 @@ struct FleetSeats {
 };
 
 FleetSeats count_seats(std::span<const RelayLimits> relays, Rate rate);
-inline FleetSeats count_seats(std::span<const RelayLimits> relays, double max_mbps) {
-  return count_seats(relays, Rate{max_mbps});
-}
 // With the largest relay lost, if there are several.
 std::uint64_t sure_seats(std::span<const RelayLimits> relays, Rate rate);
 

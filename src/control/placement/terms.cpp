@@ -8,7 +8,7 @@ constexpr double kSeatsPerDenseStudent = 1.05;
 
 bool leaves_spare(std::uint32_t class_size, std::span<const RelayLimits> relays, double mbps) {
   if (class_size > 0) {
-    return static_cast<double>(count_seats(relays, mbps).with_a_relay_lost()) >=
+    return static_cast<double>(count_seats(relays, {mbps}).with_a_relay_lost()) >=
            kSeatsPerStudent * class_size;
   }
   return std::ranges::all_of(relays, [&](const RelayLimits& relay) {
@@ -18,7 +18,7 @@ bool leaves_spare(std::uint32_t class_size, std::span<const RelayLimits> relays,
 
 Terms usual_terms(std::uint32_t class_size, std::span<const RelayLimits> relays) {
   const auto fits = [&](double mbps) { return leaves_spare(class_size, relays, mbps); };
-  const bool is_tight = !fits(kLeastDefaultMbps) && count_seats(relays, kDefaultMaxMbps).total < class_size;
+  const bool is_tight = !fits(kLeastDefaultMbps) && count_seats(relays, {kDefaultMaxMbps}).total < class_size;
   return {{default_cap_mbps(fits)}, is_tight ? std::optional(kTightPlayout) : std::nullopt};
 }
 

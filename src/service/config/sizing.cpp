@@ -22,7 +22,7 @@ std::vector<RelayLimits> limits_of(const std::vector<RelaySettings>& relays) {
 }
 
 FleetSeats count_seats(const std::vector<RelaySettings>& relays, double max_mbps) {
-  return control::count_seats(limits_of(relays), max_mbps);
+  return control::count_seats(limits_of(relays), {max_mbps});
 }
 
 // The largest relay stands for any that is added, and for the limit in force.

@@ -17,9 +17,9 @@ struct Taken {
   double part = 0;    // of a relay
 };
 
-double seats_of(const HostOffer& offer, double max_mbps) {
+double seats_of(const HostOffer& offer, Rate rate) {
   const RelayLimits limits{offer.max_viewers, offer.egress_mbps, offer.threads};
-  return static_cast<double>(count_seats({&limits, 1}, max_mbps).total);
+  return static_cast<double>(count_seats({&limits, 1}, rate).total);
 }
 
 // One that waits for its hour shares its room with those that end by then.
@@ -32,7 +32,7 @@ std::map<HostId, Taken> take_bookings(sys_seconds now, const CampusView& view) {
       const double seats = lecture.plan.booked_seats / static_cast<double>(lecture.plan.relays.size());
       taken[host->first].amount += seats;
       taken[host->first].part +=
-          seats / std::max(seats_of(host->second.report.offer, lecture.plan.max_kbps / 1000.0), 1.0);
+          seats / std::max(seats_of(host->second.report.offer, lecture.plan.rate()), 1.0);
     }
   }
   for (const auto& [id, host] : view.hosts) {
@@ -66,7 +66,7 @@ RosterHost describe(const HeardHost& host, const Taken& taken) {
   const HostReport& report = host.report;
   const HostOffer& offer = report.offer;
   constexpr std::array kRoles{Role::kRelay, Role::kAgent, Role::kIngest, Role::kRecorder};
-  const double seats = taken.part > 0 ? taken.amount / taken.part : seats_of(offer, kLeastDefaultMbps);
+  const double seats = taken.part > 0 ? taken.amount / taken.part : seats_of(offer, {kLeastDefaultMbps});
   const bool has_fleet_port = offer.id.kind == HostKind::kRelay || offer.id.kind == HostKind::kRecorder;
   return {.role = kRoles.at(raw(offer.id.kind)),
           .id = offer.id.number,

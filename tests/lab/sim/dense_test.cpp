@@ -113,13 +113,26 @@ TEST(DenseLectures, BorrowFromThoseOnOtherThreads) {
 }
 
 TEST(DenseLectures, KeepTheirPictureAsTheirClassesFill) {
-  Json json = five_lectures(90);
-  const double full = play(json).report.picture_share.value();
+  // Three show film throughout, so the link limits their loans, and not the time that an answer takes.
+  Json json = five_lectures(0);
+  for (const int index : {0, 1, 2}) {
+    json["lectures"][index]["stream"] = json["stream"];
+    json["lectures"][index]["stream"]["phases"].erase(0);
+  }
+  json["stream"]["phases"].erase(1);
+  // Before then keys are on their way, and take loans back.
+  const auto made_bytes = [&] {
+    double bytes = 0;
+    for (const auto& [at, event] : play(json).events(EventKind::kMade))
+      bytes += at > 9s && !is_key(event.frame_kind) ? event.bytes : 0;
+    return bytes;
+  };
+  const double full = made_bytes();
   // They are booked, and come too late.
   for (Json& each : json["cohorts"])
     each["joins"] = {{{"from_s", 1}, {"to_s", 3}, {"count", 2}},
                      {{"from_s", 99}, {"to_s", 99}, {"count", 9}}};
-  EXPECT_NEAR(play(json).report.picture_share.value(), full, 0.02);
+  EXPECT_NEAR(made_bytes() / full, 1, 0.02);
 }
 
 TEST(ThePictureShare, IsWholeWithNoShrinkingAndCountsACaptureThatNobodySawAsNothing) {
