@@ -31,9 +31,9 @@ inline constexpr std::uint8_t kNoSlot = 0xff;
 // of the record format, so new kinds go last.
 enum class EventKind : std::uint8_t {
   // The encoder that leads.
-  kCaptured,  // epoch, frame, bytes (its cost in a plain chain; 0 if unknown), count (its age in us)
+  kCaptured,  // epoch, frame, bytes (its cost in a plain chain, or 0), count (its age in us), view (change)
   // epoch, frame, frame_kind, reference, read_slot, refresh_slot, checksum, bytes, count (references kept).
-  // A join key repeats the id and the checksum of the frame whose picture it holds.
+  // A join key repeats the id and the checksum of the frame whose picture it holds. `view` is the price.
   kMade,
   kCommonDeclared,  // epoch, frame, count (the kCited events that follow at once)
 
@@ -70,7 +70,7 @@ enum class EventKind : std::uint8_t {
   kDisplayed,  // relay (that delivered it), epoch, frame, checksum (as computed from the slot that it read)
 
   // Encoders.
-  kLed,          // epoch, frame (capture 0 of its term), count (its index): it starts to lead
+  kLed,          // epoch, frame (capture 0), count (its index), report, view, bytes (cap, guarantee, window)
   kSteppedDown,  // epoch, frame (likewise)
   // epoch, frame, frame_kind, reference, checksum: it has decoded another run's frame, along a chain from a
   // key
