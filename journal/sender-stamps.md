@@ -30,7 +30,22 @@ This way a wrong match makes it seem ahead, which holds nothing back. A hold end
 | A turn between outputs passes over what the class has had. | 25 pictures again after a stall of 1 s, in made-up time. |
 | No merge key is made of a picture over 1 s older than the other side's. | The side that lost nothing saw the picture from before the split. The second of slack lets inputs that are out of step for good merge at all. |
 
-## A wrong guess
+## On real processes
+
+These are the finds' own scripts, in `tests/finds`, on a machine with a load of 70 to 100 on 32 cores. Each cell is the steps back, in pictures.
+
+| script | 0.7.0 | tied by one packet | by a run of 32 | and old content dated as old |
+|---|---|---|---|---|
+| almanac/09: 12 takeovers | 4 | none | | |
+| verger/04: 12 ends | 4 and 4 | none | | |
+| usher/06: 6 turns | 1, 27, 33 and 60 | **22, 27 and 33** | none in 12 | |
+| usher/07: 15 healings | 95 | **96** | **80**, in one of 30 | none in 60 |
+
+## Wrong guesses
+
+We took a wrong match for harmless, since it holds nothing back. But the scripts' pictures show a counter, whose packets recur all the time, and a stalled line always had an earlier twin of the newest picture. So the guard did nothing while every unit test passed. Now the 32 pictures before a match must agree too, if both lines have so many.
+
+After a split, the first pictures bear new stamps, but are decoded over the old screen. Until the next key they now count as the last picture before the loss. We did not trace the one step of 80 to that; it has not come again.
 
 The first test on real processes read the time from the picture's brightness, and failed with the fix too: the codec's own steps are 5 levels. The second read a bar's length, and passed without the fix, since the input's pixels were not square and the bar was scaled away.
 

@@ -25,7 +25,7 @@ std::uint16_t SenderStamps::draw_line() {
   return std::uniform_int_distribution<std::uint16_t>(1)(entropy);
 }
 
-void SenderStamps::note(Instant at, const SenderStamp& stamp) {
+void SenderStamps::note(Instant at, const SenderStamp& stamp, std::optional<Duration> shows) {
   if (!stamp) return;
   const std::scoped_lock lock(mutex_);
   auto line = std::ranges::find(lines_, stamp.line, &Line::id);
@@ -36,7 +36,7 @@ void SenderStamps::note(Instant at, const SenderStamp& stamp) {
   } else if (line->pictures.back().time == stamp.time) {
     return;
   }
-  line->pictures.push_back({at, stamp.time, stamp.print});
+  line->pictures.push_back({at, stamp.time, stamp.print, shows});
   if (line->pictures.size() > kMostPictures) line->pictures.pop_front();
 }
 
@@ -68,7 +68,8 @@ SenderStamp SenderStamps::find(std::uint16_t line, Duration time) const {
   if (found == lines_.end()) return {};
   const auto picture = std::find_if(found->pictures.rbegin(), found->pictures.rend(),
                                     [&](const Sighting& each) { return each.time == time; });
-  return {line, picture == found->pictures.rend() ? 0 : picture->print, time};
+  if (picture == found->pictures.rend()) return {.line = line, .time = time};
+  return {line, picture->shows ? 0 : picture->print, picture->shows.value_or(time)};
 }
 
 // Packets recur on a still screen, in a loop, and wherever two pictures change alike. So one tells a place

@@ -20,15 +20,16 @@ class SenderStamps {
 
   static std::uint16_t draw_line();
 
-  // A picture was read here, or captured by another run, at that time.
-  void note(Instant at, const SenderStamp& stamp);
+  // A picture was read here, or captured by another run, at that time. If its references were lost, what it
+  // `shows` is mostly the picture of that earlier time.
+  void note(Instant at, const SenderStamp& stamp, std::optional<Duration> shows = {});
   // The same, for the newest that the class has been shown.
   void note_shown(Instant at, const SenderStamp& stamp, bool is_standby);
   [[nodiscard]] bool is_before(Instant now, const SenderStamp& own, const SenderStamp& shown) const;
   // When that line's time zero would be due, to keep step with the leader.
   [[nodiscard]] std::optional<Instant> leaders_origin(Instant now, std::uint16_t line) const;
 
-  // With its print, if that picture was noted.
+  // What the picture of that time shows, with its print if it was noted.
   [[nodiscard]] SenderStamp find(std::uint16_t line, Duration time) const;
   // How long after `shown` the sender stamped `own`. Nothing, if no picture ties their lines.
   [[nodiscard]] std::optional<Duration> lead(const SenderStamp& own, const SenderStamp& shown) const;
@@ -41,6 +42,7 @@ class SenderStamps {
     Instant at;
     Duration time;
     std::uint32_t print;
+    std::optional<Duration> shows;
   };
   struct Line {
     std::uint16_t id;

@@ -154,6 +154,7 @@ tl::expected<void, std::string> Playback::read_to_end(const std::stop_token& sto
     if (wanted_.pictures && place_.kind == InputKind::kNetwork && !demuxer_->was_held())
       output_.hear(demuxer_->heard_until().value_or(monotonic_now() - latency_));
     if (wanted_.pictures) output_.set_paused(demuxer_->is_paused());
+    notice_loss();
     // Only sound can tell that a sender is back while its screen stands still.
     const bool is_back = std::exchange(is_silent_, false) && has_sound_ && pictures_.track;
     const int joints_before = joints();
@@ -223,11 +224,19 @@ void Playback::notice_own_pause() {
     timeline_.on_paused(now);
 }
 
+void Playback::notice_loss() {
+  const Instant now = monotonic_now();
+  if (is_silent_) back_at_ = now;
+  if (!demuxer_->take_loss() || !has_shown_a_picture()) return;
+  output_.note_damage();
+  if (now < back_at_ + kInterleave && !before_long_loss_) before_long_loss_ = newest_picture_;
+}
+
 void Playback::notice_damage() {
   const bool has_failed = pictures_.track && pictures_.track->take_failure();
   if (has_failed) demuxer_->ask_for_key();
   // What comes before the first key is no damage.
-  if ((demuxer_->take_loss() || has_failed) && has_shown_a_picture()) output_.note_damage();
+  if (has_failed && has_shown_a_picture()) output_.note_damage();
 }
 
 void Playback::tell_of_lost_part() {
@@ -357,7 +366,10 @@ void Playback::date(Instant now, Duration stamp, bool is_video, bool is_joint) {
 }
 
 void Playback::note_picture(Instant now, const AVPacket& packet) {
-  output_.stamps().note(now, {line_, print_of(packet), Duration{packet.pts}});
+  if ((packet.flags & AV_PKT_FLAG_KEY) != 0 || now > back_at_ + SenderStamps::kLongestHold)
+    before_long_loss_.reset();
+  newest_picture_ = Duration{packet.pts};
+  output_.stamps().note(now, {line_, print_of(packet), newest_picture_}, before_long_loss_);
   if (now < kept_up_at_ + kKeepUpPeriod) return;
   kept_up_at_ = now;
   if (const auto origin = output_.stamps().leaders_origin(now, line_)) timeline_.keep_up(*origin, now);

@@ -71,6 +71,7 @@ class Playback {
   // After a silence, one more of these tells of the next sender.
   [[nodiscard]] int joints() const { return splicer_.joints() + new_senders_; }
   void notice_own_pause();
+  void notice_loss();
   void notice_damage();
   void tell_of_lost_part();
   Duration patience();
@@ -88,6 +89,9 @@ class Playback {
   // Of its sender's stamps. Zero for a device, and for a file, which keeps step by its place.
   const std::uint16_t line_;
   Instant kept_up_at_ = kLongAgo;
+  Instant back_at_ = kLongAgo;  // after a silence
+  Duration newest_picture_{};
+  std::optional<Duration> before_long_loss_;  // the last picture before it, until the next key
   Instant awake_at_ = kNever;
   Instant woken_at_ = kLongAgo;  // from a stall in which a sender may have given up
   Instant read_at_;              // of the last packet that had a place in time

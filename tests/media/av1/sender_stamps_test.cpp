@@ -39,6 +39,15 @@ TEST_F(TwoLines, AreTiedByAPictureThatBothHad) {
   EXPECT_EQ(stamps.leaders_origin(sent(105), 1), kStart + 100ms - 7s);
 }
 
+TEST_F(TwoLines, DateAPictureWhoseReferencesWereLostByWhatItShows) {
+  read(0, 50);
+  show(0, 120);
+  stamps.note(sent(121), own(121), own(50).time);
+  stamps.note(sent(122), own(122));
+  EXPECT_TRUE(stamps.is_before(sent(122), stamps.find(1, own(121).time), shown(120)));
+  EXPECT_FALSE(stamps.is_before(sent(122), stamps.find(1, own(122).time), shown(120)));
+}
+
 TEST_F(TwoLines, HoldNothingBackForLong) {
   read(0, 50);
   show(0, 99);
