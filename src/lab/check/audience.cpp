@@ -48,9 +48,11 @@ void Audience::judge(const Subject& subject) {
   }
   judge_end(watch, findings_);
   count(watch, entitled);
-  const bool is_modelled =
-      subject.described != nullptr && std::ranges::any_of(subject.described->lives, &LifeNote::modelled);
-  Turnout::ByLink& links = is_modelled ? turnout_.modelled : turnout_.in_real_time;
+  const DescribedViewer* described = subject.described;
+  const bool is_in_real_time =
+      described != nullptr && !described->lives.empty() && !described->lives.front()->modelled;
+  turnout_.has_modelled |= described != nullptr && std::ranges::any_of(described->lives, &LifeNote::modelled);
+  Turnout::ByLink& links = is_in_real_time ? turnout_.in_real_time : turnout_.others;
   links[subject.described == nullptr ? "undescribed" : subject.note()->link].add(watch, pace, owing);
 }
 

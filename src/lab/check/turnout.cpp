@@ -20,7 +20,8 @@ Figures sum_of(const Turnout::ByLink& links, const Turnout::ByLink& more = {}) {
 void Turnout::merge(const Turnout& other) {
   occupancy.merge(other.occupancy);
   add_to(in_real_time, other.in_real_time);
-  add_to(modelled, other.modelled);
+  add_to(others, other.others);
+  has_modelled |= other.has_modelled;
   for (const auto count :
        {&ViewerCounts::asked, &ViewerCounts::admitted, &ViewerCounts::refused, &ViewerCounts::unrecorded}) {
     counts.*count += other.counts.*count;
@@ -29,7 +30,7 @@ void Turnout::merge(const Turnout& other) {
 }
 
 Figures Turnout::figures() const {
-  return sum_of(in_real_time, modelled);
+  return sum_of(in_real_time, others);
 }
 
 void Turnout::conclude(const World& world, Findings& findings, Report& report) const {
@@ -48,9 +49,9 @@ void Turnout::conclude(const World& world, Findings& findings, Report& report) c
     }
   }
   ByLink links = in_real_time;
-  add_to(links, modelled);
+  add_to(links, others);
   for (const auto& [link, tally] : links) report.links[link] = tally.figures();
-  if (!modelled.empty()) {
+  if (has_modelled) {
     report.real_time = {.all = sum_of(in_real_time)};
     for (const auto& [link, tally] : in_real_time) report.real_time->links[link] = tally.figures();
   }

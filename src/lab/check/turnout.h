@@ -21,7 +21,8 @@ struct Turnout {
   void conclude(const World& world, Findings& findings, Report& report) const;
 
   ByLink in_real_time;  // or in a simulation
-  ByLink modelled;
+  ByLink others;        // in modelled time, or never born
+  bool has_modelled = false;
   Occupancy occupancy;
   ViewerCounts counts;
   std::vector<std::uint32_t> served;  // at each time in min_admitted

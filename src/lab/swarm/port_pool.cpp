@@ -17,9 +17,10 @@
 namespace holdfast::inline lab {
 namespace {
 
-// Each has a buffer in the kernel, and together they hold a new slide for a thread that is late.
-constexpr std::size_t kFewestPorts = 4;
-constexpr int kKernelBufferBytes = 32 << 20;
+// The kernel caps each port's buffer. So many are opened that together they hold a new slide for all the
+// viewers of a thread that is late.
+constexpr int kKernelBufferBytes = 128 << 20;
+constexpr std::size_t kMostPortsForBuffers = 128;
 constexpr std::uint32_t kFirstOwnHost = 0x7f400000;  // 127.64.0.0
 constexpr std::size_t kBatchesInRead = 16;
 constexpr std::size_t kPacketsInFlush = 64;
@@ -63,6 +64,13 @@ struct Port {
     check_system(setsockopt(socket.get(), level, name, &value, sizeof(value)), "setsockopt");
   }
 
+  [[nodiscard]] std::size_t buffer_bytes() const {
+    int bytes = 0;
+    socklen_t size = sizeof(bytes);
+    check_system(getsockopt(socket.get(), SOL_SOCKET, SO_RCVBUF, &bytes, &size), "getsockopt");
+    return bytes;
+  }
+
   int family;
   Descriptor socket;
   std::uint32_t overflowed = 0;
@@ -99,7 +107,9 @@ class PortPool::State {
     const Address local = has_own_host ? loopback_address(0) : local_address_for(relay);
     Bank& bank = banks_[local];
     Route route{.relay = relay, .own_host = has_own_host ? kFirstOwnHost + viewer : 0};
-    for (std::size_t tried = 0; bank.ports.size() >= kFewestPorts && tried < bank.ports.size(); ++tried) {
+    const bool has_enough =
+        bank.buffer_bytes >= kKernelBufferBytes || bank.ports.size() >= kMostPortsForBuffers;
+    for (std::size_t tried = 0; has_enough && tried < bank.ports.size(); ++tried) {
       route.port = bank.ports[bank.turn++ % bank.ports.size()];
       if (!receivers_.contains(route)) return route;
     }
@@ -108,6 +118,7 @@ class PortPool::State {
     epoll_event wish{.events = EPOLLIN, .data = {.u32 = route.port}};
     check_system(epoll_ctl(poller_.get(), EPOLL_CTL_ADD, port.socket.get(), &wish), "epoll_ctl");
     bank.ports.push_back(route.port);
+    bank.buffer_bytes += port.buffer_bytes();
     ready_.resize(ports_.size());
     return route;
   }
@@ -154,6 +165,7 @@ class PortPool::State {
   // The ports of one local address.
   struct Bank {
     std::vector<std::uint32_t> ports;
+    std::size_t buffer_bytes = 0;
     std::size_t turn = 0;
   };
 

@@ -197,9 +197,8 @@ std::vector<std::string> SimulatedViewer::contacts() {
 }
 
 void SimulatedViewer::on_born(ViewerId id) {
-  if (outputs_.store != nullptr)
-    outputs_.store->note(
-        LifeNote{device_.plan.index, id, device_.thread.now(), device_.thread.is_modelled()});
+  if (outputs_.store == nullptr) return;
+  outputs_.store->note(LifeNote{device_.plan.index, id, device_.thread.now(), device_.thread.is_modelled()});
 }
 
 void SimulatedViewer::on_vanished() {

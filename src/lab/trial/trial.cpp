@@ -183,9 +183,10 @@ class Trial {
     for (const std::string& relay : fleet_.relay_addresses())
       launch.arguments.push_back("--relay=" + scheme_ + relay);
     if (!options.ca_file.empty()) launch.arguments.push_back("--ca-file=" + options.ca_file);
-    if (options.viewer_time)
+    if (options.viewer_time) {
       launch.arguments.emplace_back(options.viewer_time == ViewerTime::kReal ? "--viewer-time=real"
                                                                              : "--viewer-time=modelled");
+    }
     return launch;
   }
 

@@ -113,7 +113,7 @@ INSTANTIATE_TEST_SUITE_P(, PortPoolToward, testing::Values("127.0.0.1:0", "[::1]
                          [](const auto& each) { return each.index == 0 ? "OwnAddresses" : "OneAddress"; });
 
 TEST_P(PortPoolToward, ShowsARelayEachConnectionAtItsOwnAddress) {
-  constexpr std::uint8_t kViewers = 40;
+  constexpr std::uint8_t kViewers = 200;
   for (UdpSocket& relay : relays) {
     std::set<Address> seen;
     for (std::uint8_t viewer = 0; viewer < kViewers; ++viewer) {
@@ -127,12 +127,12 @@ TEST_P(PortPoolToward, ShowsARelayEachConnectionAtItsOwnAddress) {
     }
     EXPECT_EQ(seen.size(), kViewers);
   }
-  EXPECT_EQ(pool.ports(), PortPool::gives_own_addresses(relays[0].local_address()) ? 4U : kViewers);
+  EXPECT_LE(pool.ports(), PortPool::gives_own_addresses(relays[0].local_address()) ? 128U : kViewers);
 }
 
 TEST_P(PortPoolToward, ChangesOnlyThePortAsANatDoes) {
   const Address before = connect(7, relays[0]).seen_as;
-  for (int others = 0; others < 10; ++others) {
+  for (int others = 0; others < 200; ++others) {
     const Address after = connect(7, relays[0]).seen_as;
     EXPECT_EQ(after.ip, before.ip);
     EXPECT_NE(after.port, before.port);
@@ -156,7 +156,7 @@ TEST_P(PortPoolToward, GivesAPacketTheTimeAtWhichItCame) {
 TEST_P(PortPoolToward, CountsWhatItWasTooLateToRead) {
   const Connection& connection = connect(0, relays[0]);
   for (int round = 0; round < 2; ++round) {
-    for (int packet = 0; packet < (round == 0 ? 100'000 : 1); ++packet)
+    for (int packet = 0; packet < (round == 0 ? 300'000 : 1); ++packet)
       relays[0].send(connection.seen_as, Bytes(1200));
     relays[0].flush();
     pool.read();

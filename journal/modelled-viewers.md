@@ -1,0 +1,54 @@
+# Viewers in modelled time
+
+A simulated viewer cost over twice what its relay does. So every large test measured the swarm: its threads ran late, the relays took that for queues, and stopped sending batches.
+Each viewer also had three sockets, and a host allows some 20,000 files and 28,000 ports. **The aim was 0.35 of the CPU. It is missed.** [The figures](#figures) are below.
+
+## The design
+
+| part | what it does | why nothing is kinder |
+|---|---|---|
+| a lean session (`quic/client_session.cpp`) | Once messages flow, the relay's own packet code takes ngtcp2's place. | It sends as many packets as the library, within 5%. It has no congestion window, which is why fault tests stay in real time. |
+| shared ports (`swarm/port_pool.cpp`) | A thread reads a few sockets, with the kernel's stamps. | A relay sees each connection at its own address. With one address it would put two viewers' packets in one batch. |
+| trailing | A viewer's clock may be half its round trip behind, since nothing that it sends can arrive sooner. | Each step is taken at its own time. What it sends leaves at the next tick of 4 ms, and never early. |
+| running ahead | A batch is run through the link and the core while it is still in the cache. | A link keeps order, so no later packet could have come first. It stops short of the next fault, and for a WebSocket. |
+| resting | Pictures and sound that fall due are shown at the next visit, with their own times. | The core says until when it will send nothing. |
+| one gate for both kinds | A packet joins the relay's queue as it stands, and its wait counts from its stamp. | The rate and the depth bind all. A late thread's packets come in a bunch, and wait longer. |
+
+The viewers of a shared link go on together, a step at a time, and neither trail nor run ahead. A group is drawn into real time whole.
+
+## What each change gained
+
+These are single runs of `bench/relay/viewer_cost.py --seconds 30 --scale 0.6`, on five vCPUs of a Xeon at a load of 40 to 100. Each includes the 5% in real time. Steps under a tenth are within the noise.
+
+| each added to the last | µs for a viewer-second |
+|---|---|
+| 0.7.0 | 2,222, 1,917 |
+| lean, shared ports, trailing, ticks of 2 ms | 1,256, 1,147 |
+| ticks of 4 ms, sends in one call, a delay line that is mostly a queue | 1,141 |
+| resting | 1,090 |
+| running ahead | 952 |
+
+## What went wrong
+
+- **The first version was kinder.** Its pictures were uneven 0.3% of the time, against 1.5% in real time. A replay shows a frame every 50 ms, which is just even. On a grid of exactly 1 ms it stayed so, while a real sleep overshoots. Steps of 1.07 ms gave 1.42% and 1.50%.
+- **Four ports were too few.** In `lecture.json` a page turn overflowed their buffers. The pool now opens ports until their buffers come to 128 MB, and the swarm tells of any overflow.
+- We had guessed that fewer visits would be enough. Resting and the longer tick gained little, since the cost follows the packets.
+- A queue that meets packets by their stamps drops all those of a thread that is 50 ms late. It was not built.
+
+## Figures
+
+These are the first 30 s of `lecture.json`, with its joins, in turn on an idle VM with 32 vCPUs of AMD EPYC, on seeds 9100 to 9102. The swarm still had four ports a thread, and lost about a thousand batches in each run.
+
+| | 0.7.0 | 8000d36d |
+|---|---|---|
+| a viewer, µs for a second | 3,179, 3,085, 3,343 | 1,519, 1,679, 1,723 |
+| its relay | 1,556, 1,571, 1,744 | 1,473, 1,615, 1,677 |
+| the swarm's memory, MB | 3,169 | 968 |
+| freezes; worst gap, ms | 0; 100, 97, 124 | 0; 118, 118, 134 |
+| uneven, % | 1.80, 1.82, 1.93 | 2.10, 2.05, 2.03 |
+
+## What is next
+
+The profile is flat. The kernel has 38%, mostly for some 50 packets a second that each viewer sends. That alone is 0.2 of the old cost, and those in real time are 0.06.
+ACKs that ride on feedback would save two fifths of those packets, but browsers send them apart, so the relay would look cheaper than it is.
+About a quarter is first touches of memory. A viewer whose state lay in one block could be fetched at once. The lab could also be compiled by a profile, as the relay is.
