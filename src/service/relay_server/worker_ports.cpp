@@ -1,5 +1,6 @@
 #include "service/relay_server/worker_ports.h"
 
+#include "core/wire/kin.h"
 #include "core/wire/link_messages.h"
 #include "core/wire/viewer_messages.h"
 
@@ -32,7 +33,12 @@ ConnectionId WorkerPorts::translate(ConnectionId websocket) const {
 void WorkerPorts::send(ConnectionId connection, ByteView head, ByteView body) {
   const std::uint8_t type = head.empty() ? 0 : head.front();
   if (type == wire::WaitAck::kType || type == wire::Refusal::kType) ++seatless_answers_;
-  if (!is_websocket(connection)) return endpoint_.send(connection, head, body);
+  if (!is_websocket(connection)) {
+    // A piece that could not share a packet is not worth reading.
+    const bool is_small = body.size() <= kMaxMessageBytes / 2;
+    return endpoint_.send(connection, head, body,
+                          is_small ? std::optional(wire::kin_of(head)) : std::nullopt);
+  }
   // Only a seat is sent these, and many times a second.
   if (type == wire::Piece::kType || type == wire::Sound::kType || type == wire::Notice::kType) {
     commons_.http->send(translate(connection), head, body, type == wire::Sound::kType, index_);

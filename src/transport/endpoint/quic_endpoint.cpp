@@ -56,9 +56,10 @@ QuicEndpoint::~QuicEndpoint() {
   socket_.flush();
 }
 
-void QuicEndpoint::send(ConnectionId connection, ByteView head, ByteView body) {
+void QuicEndpoint::send(ConnectionId connection, ByteView head, ByteView body,
+                        std::optional<std::uint64_t> kin) {
   if (now_ == kLongAgo) now_ = monotonic_now();
-  server_.send(now_, connection, head, body);
+  server_.send(now_, connection, head, body, kin);
 }
 
 void QuicEndpoint::close(ConnectionId connection) {
@@ -67,6 +68,7 @@ void QuicEndpoint::close(ConnectionId connection) {
 
 Instant QuicEndpoint::flush(Instant now) {
   // The viewers' packets do not wait for handshakes.
+  server_.send_packed(now);
   socket_.flush();
   const std::uint32_t sessions = server_.counters().sessions;
   const Instant due = server_.poll(now);

@@ -42,7 +42,8 @@ class QuicEndpoint final : PacketSink, SiblingServers {
   void hand_over(ConnectionId connection, std::uint32_t sibling, Arrival on_arrival);
 
   // Neither calls the listener. An unknown connection is ignored.
-  void send(ConnectionId connection, ByteView head, ByteView body = {});
+  void send(ConnectionId connection, ByteView head, ByteView body = {},
+            std::optional<std::uint64_t> kin = {});
   void close(ConnectionId connection);
   // Does all that is due and sends what is queued. Returns when to call it again, which is `now` if it called
   // the listener.

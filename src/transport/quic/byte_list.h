@@ -10,8 +10,9 @@ namespace holdfast::inline transport::quic {
 // Copies of a few messages or packets, in one buffer that is used again and again.
 class ByteList {
  public:
-  void add(ByteView message) {
-    bytes_.insert(bytes_.end(), message.begin(), message.end());
+  void add(ByteView head, ByteView body = {}) {
+    bytes_.insert(bytes_.end(), head.begin(), head.end());
+    bytes_.insert(bytes_.end(), body.begin(), body.end());
     ends_.push_back(bytes_.size());
   }
 

@@ -189,10 +189,10 @@ void ServerSession::send_greeting(Instant now) {
   send(path_.destination(), frames);
 }
 
-void ServerSession::send_datagram(Instant now, ByteView head, ByteView body) {
+void ServerSession::send_datagram(Instant now, ByteView head, ByteView body, ByteView others) {
   if (now != burst_at_) codec_.prefetch_for_sealing();
   if (ended() || !sends_datagrams_) return;
-  const std::size_t size = head.size() + body.size();
+  const std::size_t size = others.size() + head.size() + body.size();
   const std::size_t spare = codec_.room() - kDatagramOverhead - size;
   Bytes& frames = empty_frames();
   if (now == burst_at_ && size == burst_message_bytes_) {
@@ -203,6 +203,7 @@ void ServerSession::send_datagram(Instant now, ByteView head, ByteView body) {
   burst_at_ = now;
   burst_message_bytes_ = size;
   burst_ack_bytes_ = frames.size();
+  append(frames, others);
   frames.push_back(kDatagramFrame);
   frames.push_back(kSessionPrefix);
   append(frames, head);

@@ -36,7 +36,8 @@ class ServerSession {
   void set_sink(PacketSink& sink) { sink_ = &sink; }
   void send_greeting(Instant now);
   // At most kMaxMessageBytes in all. It is dropped until the client's SETTINGS have allowed it.
-  void send_datagram(Instant now, ByteView head, ByteView body);
+  // The frames of other datagrams may go before it, and count toward that size.
+  void send_datagram(Instant now, ByteView head, ByteView body, ByteView others = {});
   // Sends what is due, or ends if the peer has long been silent.
   void service(Instant now);
   // Returns the packet that it sent, if any, to be repeated to a peer that missed it.

@@ -11,6 +11,7 @@
 #include "transport/quic/deadlines.h"
 #include "transport/quic/ended_connections.h"
 #include "transport/quic/handshake_gate.h"
+#include "transport/quic/packer.h"
 #include "transport/quic/server_connection.h"
 #include "transport/quic/server_credentials.h"
 
@@ -58,18 +59,29 @@ class WebTransportServer::State {
     peer->connection.prefetch_for_reading();
   }
 
-  void send(Instant now, ConnectionId id, ByteView head, ByteView body) {
+  void send(Instant now, ConnectionId id, ByteView head, ByteView body, std::optional<std::uint64_t> kin) {
+    const std::size_t size = head.size() + body.size();
+    const bool may_share = kin && size <= quic::Packer::kLargestMessage;
+    if (id != packed_for_ || !may_share || packer_.is_full()) send_packed(now);
     Peer* peer = find(id);
     if (peer == nullptr) return;
     prefetch_bytes(peer, kBusyPeerBytes);
     if (!peer->open()) return;
-    if (head.size() + body.size() <= kMaxMessageBytes) {
-      quic::ServerSession& session = *peer->connection.session();
-      session.send_datagram(now, head, body);
-      set_timer(*peer, std::max(now, session.deadline()));
+    if (may_share) {
+      packed_for_ = id;
+      packer_.add(head, body, *kin);
+    } else if (size <= kMaxMessageBytes) {
+      send_datagram(now, *peer, head, body, {});
     } else {
       ++counters_.unsent_messages;
     }
+  }
+
+  void send_packed(Instant now) {
+    if (packer_.is_empty()) return;
+    Peer& peer = *find(packed_for_);
+    const auto send = [&](ByteView frames, ByteView last) { send_datagram(now, peer, last, {}, frames); };
+    packer_.empty_into(std::ref(send), kMaxMessageBytes);
   }
 
   bool answer(Instant now, ConnectionId id, int status) {
@@ -100,6 +112,7 @@ class WebTransportServer::State {
   [[nodiscard]] bool has_waiting_hellos() const { return gate_.has_work(); }
 
   Instant poll(Instant now) {
+    send_packed(now);
     const Instant next_handshake = gate_.poll(now);
     for (const ConnectionId id : deadlines_.take_due(now)) {
       if (Peer* peer = find(id)) on_timer(now, *peer);
@@ -281,6 +294,12 @@ class WebTransportServer::State {
     if (status != kStatusLater) answer(now, id, status);
   }
 
+  void send_datagram(Instant now, Peer& peer, ByteView head, ByteView body, ByteView others) {
+    quic::ServerSession& session = *peer.connection.session();
+    session.send_datagram(now, head, body, others);
+    set_timer(peer, std::max(now, session.deadline()));
+  }
+
   void set_timer(const Peer& peer, Instant due) { deadlines_.set(peer.timer, due); }
 
   void on_timer(Instant now, Peer& peer) {
@@ -298,6 +317,7 @@ class WebTransportServer::State {
   }
 
   void remove(Instant now, Peer& peer) {
+    send_packed(now);
     --(peer.open() ? counters_.sessions : counters_.pending);
     Bytes closing_packet = peer.connection.close(now);
     if (const quic::ServerSession* session = peer.connection.session()) {
@@ -322,6 +342,8 @@ class WebTransportServer::State {
   std::set<ConnectionId> pending_;  // oldest first
   quic::Deadlines deadlines_;
   quic::ByteList inbox_;
+  quic::Packer packer_;
+  ConnectionId packed_for_{};
   std::uint64_t last_id_ = 0;
   std::uint8_t number_ = 0;
   SiblingServers* siblings_ = nullptr;
@@ -348,8 +370,13 @@ void WebTransportServer::prefetch_for(ByteView packet) const {
   state_->prefetch_for(packet);
 }
 
-void WebTransportServer::send(Instant now, ConnectionId connection, ByteView head, ByteView body) {
-  state_->send(now, connection, head, body);
+void WebTransportServer::send(Instant now, ConnectionId connection, ByteView head, ByteView body,
+                              std::optional<std::uint64_t> kin) {
+  state_->send(now, connection, head, body, kin);
+}
+
+void WebTransportServer::send_packed(Instant now) {
+  state_->send_packed(now);
 }
 
 bool WebTransportServer::answer(Instant now, ConnectionId connection, int status) {

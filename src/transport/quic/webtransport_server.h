@@ -99,7 +99,11 @@ class WebTransportServer {
   void prefetch_for(ByteView packet) const;
   // One message of at most kMaxMessageBytes, `head` followed by `body`. It goes to the sink at once and
   // unpaced: the caller controls the rate. An unknown connection is ignored.
-  void send(Instant now, ConnectionId connection, ByteView head, ByteView body = {});
+  // A small one with a `kin` waits to share a packet with those of other kins, until a message for another
+  // connection, send_packed() or poll().
+  void send(Instant now, ConnectionId connection, ByteView head, ByteView body = {},
+            std::optional<std::uint64_t> kin = {});
+  void send_packed(Instant now);
   // Follows kStatusLater. False if the connection has ended meanwhile.
   bool answer(Instant now, ConnectionId connection, int status);
   // Messages just sent still go out.
