@@ -103,6 +103,7 @@ struct HostReport {
   std::vector<LectureId> voted_out;     // or has told other relays that they may
   std::vector<EncoderReport> encoders;  // of an agent
   std::vector<LectureId> unwritten;     // by a recorder: no picture has reached its disk for kUnwrittenAfter
+  std::vector<LectureId> held_back;     // or for as long their leaders have put none on the record
   std::uint32_t lone_recordings = 0;    // of a recorder: those that no other has whole, but for retired ones
   bool has_handed_over = false;         // a recorder is retired, and others have all that it has
   // Of a recorder, if it knows. It is zero while its disk takes no writes, for whatever cause.

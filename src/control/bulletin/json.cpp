@@ -69,6 +69,7 @@ void fields(auto io, Is<HostReport> auto& self) {
   io("voted_out", self.voted_out);
   io("encoders", self.encoders);
   io("unwritten", self.unwritten);
+  io("held_back", self.held_back);
   io("lone_recordings", self.lone_recordings);
   io("handed_over", self.has_handed_over);
   io("free_bytes", self.free_bytes);
