@@ -6,6 +6,8 @@ cmake_policy(VERSION 3.25)
 # Tests come in bursts, so their averages may book only this much of a core, in hundredths.
 set(bookable 50)
 set(least_booking 20)
+# A simulation that takes more CPU goes before the others, or the run would end by waiting for it.
+set(longest_idle_s 200)
 
 set(jobs $ENV{JOBS})
 if(NOT jobs)
@@ -37,7 +39,12 @@ function(holdfast_schedule)
     endif()
     if(arg_SIMULATED)
       math(EXPR cost "${seconds} * ${booking} / 100")
-      set_tests_properties("${test}" PROPERTIES RESOURCE_GROUPS idle:1 COST ${cost} TIMEOUT 1500)
+      set(priority idle)
+      if(cost GREATER longest_idle_s)
+        set(priority low)
+      endif()
+      set_tests_properties("${test}" PROPERTIES RESOURCE_GROUPS idle:1 COST ${cost} TIMEOUT 1500
+        ENVIRONMENT TEST_PRIORITY=${priority})
       continue()
     endif()
     foreach(least ${least_booking} ${arg_LEAST})

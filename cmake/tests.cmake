@@ -6,13 +6,12 @@ enable_testing()
 # The tests of these folders read no clock, so they may wait for a core.
 set(holdfast_simulated check encoder feared played relay sim viewer)
 
-# What a test's command begins with: in the machine's network, in real time, and in simulated time.
+# What a test's command begins with: in the machine's network, and in its own.
 set(holdfast_run ${PROJECT_SOURCE_DIR}/tools/run_test.py)
 set(holdfast_run_isolated ${holdfast_run})
 if(HOLDFAST_ISOLATE_TESTS)
   list(APPEND holdfast_run_isolated ${PROJECT_SOURCE_DIR}/tools/own_network.sh)
 endif()
-set(holdfast_run_idle ${holdfast_run} nice -n 19 chrt --idle 0)
 
 # Has ctest run `code` once it knows the current folder's tests. The code may use schedule.cmake.
 function(holdfast_when_testing code)
@@ -39,7 +38,7 @@ function(holdfast_test)
   target_compile_definitions(${name}_test PRIVATE HOLDFAST_SOURCE_DIR="${PROJECT_SOURCE_DIR}")
   set(run ${holdfast_run_isolated})
   if(name IN_LIST holdfast_simulated)
-    set(run ${holdfast_run_idle})
+    set(run ${holdfast_run})
     set(kind SIMULATED)
   endif()
   set_target_properties(${name}_test PROPERTIES CROSSCOMPILING_EMULATOR "${run}")

@@ -1,5 +1,8 @@
 #!/usr/bin/python3 -IS
-"""Runs a test, and then prints the CPU time of all its processes. Usage: run_test.py COMMAND..."""
+"""Runs a test, and then prints the CPU time of all its processes. Usage: run_test.py COMMAND...
+
+TEST_PRIORITY may be `low`, or `idle`, which is lower still.
+"""
 
 import ctypes
 import os
@@ -11,6 +14,10 @@ PR_SET_CHILD_SUBREAPER = 36
 def main(command: list[str]) -> int:
     # A browser leaves its renderers as orphans, whose time would go uncounted.
     ctypes.CDLL(None).prctl(PR_SET_CHILD_SUBREAPER, 1, 0, 0, 0)
+    if priority := os.environ.get("TEST_PRIORITY"):
+        os.nice(19 if priority == "idle" else 10)
+    if priority == "idle":
+        os.sched_setscheduler(0, os.SCHED_IDLE, os.sched_param(0))
     if (test := os.fork()) == 0:
         os.execvp(command[0], command)
     while (ended := os.wait())[0] != test:

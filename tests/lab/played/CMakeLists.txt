@@ -12,7 +12,7 @@ function(holdfast_play seeds share)
     cmake_path(GET file STEM name)
     if(NOT TEST played.${name})
       add_test(NAME played.${name}
-        COMMAND ${holdfast_run_idle} python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/play.py
+        COMMAND ${holdfast_run} python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/play.py
           $<TARGET_FILE:holdfast> ${file} ${seeds} ${share})
       set_tests_properties(played.${name} PROPERTIES LABELS played)
     endif()
