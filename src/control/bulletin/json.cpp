@@ -114,6 +114,7 @@ void fields(auto io, Is<OpenLecture> auto& self) {
   io("booking", self.booking);
   io("revision", self.plan.revision);
   io("max_kbps", self.plan.max_kbps);
+  io("guaranteed_kbps", self.plan.guaranteed_kbps);
   io("booked_seats", self.plan.booked_seats);
   io("relays", self.plan.relays);
   io("reserves", self.plan.reserves);
@@ -295,6 +296,7 @@ void complete(const Bulletin& bulletin, LectureId id, OpenLecture& lecture) {
               std::max(plan.voters.size(), plan.former_voters.size()) <= wire::kMaxVoters,
           "a lecture has too many encoders or voters");
   require(lecture.playout_ms <= kMaxPlayoutMs, "a playout delay is too long");
+  require(plan.guaranteed_kbps <= plan.max_kbps, "a guaranteed rate is over its cap");
   for (PlannedRelay& relay : plan.relays) {
     const auto host = bulletin.hosts.find(host_of(relay.id));
     if (host != bulletin.hosts.end()) relay.address = host->second.offer.address;

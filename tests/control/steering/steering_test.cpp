@@ -375,6 +375,30 @@ TEST_F(Campus, OnlyABookingThatLeavesNoSeatsToSpareHasTheLongerPlayout) {
   EXPECT_EQ(bulletin.lectures.at(easy).playout_ms, 0U);
 }
 
+TEST_F(Campus, OnlyALectureThatCanShrinkAndMeetsTooManyOthersIsGuaranteedLess) {
+  const auto add = [&](const std::string& stream, minutes from, minutes until, std::uint32_t class_size) {
+    bookings.push_back({.id = first_lecture_of(stream),
+                        .stream = stream,
+                        .from = kNine + from,
+                        .until = kNine + until,
+                        .class_size = class_size});
+    return bookings.back().id;
+  };
+  const LectureId early = add("early", 0min, 10min, 200);
+  const LectureId large = add("large", 10min, 2h, 1200);
+  const LectureId rigid = add("rigid", 10min, 2h, 100);
+  const LectureId late = add("late", 1h, 2h, 600);
+  bulletin = steer(now, bulletin, hosts, bookings, {{early, 0.85}, {large, 0.85}, {late, 0.85}}).bulletin;
+  EXPECT_FALSE(bulletin.lectures.at(early).plan.rate().is_dense());
+  EXPECT_EQ(bulletin.lectures.at(rigid).plan.rate(), Rate{3.2});
+  const OpenLecture& dense = bulletin.lectures.at(large);
+  EXPECT_EQ(dense.playout_ms, 500U);
+  const double mbps = 1800 * 1.1 * kSeatToCap * dense.plan.rate().counted_mbps() + 100 * 4;
+  EXPECT_LE(mbps, 4000) << "four links carry the late class too";
+  EXPECT_GE(mbps, 3600);
+  EXPECT_EQ(read_bulletin(write_bulletin(bulletin)), bulletin);
+}
+
 TEST_F(Campus, ALectureThatDoesNotFitIsRefusedWithTheTimeAndTheReason) {
   EXPECT_EQ(book("large", 1h, 2h, 800).refusal, "");
   EXPECT_THAT(book("hall", 0h, 61min, 300).refusal, HasSubstr("at 2027-02-01T10:00:00Z the relays have"));
