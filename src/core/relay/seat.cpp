@@ -125,8 +125,9 @@ void Seat::replan(Instant now) {
   sender_.share_link(now, only_helps && sender_.bytes_per_second() < two_copies);
   feed_.plan(now, context_.stream, attendee_, sender_);
   if (feed_.sends_membership_key() && is_from_other_site()) {
-    sender_.limit_key_rate(now, KeyDelivery::kMembershipRate *
-                                    key_pace_.share(now, sender_.outward_queue(), context_.paced_keys));
+    const Duration queue = sender_.outward_queue() - context_.own_backlog.at(sender_.reached_at());
+    sender_.limit_key_rate(now,
+                           KeyDelivery::kMembershipRate * key_pace_.share(now, queue, context_.paced_keys));
   }
 }
 
@@ -192,7 +193,8 @@ void Seat::serve(Instant now) {
 }
 
 bool Seat::key_yields() const {
-  return context_.stream.stream_status.rate().is_dense() && sender_.owes_only_key();
+  return (feed_.sends_membership_key() || context_.stream.stream_status.rate().is_dense()) &&
+         sender_.owes_only_key();
 }
 
 void Seat::serve_all_but_key(Instant now) {

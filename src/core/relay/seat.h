@@ -5,6 +5,7 @@
 #include "core/relay/admission/signposts.h"
 #include "core/relay/delivery/feed.h"
 #include "core/relay/membership/membership.h"
+#include "core/relay/own_backlog.h"
 #include "core/relay/relay_host.h"
 #include "core/repair/sound_sender.h"
 
@@ -26,6 +27,7 @@ struct SeatContext {
   std::uint64_t repair_bytes = 0;
   std::uint32_t freezes = 0;
   KeyPace::Crowd paced_keys;
+  OwnBacklog own_backlog;
 };
 
 // One admitted viewer.

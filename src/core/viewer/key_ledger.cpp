@@ -31,7 +31,7 @@ bool KeyLedger::is_member() const {
 
 // The relay that sends the key is about to release the viewer, if it has to.
 Instant KeyLedger::key_pays_from(std::string_view contact) const {
-  Instant from = kLongAgo;
+  Instant from = dropped_at_;
   for (const Tenure& each : tenures_) {
     if (each.claim == Claim::kLeft && !is_same_relay(each.contact, contact))
       from = std::max(from, each.counts_until);
@@ -107,7 +107,7 @@ void KeyLedger::on_statement(Instant now, std::string_view contact, const wire::
   if (before.is_handover() && !credit.is_handover()) tenure->statement.credit = before;
   tenure->stated_at = now;
   if (statement.stage >= Stage::kReleased) {
-    settle(*tenure);
+    settle(now, *tenure);
   } else if (statement.stage == Stage::kClosing) {
     tenure->claim = Claim::kLeft;
     tenure->counts_until = std::min(tenure->counts_until, now + wire::kReportTakes);
@@ -115,8 +115,12 @@ void KeyLedger::on_statement(Instant now, std::string_view contact, const wire::
   follow_handover();
 }
 
-void KeyLedger::settle(Tenure& tenure) {
-  has_debt_ = has_debt_ || (tenure.is_spent() && tenure.statement.stage == Stage::kDropped);
+void KeyLedger::settle(Instant now, Tenure& tenure) {
+  if (tenure.is_spent() && tenure.statement.stage == Stage::kDropped) {
+    has_debt_ = true;
+    // It lasts long enough for a relay that is in the middle of a key to hear of it, and begin again.
+    dropped_at_ = std::min(now + wire::kReportTakes, tenure.counts_until);
+  }
   // One that never counted the viewer signs no release, and has not used the credit.
   if (!has_credit() && !tenure.paid.is_handover() && tenure.statement.stage == Stage::kReleased)
     credit_ = tenure.paid;

@@ -10,7 +10,7 @@ namespace holdfast::inline core {
 // Whether the viewer owes a key before it may be counted again. Only the viewer can keep this, since a relay
 // that is lost takes what it knew with it.
 //
-// One credit pays for one tenure. It comes from a key that was verified when no relay could be counting the
+// One credit pays for one tenure. It comes from a key that was begun when no relay could be counting the
 // viewer, or from the release of every tenure since.
 class KeyLedger {
  public:
@@ -40,7 +40,7 @@ class KeyLedger {
   [[nodiscard]] State state() const;
   [[nodiscard]] bool asks_for_key() const;
   [[nodiscard]] bool is_member() const;
-  // Until then a key from that relay would pay for nothing.
+  // A key that is begun by then at that relay would pay for nothing.
   [[nodiscard]] Instant key_pays_from(std::string_view contact) const;
 
   // There is at most one for each relay, and at most one that the viewer is not leaving.
@@ -66,11 +66,12 @@ class KeyLedger {
   [[nodiscard]] bool has_credit() const;
   [[nodiscard]] bool has_claim(wire::Claim claim) const;
   void pay(wire::Credit credit);
-  void settle(Tenure& tenure);
+  void settle(Instant now, Tenure& tenure);
   void follow_handover();
 
   std::vector<Tenure> tenures_;
   bool has_debt_ = true;  // which only a key pays
+  Instant dropped_at_ = kLongAgo;
   wire::Credit credit_;
   std::uint64_t spent_serial_ = 0;
   std::uint32_t keys_ = 0;

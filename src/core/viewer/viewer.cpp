@@ -108,7 +108,6 @@ class Viewer::Core {
       playout_.on_woken();
       playout_.on_slept(overslept);
     }
-    const Instant key_due = release_key(now);
     playout_.set_asked_at(links_.asked_at(), links_.refusal().has_value());
     playout_.poll(now);
     if (playout_.withdrawals() != told_withdrawals_) {
@@ -116,11 +115,12 @@ class Viewer::Core {
       announce(now);
     }
     links_.poll(now);
-    quiet_until_ = std::min(links_.deadline(), key_due);
+    quiet_until_ = links_.deadline();
     for (Link& link : links_.all()) {
       if (link.state != Link::State::kSeated) continue;
-      if (feedback_due(link) <= now) send_feedback(now, link);
-      quiet_until_ = std::min(quiet_until_, feedback_due(link));
+      const auto due = [&] { return std::max(feedback_due(link), links_.next_word_at(link.seat.told_at)); };
+      if (due() <= now) send_feedback(now, link);
+      quiet_until_ = std::min(quiet_until_, due());
     }
     expected_at_ = std::min(playout_.deadline(now), quiet_until_);
     return expected_at_;
@@ -162,12 +162,6 @@ class Viewer::Core {
   }
 
  private:
-  struct HeldKey {
-    RelayId relay;
-    wire::FrameTag tag;
-    Frame frame;
-  };
-
   // It still shows the pictures that it has.
   void on_ended() {
     is_ended_ = true;
@@ -227,36 +221,30 @@ class Viewer::Core {
       link.seat.key_piece_at = now;
       links_.on_key_piece(now, link, piece.frame);
       playout_.on_key_piece(now);
+      if (!takes_key_piece(now, link)) return;
     }
     link.seat.feedback.on_piece(now);
     std::optional<Frame> frame = assembler_.add(piece);
     if (is_key(piece.frame.kind))
-      links_.set_begun_key(frame ? Assembler::BegunKey{} : assembler_.begun_key());
+      links_.set_begun_key(now, frame ? Assembler::BegunKey{} : assembler_.begun_key());
     if (piece.frame.kind == FrameKind::kSpine) playout_.on_spine_piece(assembler_.still_to_come(piece.frame));
     if (!frame) return;
     if (is_key(piece.frame.kind)) {
       link.seat.finished_key = piece.frame;
       link.seat.finished_key_at = now;
     }
-    // It would pay for nothing while a former counter could still be lost with the viewer.
-    if (is_key(piece.frame.kind) && now < links_.held_until(link)) {
-      held_key_ = {link.seat.notice.relay, piece.frame, std::move(*frame)};
-    } else {
-      accept(now, link, std::move(*frame));
-    }
+    accept(now, link, std::move(*frame));
   }
 
-  // Returns when to look again.
-  Instant release_key(Instant now) {
-    if (!held_key_) return kNever;
-    const auto link = std::ranges::find_if(links_.all(), [&](const Link& each) {
-      return each.state == Link::State::kSeated && each.seat.notice.relay == held_key_->relay;
-    });
-    const bool is_of_use = link != links_.all().end() && playout_.wants(held_key_->tag);
-    if (is_of_use && now < links_.held_until(*link)) return links_.held_until(*link);
-    if (is_of_use) accept(now, *link, std::move(held_key_->frame));
-    held_key_.reset();
-    return kNever;
+  // A key pays for nothing if any of it came while a former counter could still be lost with the viewer.
+  bool takes_key_piece(Instant now, Link& link) {
+    const Instant pays_from = links_.key_pays_from(link);
+    if (links_.key_began_at() < pays_from) {
+      assembler_.drop_if([](const wire::FrameTag& tag) { return is_key(tag.kind); });
+      links_.set_begun_key(now, {});
+    }
+    if (now < pays_from) link.seat.feedback.on_piece(now);
+    return now >= pays_from;
   }
 
   void accept(Instant now, Link& link, Frame frame) {
@@ -270,7 +258,6 @@ class Viewer::Core {
     links_.on_frame(now, link, frame.header());
     const bool is_leaf = frame.header().is_leaf();
     const bool was_key = is_key(frame.header().kind);
-    if (was_key) held_key_.reset();
     playout_.accept(now, std::move(frame), link.seat.notice.relay);
     if (changes_epoch) playout_.on_notice(link.seat.noticed_at, link.seat.notice, link.carrier);
     assembler_.drop_if(
@@ -318,11 +305,11 @@ class Viewer::Core {
   }
 
   void send_feedback(Instant now, Link& link) {
-    wire::ViewerReport report = links_.next_report(now, link);
-    report.holds_key = held_key_.has_value();
+    const wire::ViewerReport report = links_.next_report(now, link);
     host_.send(link.id, wire::write(wire::Feedback{report, link.seat.arrivals.describe(now)}).view());
     link.seat.asked_fps = report.decode_fps;
     link.seat.feedback.on_sent();
+    if (report.holds_key) link.seat.feedback.request(links_.key_pays_from(link));
     link.seat.told_at = link.seat.told[link.seat.told_count++ % link.seat.told.size()] = now;
     if (link.seat.repeats > 0) {
       --link.seat.repeats;
@@ -365,7 +352,6 @@ class Viewer::Core {
   Assembler assembler_;
   Playout playout_;
   Links links_;
-  std::optional<HeldKey> held_key_;
   Instant expected_at_;
   Instant quiet_until_ = kLongAgo;
   std::uint32_t told_withdrawals_ = 0;

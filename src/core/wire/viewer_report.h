@@ -30,7 +30,7 @@ struct ViewerReport {
   bool member = false;           // at its counter, which may be another relay; only shown to the operator
   bool wants_offers = false;
   bool asks_for_key = false;  // to pay for this tenure
-  bool holds_key = false;     // it has a whole key, and waits for a former counter to let it go
+  bool holds_key = false;     // it takes no key until a former counter has let it go
   Duration shift{};           // it plays this long after a frame could first arrive; zero if it is live
   bool sound_only = false;
 

@@ -17,6 +17,7 @@ constexpr double kNewsWeight = 0.1;
 // A figure for the CPU that dips for less than this moves nobody, unless frames are already left out.
 constexpr Duration kToleratedDip = 1s;
 constexpr double kTooBusyToLend = 0.95;
+constexpr double kMostOverfilled = 1.15;
 constexpr Duration kJam = 60ms;
 constexpr std::ptrdiff_t kWitnessesOfAJam = 3;
 constexpr Duration kJamMemory = 5s;
@@ -57,7 +58,10 @@ std::optional<wire::Refusal> Admission::judge(Instant now, const wire::Hello& he
   if (is_owed_to_others && hello.borrows) return wire::Refusal{RefusalReason::kUnavailable};
   const bool is_owed = is_watcher && !hello.by_choice && !is_owed_to_others;
   const std::uint32_t closed = is_watcher ? reservations_.closed_to(pass.holder) : 0;
-  if (free_seats(seated) <= closed + (is_owed ? 0 : held_seats(seated)) &&
+  const bool is_rescued =
+      is_watcher && hello.stalled && hello.has_seat && !hello.borrows && can_overfill(seated);
+  if (is_rescued && seated >= capacity().seats) overfilled_at_ = now;
+  if (!is_rescued && free_seats(seated) <= closed + (is_owed ? 0 : held_seats(seated)) &&
       !may_try_link(now, hello, is_watcher, seated) && !is_last_resort(now, hello, is_watcher, seated))
     return hello.by_choice ? wire::Refusal{RefusalReason::kUnavailable} : turn_away(now, hello, is_watcher);
   if (!is_watcher && (must_newcomers_wait(now) || is_rush_ahead_of_gauge(seated)))
@@ -73,6 +77,17 @@ std::optional<wire::Refusal> Admission::judge(Instant now, const wire::Hello& he
   booked_.on_admitted(now);
   post(seated + 1);
   return std::nullopt;
+}
+
+// A seat reserves a quarter more than the cap. So one whose relay has gone is fed first, and moved later to a
+// seat that is free elsewhere.
+bool Admission::can_overfill(std::size_t seated) const {
+  const std::size_t all = seated_on_host(seated);
+  const Capacity host = host_capacity(seated);
+  return !closed_ && !rate().is_dense() && host.limit == RefusalReason::kEgress && !slow_link_mbps() &&
+         deepest_level() == kDeepestLevel && all < std::min<std::size_t>(config_.max_viewers, cpu().seats) &&
+         seated < config_.most_seats && static_cast<double>(all) < kMostOverfilled * host.seats &&
+         seated < capacity().seats + seats_elsewhere(&wire::MapRow::free_seats);
 }
 
 // Only the figure for its link stands in the way, and the student has nowhere else to go.
@@ -179,10 +194,15 @@ void Admission::review(Instant now, std::size_t seated, std::size_t lossy, std::
       4 * seekers_ + 10);
   seekers_ = std::lerp(seekers_, news, kNewsWeight);
   reviewed_at_ = now;
+  if (excess(seated) == 0) overfilled_at_ = kLongAgo;
   if (excess(seated) == 0 && crowded_ == 0) fitted_at_ = now;
   if (!stream_.is_cut_off(now))
     booked_.review(now, map_.rows(), stream_.stream_status.fleet, seated, free_seats(seated));
-  if (!reservations_.is_blind()) open_seats_ = free_seats(seated) - held_seats(seated);
+  // Its viewers may leave before it knows that it is cut off, and what they take elsewhere may be owed here.
+  if (!reservations_.is_blind()) {
+    const std::uint32_t open = free_seats(seated) - held_seats(seated);
+    open_seats_ = stream_.is_starved(now) ? std::min(open, open_seats_) : open;
+  }
   const auto whole_host = account_.lock();
   post(seated);
   post_stake(now, seated);
@@ -353,8 +373,15 @@ std::uint32_t Admission::surplus(std::size_t seated) const {
 std::uint32_t Admission::excess(std::size_t seated) const {
   if (closed_) return static_cast<std::uint32_t>(seated);
   const std::size_t all = seated_on_host(seated);
-  const std::uint32_t seats = host_capacity(seated).seats;
-  if (!is_overfull(all, seats, deepest_level() < kDeepestLevel)) return 0;
+  std::uint32_t seats = host_capacity(seated).seats;
+  // Those that it rescued will all need a key, for which a full relay has no room. Until then they move at no
+  // cost, so it keeps no more than leave it as much room as the others.
+  if (reviewed_at_ < overfilled_at_ + wire::kLease) {
+    const Load& fleet = stream_.stream_status.fleet;
+    seats -= std::min(
+        seats / 8, minus_or_zero(fleet.free_seats, minus_or_zero(all, seats)) / std::max(fleet.relays, 1U));
+  }
+  if (!is_overfull(all, seats, overfilled_at_ != kLongAgo || deepest_level() < kDeepestLevel)) return 0;
   return static_cast<std::uint32_t>(part_of(all - seats, seated, all));
 }
 

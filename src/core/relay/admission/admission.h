@@ -67,6 +67,8 @@ class Admission {
   }
   // What it tells the map of its seats.
   [[nodiscard]] wire::MapRow row(std::size_t seated) const;
+  // It would seat one more viewer whose relay has gone, though it may have no free seat.
+  [[nodiscard]] bool can_overfill(std::size_t seated) const;
   [[nodiscard]] bool has_room_for_child(std::size_t seated) const;
   [[nodiscard]] std::size_t room_for_children(std::size_t seated) const;
   // What that many seats leave of the link, but no less than the children's own streams need.
@@ -126,7 +128,8 @@ class Admission {
   std::uint32_t crowded_ = 0;
   Instant reviewed_at_ = kLongAgo;
   Instant fitted_at_ = kLongAgo;
-  std::uint32_t open_seats_ = 0;  // to newcomers, when it last knew
+  std::uint32_t open_seats_ = 0;      // to newcomers, when it last knew
+  Instant overfilled_at_ = kLongAgo;  // on purpose, so it does not wait for a tenth too many
   bool closed_ = false;
   bool is_last_to_serve_ = false;
   boost::unordered_flat_map<ViewerId, Instant> sent_on_at_;  // first, since it closed

@@ -17,15 +17,19 @@ class KeyPace {
   struct Crowd {
     int keys = 0;
     Instant grew_at = kLongAgo;
+    Duration queue{};  // that they have lately met, on average
   };
 
   // Of the usual rate.
-  double share(Instant now, Duration queue, Crowd& crowd) {
+  double share(Instant now, Duration own_queue, Crowd& crowd) {
     if (now - at_ > kNewKeyAfter) {
       at_ = began_at_ = now;
       share_ = kFirstShare;
-      crowd = {now - crowd.grew_at > kNewKeyAfter ? 1 : crowd.keys + 1, now};
+      crowd.keys = now - std::exchange(crowd.grew_at, now) > kNewKeyAfter ? 1 : crowd.keys + 1;
     }
+    // A radio's jitter delays one viewer, and an uplink's queue them all.
+    crowd.queue += (std::clamp<Duration>(own_queue, {}, 5 * kAimedQueue) - crowd.queue) / crowd.keys;
+    const Duration queue = std::clamp<Duration>(own_queue, {}, 2 * crowd.queue);
     // A few keys fill no uplink, so what holds them back is more likely a radio's jitter.
     const Duration doubling_of_least = kDoublingOfLeast * std::min(crowd.keys, kFullCrowd) / kFullCrowd;
     const double room = 1 - std::pow(to_seconds(queue) / to_seconds(kAimedQueue), 2);

@@ -87,7 +87,6 @@ void CatchUp::recover(const FeedView& view, bool can_replay) {
       view.is_shifted() && can_replay && behind > known.round_trip && is_only_outrun(view, known);
   wants_.new_key = wants_.new_key || rides_keys;
   const bool takes_key = rides_keys && cache.newest_key_id() > view.position &&
-                         !view.gate.report().holds_key &&
                          keys_.may_start(view.now, KeyDelivery::Purpose::kPicture);
   switch (takes_key ? Remedy::kCachedKey : choose_remedy(known)) {
     case Remedy::kReplay:
@@ -96,6 +95,7 @@ void CatchUp::recover(const FeedView& view, bool can_replay) {
       wants_.anchor = true;
       break;
     case Remedy::kCachedKey:
+      if (view.gate.report().holds_key) break;
       keys_.start(view.now, cache.newest_key(), KeyDelivery::Purpose::kPicture, view.attendee, view.sender);
       picture_key_ = cache.newest_key_id();
       is_picture_key_old_ = known.cached_key.age >= kOldestKey;
@@ -119,9 +119,8 @@ RecoveryCase CatchUp::recovery_case(const FeedView& view, Duration behind, bool 
   const Duration longest_lag = is_outrun(view) ? kRootLagLimit : least_behind_ + kAlwaysReplayed;
   const bool is_owed_key = is_lost || (behind > longest_lag && (view.gate.report().settled || !can_replay));
   const bool has_made_do = is_picture_key_old_ && picture_key_ == FrameId{} && view.position != FrameId{};
-  const bool may_use_key =
-      is_owed_key && !view.gate.report().holds_key &&
-      ((has_made_do && !keys_.is_sending()) || keys_.may_start(view.now, KeyDelivery::Purpose::kPicture));
+  const bool may_use_key = is_owed_key && ((has_made_do && !keys_.is_sending()) ||
+                                           keys_.may_start(view.now, KeyDelivery::Purpose::kPicture));
   // An anchor saves round trips, and a queue would only grow by it.
   const bool is_queued = view.sender.path().round_trip() > 2 * view.sender.path().least_round_trip();
   const bool is_cached_key_of_use = key && key->header().id > view.position &&

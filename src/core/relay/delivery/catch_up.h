@@ -21,6 +21,7 @@ class CatchUp {
   };
 
   void review_key(const FeedView& view) {
+    if (view.gate.report().holds_key) keys_.abandon();
     keys_.review(view.now, view.stream.cache.epoch(), view.attendee, view.sender);
   }
   void plan(const FeedView& view, bool can_replay);

@@ -90,6 +90,7 @@ void Links::on_wait_ack(Instant now, Link& link, const wire::WaitAck& ack) {
   link.on_answer(now);
   link.site = ack.site;
   link.is_ready = ack.ready;
+  link.is_crowded = ack.crowded;
   // A source that had ended may be back, which a relay that is cut off does not hear.
   for (Link& each : set_.all()) {
     if (!ack.starved && each.seat.starved_since < now - link.answer_took - Link::kPatience)
@@ -293,6 +294,11 @@ void Links::on_key_piece(Instant now, const Link& link, const wire::FrameTag& ke
     counter_.on_key_piece(now, link, reports_ + 1);
 }
 
+void Links::set_begun_key(Instant now, const Assembler::BegunKey& key) {
+  begun_key_ = key;
+  key_began_at_ = key.tag == wire::FrameTag{} ? kNever : std::min(key_began_at_, now);
+}
+
 // Only once in each silence, since a background tab oversleeps every timer.
 void Links::on_woken(Instant now, Instant slept_from) {
   counter_.on_woken(now);
@@ -314,6 +320,7 @@ void Links::poll(Instant now) {
   if (now < alarm_.at() && need_ == Need::kNothing) return;
   alarm_.clear();
   if (left_) return;
+  blackout_.poll(now);
   dialer_.redial_counter(now);
   dialer_.end_blind_probes(now);
   choice_.poll(now);
@@ -366,7 +373,8 @@ void Links::poll(Instant now) {
   }
   choice_.keep_best_carrier(now);
   for (Link& link : set_.all()) {
-    if (speaks(now, link) && alarm_.reached(now, link.next_hello_at)) say_hello(now, link);
+    if (speaks(now, link) && alarm_.reached(now, std::max(link.next_hello_at, next_word_at(link.hello_at))))
+      say_hello(now, link);
   }
 }
 
@@ -440,7 +448,12 @@ void Links::ask_next(Instant now) {
       if (set_.feeder() != nullptr && other.heard_at > other.since) return false;
       // Its own seat is worth the risk of two, until it has been frozen so long that both might send a key.
       if (set_.is_at_feeder(link) && now - playout_.last_displayed_at() < Link::kPatience) return false;
-      return !alarm_.reached(now, other.since + other.round_trip + Link::kStall);
+      // This one has answered since. The one that was asked has not, and may have gone with the feeder.
+      const Link* feeder = set_.feeder();
+      const bool is_outdone =
+          feeder != nullptr && feeder->heard_at < other.since - Link::kStall && link.replied_at > other.since;
+      return !alarm_.reached(now,
+                             other.since + other.round_trip + (is_outdone ? Link::kStall / 3 : Link::kStall));
     };
     if (set_.any(is_in_the_way) || !restraint_.may_ask(now, link)) continue;
     set_.ask(now, link);
@@ -522,7 +535,10 @@ wire::ViewerReport Links::next_report(Instant now, const Link& link) {
   report.time_left = playout_.absence().time_left(now);
   report.least_term = playout_.least_term(now, link.seat.notice.epoch, link.seat.source_now(now));
   report.least_term_epoch = wire::epoch_tag(link.seat.notice.epoch);
-  if (report.asks_for_key && begun_key_.tag.epoch == wire::epoch_tag(report.confirmed.epoch)) {
+  const Instant pays_from = key_pays_from(link);
+  report.holds_key = now < pays_from;
+  if (report.asks_for_key && key_began_at_ >= pays_from &&
+      begun_key_.tag.epoch == wire::epoch_tag(report.confirmed.epoch)) {
     report.begun_key = begun_key_.tag.id;
     report.key_blocks = begun_key_.whole_blocks;
   }

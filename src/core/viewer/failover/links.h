@@ -3,6 +3,7 @@
 #include <optional>
 
 #include "core/repair/assembler.h"
+#include "core/viewer/failover/blackout.h"
 #include "core/viewer/failover/carrier_choice.h"
 #include "core/viewer/failover/feeder_choice.h"
 #include "core/viewer/failover/refusals.h"
@@ -26,7 +27,8 @@ class Links {
   void on_refusal(Instant now, Link& link, const wire::Refusal& refusal);
   void on_frame(Instant now, Link& link, const FrameHeader& frame);
   void on_key_piece(Instant now, const Link& link, const wire::FrameTag& key);
-  void set_begun_key(const Assembler::BegunKey& key) { begun_key_ = key; }
+  void set_begun_key(Instant now, const Assembler::BegunKey& key);
+  [[nodiscard]] Instant key_began_at() const { return key_began_at_; }
   // The viewer's own code did not run for a while, so the silence so far says nothing about the relay.
   void on_woken(Instant now, Instant slept_from);
   void add_contact(const std::string& contact) { dialer_.add_contact(contact); }
@@ -39,8 +41,9 @@ class Links {
 
   [[nodiscard]] std::list<Link>& all() { return set_.all(); }
   [[nodiscard]] const Link* feeder() const { return set_.feeder(); }
+  [[nodiscard]] Instant next_word_at(Instant spoke_at) const { return blackout_.next_word_at(spoke_at); }
   [[nodiscard]] bool is_member() const { return counter_.is_member(); }
-  [[nodiscard]] Instant held_until(const Link& link) const { return counter_.held_until(link); }
+  [[nodiscard]] Instant key_pays_from(const Link& link) const { return counter_.held_until(link); }
   [[nodiscard]] bool has_spare() const { return spares_.count() > 0; }
   [[nodiscard]] std::optional<RefusalReason> refusal() const { return refusals_.answer(); }
   [[nodiscard]] bool is_stranded() const { return refusals_.is_stranded(); }
@@ -72,6 +75,7 @@ class Links {
   ViewerHost& host_;
   Alarm alarm_;
   LinkSet set_;
+  Blackout blackout_{set_};
   Dialer dialer_;
   Counter counter_{set_, alarm_};
   Spares spares_{set_, dialer_, counter_};
@@ -85,6 +89,7 @@ class Links {
   std::uint64_t verified_at_search_ = 0;
   SeatPass pass_;
   Assembler::BegunKey begun_key_;
+  Instant key_began_at_ = kNever;
   ConnectionId queue_{};  // to the one relay that tells the fleet if it is owed a seat
   wire::Audience audience_;
   std::uint16_t home_site_ = 0;

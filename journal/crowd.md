@@ -1,0 +1,5 @@
+# Keeping a crowd calm
+
+## The collapse
+
+`scenarios/cases/collapse.json` repeats it.

@@ -1,0 +1,86 @@
+#include "run.h"
+
+namespace holdfast {
+namespace {
+
+// A scenario of scenarios/crowd with a quarter of its class, on relays that are as full.
+Scenario quarter_of(const std::string& name) {
+  Scenario scenario = load_scenario(HOLDFAST_SOURCE_DIR "/scenarios/crowd/" + name + ".json");
+  for (SiteSpec& site : scenario.sites) site.egress_mbps = (site.egress_mbps - 8) / 4 + 8;
+  for (CohortSpec& cohort : scenario.cohorts) {
+    cohort.count = 0;
+    for (WaveSpec& wave : cohort.joins) cohort.count += wave.count /= 4;
+  }
+  return scenario;
+}
+
+std::ptrdiff_t count_from(const SimulatedRun& run, EventKind kind, TrueTime from) {
+  return std::ranges::count_if(run.events(kind), [&](const StampedEvent& each) { return each.at >= from; });
+}
+
+TEST(AFullFleet, OutwaitsItsRelaysHiccupsAndHuntsForNoSpares) {
+  const SimulatedRun run(quarter_of("hiccup"));
+  run.expect_all_checks();
+  EXPECT_LT(count_from(run, EventKind::kAdmitted, 15s), 4 * 0.02 * 179);
+  EXPECT_LT(count_from(run, EventKind::kOpened, 12s), 10);
+}
+
+TEST(AFullFleet, FeedsALostRelaysViewersFirstAndMovesThemLater) {
+  const SimulatedRun run(quarter_of("relay-turn"));
+  EXPECT_LT(run.report.all.failover_ms.max.value(), 400);
+  const KnownIssue issue("late-rejoin", R"(membership\.left_out)", KnownIssue::kSometimes);
+  run.expect_all_checks();
+}
+
+TEST(AFullFleet, CountsALostRelaysViewersOnceAndSoRefusesNoNewcomer) {
+  const SimulatedRun run(quarter_of("relay-storm"));
+  EXPECT_EQ(run.report.viewers.refused, 0U);
+}
+
+TEST(AFullFleet, ThatBlinksShakesFewHands) {
+  const SimulatedRun run(quarter_of("blink"));
+  run.expect_all_checks();
+  EXPECT_LT(count_from(run, EventKind::kOpened, 15s), 179);
+}
+
+SimulationFigures run_on_hosts(const std::string& hosts) {
+  const Scenario scenario = small_scenario(R"({"duration_s": 12, "hosts": )" + hosts + R"(,
+      "cohorts": [{"name": "class", "link": "plain", "count": 8, "relays": [0, 0],
+                   "joins": [{"from_s": 1, "to_s": 2, "count": 8}]}]})");
+  return simulate(World(scenario, 1), *make_memory_store());
+}
+
+TEST(AHostsCard, QueuesWhatASqueezeHoldsBackAndDrainsAfterIt) {
+  const SimulationFigures figures =
+      run_on_hosts(R"({"queue_ms": 30000, "squeezes": [{"from_s": 5, "to_s": 7, "encoder_mbps": 1}]})");
+  const std::vector<CardSecond>& seconds = figures.encoder_cards.at(0);
+  EXPECT_LT(seconds.at(4).longest_queue, 50ms);
+  EXPECT_GT(seconds.at(5).longest_queue, 500ms);
+  EXPECT_LT(seconds.at(10).longest_queue, 50ms);
+}
+
+TEST(AHost, ThatStallsSendsNothingMeanwhile) {
+  const SimulationFigures figures = run_on_hosts(R"({"queue_ms": 50, "stalls": {"every_s": 1, "ms": 3000}})");
+  for (const std::vector<CardSecond>& seconds : figures.relay_cards)
+    EXPECT_GE(std::ranges::count(seconds, 0U, &CardSecond::offered_bytes), 3);
+}
+
+// Its cards are squeezed from 20 to 25 s.
+TEST(ACampusWhoseNetworkQueues, SendsLittleMoreThanWhenCalm) {
+  const Scenario scenario = load_scenario(HOLDFAST_SOURCE_DIR "/scenarios/cases/collapse.json");
+  const SimulationFigures figures = simulate(World(scenario, 1), *make_memory_store());
+  const auto busiest = [&](std::size_t from_s, std::size_t to_s) {
+    std::uint64_t most = 0;
+    for (const std::vector<CardSecond>& seconds : figures.relay_cards) {
+      for (std::size_t second = from_s; second < to_s; ++second)
+        most = std::max(most, seconds.at(second).offered_bytes);
+    }
+    return static_cast<double>(most);
+  };
+  const double growth = busiest(20, 42) / busiest(12, 20);
+  const KnownIssue issue("collapse", "growth");
+  EXPECT_LT(growth, 1.3);
+}
+
+}  // namespace
+}  // namespace holdfast
