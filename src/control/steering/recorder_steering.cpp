@@ -109,7 +109,7 @@ bool keeps(const HeardHost& recorder, const OpenLecture& lecture) {
   const auto is_in = [&](const auto& lectures) {
     return std::ranges::count(lectures, lecture.booking.id) > 0;
   };
-  if (recorder.is_lost() || is_in(recorder.unrecorded)) return false;
+  if (recorder.is_lost() || is_in(recorder.unrecorded) || is_in(recorder.report.held_back)) return false;
   // A break of the source is no cure.
   const bool is_still_unfed = lecture.is_unrecorded && is_in(recorder.report.unwritten);
   return is_in(recorder.report.carried) || (recorder.fault().empty() && !is_still_unfed);

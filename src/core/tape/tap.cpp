@@ -21,7 +21,7 @@ constexpr Duration kCatchingUp = 2s;
 constexpr Duration kBeaconAwaited = 1s;
 // Control restarts in this time.
 constexpr Duration kSealAwaited = 1min;
-constexpr Duration kUnsealedAfter = 5s;
+constexpr Duration kUnsealedAfter = 3s;
 constexpr Duration kSiftingPeriod = 200ms;
 
 std::uint64_t mark_of(const wire::FrameTag& tag) {
@@ -249,8 +249,7 @@ void Tap::send_receipt(Instant now, Feed& feed) {
         std::max(status.source_now - (wire::SoundHeld::kSpan - 1) * kAudioPacketTime, 1us);
     progress.sound = {from, feed.sound.describe(from).bits};
   }
-  const bool is_paused = newest_.marks.take == Take::kOffTheRecord || lacks_seals(now);
-  feed.link.poll(now, {.checkpoint = !is_paused && line.wants_checkpoint(now)}, progress);
+  feed.link.poll(now, {.checkpoint = !is_held_back(now) && line.wants_checkpoint(now)}, progress);
 }
 
 Instant Tap::poll(Instant now) {
@@ -281,6 +280,11 @@ bool Tap::has_caught_up(Instant now) const {
 
 bool Tap::is_catching_up(Instant now) const {
   return old_entry_at_ > now - kCall;
+}
+
+bool Tap::is_held_back(Instant now) const {
+  return (newest_.marks.take == Take::kOffTheRecord && newest_came_at_ > now - kCatchingUp) ||
+         lacks_seals(now);
 }
 
 bool Tap::lacks_seals(Instant now) const {

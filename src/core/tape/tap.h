@@ -56,6 +56,8 @@ class Tap {
   [[nodiscard]] bool is_catching_up(Instant now) const;
   // Recording is off, and a late sender may yet bring something from before then.
   [[nodiscard]] bool is_draining() const { return newest_.marks.span.is_draining; }
+  // Frames come, and none that it may keep.
+  [[nodiscard]] bool is_held_back(Instant now) const;
   // It has had to leave out what came last, since that had no seal.
   [[nodiscard]] bool lacks_seals(Instant now) const;
   // Of the source: since when it has been live, or else never, and when it last was.

@@ -386,9 +386,7 @@ void RecorderServer::publish_figures(std::size_t fed, std::size_t unfed) {
        refused_datagrams_figure(fleet_.refused_datagrams())});
 }
 
-void RecorderServer::keep_house(Instant now) {
-  if (keeper_) follow_own_fleet(now);
-  revocations_.keep_house(now, !control_ || control_->is_current());
+void RecorderServer::close_tapes(Instant now) {
   std::erase_if(fed_to_the_end_, [now](const auto& each) { return each.second < now - 1h; });
   for (auto& [id, tape] : tapes_) {
     const bool has_ended =
@@ -404,6 +402,32 @@ void RecorderServer::keep_house(Instant now) {
   std::erase_if(tapes_, [now](const auto& each) {
     return now >= each.second.closes_at && each.second.spool.is_empty();
   });
+}
+
+bool RecorderServer::judge(Instant now, Tape& tape, HostReport& report) {
+  const LectureId id = tape.note.lecture;
+  const bool is_held_back = tape.tap.is_held_back(now);
+  if (is_held_back || tape.closes_at != kNever) tape.excused_at = now;
+  tape.held_back_since =
+      is_held_back && tape.closes_at == kNever ? std::min(tape.held_back_since, now) : kNever;
+  if (tape.closes_at != kNever) return false;
+  if (tape.tap.lacks_seals(now)) {
+    report.fault = "It cannot tell what is on the record of " + format_lecture_id(id) +
+                   ", whose encoders are of an earlier release. Stop each, and its agent starts a new one.";
+  }
+  const Instant overdue = now - kUnwrittenAfter;
+  const bool is_live = tape.tap.live_since() <= overdue;
+  const bool is_unwritten = std::max(tape.spool.frame_written_at(), tape.excused_at) <= overdue;
+  const bool is_left_out = is_live && tape.held_back_since <= overdue;
+  if (is_unwritten) report.unwritten.push_back(id);
+  if (is_left_out) report.held_back.push_back(id);
+  return tape.tap.feeders() > 0 && !is_left_out && !(is_live && is_unwritten);
+}
+
+void RecorderServer::keep_house(Instant now) {
+  if (keeper_) follow_own_fleet(now);
+  revocations_.keep_house(now, !control_ || control_->is_current());
+  close_tapes(now);
   keep_time(now);
   HostReport report{
       .offer = offer_,
@@ -417,19 +441,10 @@ void RecorderServer::keep_house(Instant now) {
   std::set<LectureId> kept;
   for (auto& [id, tape] : tapes_) {
     if (tape.tap.feeders() > 0) report.carried.push_back(id);
-    if (tape.closes_at == kNever) {
-      const Instant written_at = tape.spool.frame_written_at();
-      if (tape.tap.lacks_seals(now)) {
-        report.fault =
-            "It cannot tell what is on the record of " + format_lecture_id(id) +
-            ", whose encoders are of an earlier release. Stop each, and its agent starts a new one.";
-      }
-      if (now >= written_at + kUnwrittenAfter) report.unwritten.push_back(id);
-      if (tape.tap.feeders() == 0 || now - kUnwrittenAfter >= std::max(written_at, tape.tap.live_since())) {
-        ++unfed;
-      } else {
-        kept.insert(id);
-      }
+    if (judge(now, tape, report)) {
+      kept.insert(id);
+    } else if (tape.closes_at == kNever) {
+      ++unfed;
     }
     std::string fault = tape.spool.fault();
     tape.tap.set_unwritten(tape.spool.is_held_up(now));

@@ -40,6 +40,8 @@ class RecorderServer {
     Tap tap;
     Instant due_at = kLongAgo;
     Instant closes_at = kNever;
+    Instant excused_at = kLongAgo;  // when it last had nothing to write
+    Instant held_back_since = kNever;
     std::uint64_t dropped = 0;
     bool has_hole = false;
   };
@@ -54,6 +56,9 @@ class RecorderServer {
   void follow_own_fleet(Instant now);
   void on_datagram(const Address& from, ByteView datagram);
   void keep_time(Instant now);
+  void close_tapes(Instant now);
+  // Whether it keeps that lecture. What is wrong goes into the report.
+  static bool judge(Instant now, Tape& tape, HostReport& report);
   void keep_house(Instant now);
   void publish_news();
   void publish_figures(std::size_t fed, std::size_t unfed);

@@ -122,6 +122,17 @@ TEST_F(Recorders, DoNotAllGetALectureWhoseCopyCannotBeMade) {
   EXPECT_THAT(lecture.recorders, testing::SizeIs(4));
 }
 
+TEST_F(Recorders, GetNoReliefWhileTheLeaderHoldsALateSenderBack) {
+  add_disks(std::vector(4, kGigabyte));
+  const OpenLecture& lecture = open();
+  steer();
+  write(lecture);
+  for (const std::uint32_t number : lecture.recorders) report(number).held_back = {lecture.booking.id};
+  steer();
+  EXPECT_TRUE(lecture.is_unrecorded);
+  EXPECT_THAT(lecture.recorders, ElementsAre(1, 2));
+}
+
 TEST_F(Recorders, WriteEveryLectureWhileAnyHasRoom) {
   for (std::uint64_t seed = 1; seed <= 50; ++seed) {
     Random dice(seed);

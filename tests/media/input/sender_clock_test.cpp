@@ -209,6 +209,13 @@ TEST(AgeMark, ChangesNoSampleOfTheSound) {
   EXPECT_EQ(age_of_sound(marked).least, 6s);
   EXPECT_EQ(age_of_sound(marked).most, 8s);
   EXPECT_EQ(decoded(marked), decoded(plain));
+  for (const Take take : {Take::kOffTheRecord, Take{1'800'000'000}}) {
+    for (Bytes sealed : {plain, marked}) {
+      seal_sound(sealed, take);
+      EXPECT_EQ(take_of_sound(sealed), take);
+      EXPECT_EQ(decoded(sealed), decoded(plain));
+    }
+  }
 }
 
 }  // namespace
