@@ -68,7 +68,6 @@ std::string LectureDesk::describe(LectureId lecture) {
   json["title"] = booking.title.empty() ? booking.stream : booking.title;
   json["starts"] = booking.from.time_since_epoch().count();
   json["until"] = booking.until.time_since_epoch().count();
-  if (reception_.time() < booking.shown_from()) json["held"] = true;
   const bool is_kept = watched.control_heard_at > watched.wanted_at - kMemory
                            ? !open->second.is_unrecorded && !open->second.recorders.empty()
                            : watched.kept_at > watched.wanted_at - kMemory;
@@ -77,6 +76,10 @@ std::string LectureDesk::describe(LectureId lecture) {
   const std::vector<Finding>& findings = watched.summary.findings;
   const auto students = std::ranges::find(findings, "students", &Finding::area);
   const bool is_heard = watched.heard_at > watched.wanted_at - kMemory;
+  // An encoder that waits for the start tells of no source. One that began under an older release does not
+  // wait.
+  if (reception_.time() < booking.shown_from() && !(is_heard && watched.summary.has_source))
+    json["held"] = true;
   if (is_heard) json["presented"] = watched.summary.has_source;
   if (is_heard && watched.summary.viewers && students != findings.end()) {
     json["viewers"] = *watched.summary.viewers;
