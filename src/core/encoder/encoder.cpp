@@ -287,6 +287,7 @@ class Encoder::Core {
     stream_status.paused = source_.is_paused();
     stream_status.live_since = producer_->live_since(now);
     stream_status.played = source_.played(now);
+    if (stream_status.played != Duration{}) stream_status.input_mark = config_.input_mark;
     stream_status.next_key_at = producer_->next_key_at(now);
     stream_status.playout = config_.playout;
     stream_status.newest_key = cache_.newest_key_id();

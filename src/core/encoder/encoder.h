@@ -35,7 +35,14 @@ struct EncoderConfig {
   bool has_only_test_picture = false;  // the operator gave it no input
   bool peer_may_have_lecture = false;  // as the status of its last process said
   VoteNote* vote_note = nullptr;
+  // Tells a lecture's inputs apart, so that no place in one is taken for a place in the next. Zero if
+  // unknown.
+  std::uint32_t input_mark = 0;
 };
+
+constexpr bool may_be_one_input(std::uint32_t mark, std::uint32_t other) {
+  return mark == other || mark == 0 || other == 0;
+}
 
 enum class Withholding : std::uint8_t {
   kNone,

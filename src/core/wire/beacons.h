@@ -49,8 +49,9 @@ struct StreamStatus {
   bool may_be_outdone = false;   // it has no source, and the other encoder may be serving relays from one
   bool has_just_merged = false;  // this run has just begun with a shared key, so anyone can change to it
   SourceState source{};
-  SourceTime live_since{};  // what was captured before this may be of another lecture
-  Duration played{};        // of its input at `beat`, if that is a recording
+  SourceTime live_since{};       // what was captured before this may be of another lecture
+  Duration played{};             // of its input at `beat`, if that is a recording
+  std::uint32_t input_mark = 0;  // as in EncoderConfig
   SourceTime source_now{};
   SourceTime next_key_at{};  // the earliest that a new one can leave, if it is asked for now
   FrameId newest_key{};
@@ -91,6 +92,7 @@ struct StreamStatus {
     load_fields(io, self.fleet);
     io.number(self.recent_audience);
     io.tagged(55, self.live_until);
+    io.tagged(135, self.input_mark);
     io.tagged(70, self.guaranteed_kbps);
     io.tagged(130, self.paused);
   }

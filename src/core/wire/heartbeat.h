@@ -175,6 +175,7 @@ struct EncoderHeartbeat {
   std::uint32_t generation = 0;
   bool knows_of_stayer = false;  // a presenter who has stayed on after the last lecture's end
   Duration place{};              // in its recording
+  std::uint32_t input_mark = 0;  // as in EncoderConfig
 
   static void fields(auto& io, auto& self) {
     HeartbeatStamp::fields(io, self.stamp);
@@ -194,6 +195,7 @@ struct EncoderHeartbeat {
     io.tagged(52, self.generation);
     io.tagged(53, self.knows_of_stayer);
     io.tagged(54, self.place);
+    io.tagged(135, self.input_mark);
   }
 };
 

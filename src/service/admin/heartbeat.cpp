@@ -257,8 +257,9 @@ bool HeartbeatCollector::on_datagram(Instant now, const Address& from, ByteView 
     if (!answer(now, from, peer_, heartbeat, {})) return;
     prover_.note_peers_peak(heartbeat.peak_kbps);
     peer_knows_of_stayer_ = heartbeat.knows_of_stayer;
-    peers_place_ = heartbeat.place;
-    leaders_recording_ = heartbeat.leads ? heartbeat.recording : RecordingMark{};
+    const bool has_this_input = may_be_one_input(heartbeat.input_mark, input_mark_);
+    peers_place_ = has_this_input ? heartbeat.place : Duration{};
+    leaders_recording_ = heartbeat.leads && has_this_input ? heartbeat.recording : RecordingMark{};
     const std::scoped_lock lock(mutex_);
     const wire::HeartbeatStamp& echoed = heartbeat.echo.encoder;
     news_.peer = {.heartbeat = heartbeat,
@@ -350,7 +351,8 @@ void HeartbeatCollector::on_turn(Instant now, const EncoderStatus& status, const
                                            .has_other_recording = status.has_other_recording,
                                            .generation = generation_,
                                            .knows_of_stayer = knows_of_stayer_,
-                                           .place = place_};
+                                           .place = place_,
+                                           .input_mark = input_mark_};
     send_message(port_, *peer, SessionId{}, heartbeat);
   }
   if (peer) prepare_trial(now, status);

@@ -153,6 +153,7 @@ class HeartbeatCollector {
   void set_admin_address(const std::string& address);
   void set_generation(std::uint32_t generation) { generation_ = generation; }
   void set_knows_of_stayer(bool does) { knows_of_stayer_ = does; }
+  void set_input_mark(std::uint32_t mark) { input_mark_ = mark; }
   void set_place(Duration place) { place_ = place; }
   void set_planned(const std::vector<PlannedRelay>& relays);
   HeartbeatNews take_news();
@@ -199,6 +200,7 @@ class HeartbeatCollector {
   LinkProver prover_;
   ReplyMemory peers_reply_;
   RecordingMark leaders_recording_;
+  std::uint32_t input_mark_ = 0;
   Duration place_{};
   Duration peers_place_{};
   bool knows_of_stayer_ = false;

@@ -51,6 +51,9 @@ EncoderSettings settings_for(const Duty& duty) {
     settings.input_passphrase = presenter_key(duty.server.presenters_secret(), plan.id);
   } else if (lecture.booking.input != kTestInput) {
     settings.input = lecture.booking.input;
+    // Relays see it, and the input may have a password.
+    settings.input_mark =
+        static_cast<std::uint32_t>(fingerprint(duty.server.presenters_secret(), settings.input));
   }
   settings.screen_started_us = Duration(lecture.booking.from.time_since_epoch()).count();
   if (plan.max_kbps != 0) settings.max_mbps = plan.max_kbps / 1000.0;

@@ -57,6 +57,7 @@ EncoderConfig core_config(const EncoderSettings& settings, const AddressBook& pe
                        .peer_may_have_lecture = peer_may_have_lecture,
                        // Where only voters count, its own vote is not worth a file.
                        .vote_note = settings.needs_most_voters() ? nullptr : &vote_note};
+  config.input_mark = settings.input_mark;
   if (settings.playout_ms) config.playout = *settings.playout_ms * 1ms;
   if (!config.peer && !config.is_replaceable) return config;
   for (const std::uint32_t voter : settings.voters) config.voters.push_back(RelayId{voter});
@@ -105,6 +106,7 @@ EncoderServer::EncoderServer(const EncoderSettings& settings, ServerClock& clock
   own_name_.follow(fleet_.local_address());
   witnesses_.follow(fleet_.local_address());
   encoder_.set_witnesses(witnesses_.addresses());
+  heartbeats_.set_input_mark(settings.input_mark);
   heartbeats_.set_generation(settings.generation);
   if (const auto admin = parse_host_port(settings.server.admin_listen))
     heartbeats_.set_admin_address(format_host_port({admin->host, admin_port()}));

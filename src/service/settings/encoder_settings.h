@@ -31,7 +31,8 @@ struct EncoderSettings {
   // On a campus, recording can be turned on and off with no word to the encoder.
   bool may_go_off_the_record = false;
   std::uint32_t generation = 0;
-  std::string replaces;  // HOST:PORT of the generation before
+  std::uint32_t input_mark = 0;  // as in EncoderConfig
+  std::string replaces;          // HOST:PORT of the generation before
   // With "voters", keys stay apart even if an encoder is replaced while it is cut off. That is off since it
   // refuses joiners while most voters are down. Turn it on if anything but a person replaces encoders. See
   // journal/generations.md.

@@ -44,7 +44,8 @@ void SpineFetcher::on_beacon(Instant now, const wire::Beacon& beacon) {
   // The reading has come from the leader through that relay, and `from_root` is that way there and back.
   const Duration beat_age = beacon.place.beat_age + beacon.place.from_root / 2;
   // One that waited in a queue, as while this process stood still, tells of the past.
-  if (news.played != Duration{} && feed_->stamp(now) - beacon.echo <= kCutOffAfter)
+  if (news.played != Duration{} && may_be_one_input(news.input_mark, config_.input_mark) &&
+      feed_->stamp(now) - beacon.echo <= kCutOffAfter)
     source_.keep_step(now - beat_age, news.played);
   if (beacon.place.starved) return;
   // The relay's own clock may still go by the shorter way from the last leader.
