@@ -1,6 +1,7 @@
 """Nothing is shown or recorded before a lecture's start, unless its presenter says so."""
 
 import json
+import shutil
 import signal
 import time
 import unittest
@@ -24,10 +25,10 @@ class BookedStartTest(base.WithRecorders, PoolRig):
         until("its plan", lambda: len(self.states(self.lecture)) == 2)
         return datetime.fromisoformat(self.api(f"/lectures/{self.lecture}")["from"]).timestamp()
 
-    def hall(self, key_every=30):
+    def hall(self, key_every=30, more=""):
         return self.start("ffmpeg", "-v", "error", "-re", "-f", "lavfi", "-i", "testsrc=size=160x90:rate=30", "-f",
                           "lavfi", "-i", "sine", "-c:v", "libx264", "-tune", "zerolatency", "-g", key_every,
-                          "-threads", 1, "-pix_fmt", "yuv420p", "-f", "mpegts", self.url(self.lecture))
+                          "-threads", 1, "-pix_fmt", "yuv420p", "-f", "mpegts", self.url(self.lecture) + more)
 
     def caption(self, text):
         token = {"Authorization": f"Bearer {self.keys['caption_token']}"}
@@ -59,6 +60,28 @@ class BookedStartTest(base.WithRecorders, PoolRig):
         picture, sound, caption = self.until_all_is_kept()
         self.assertGreaterEqual(min(picture, sound, caption), start)
         self.assertLess(picture, start + 4)
+
+    def test_what_is_still_on_its_way_at_the_start_is_not_shown(self):
+        start = self.book_recorded(20)
+        until("both encoders", lambda: sorted(self.states(self.lecture).values()) == ["leads", "ready"])
+        self.hall(more="&latency=4000000")
+        self.assertGreaterEqual(min(self.until_all_is_kept()[:2]), start + 4)
+
+    def test_an_early_start_of_the_page_shows_nothing_of_a_hall_whose_ingest_host_has_not_heard(self):
+        self.book_recorded(600)
+        self.kill(self.ingest)
+        deaf = self.folder / "deaf.toml"
+        deaf.write_text(self.hosts_config.read_text().replace(f":{self.apis[0]}", f":{free_port()}"))
+        until("its plan", lambda: self.lecture in (self.folder / "hosts.toml.state/relay-1.bulletin").read_text())
+        state = self.folder / "hosts.toml.state"
+        shutil.copy(state / "relay-1.bulletin", state / "ingest-1.bulletin")
+        self.serve("ingest", "--config", deaf, "--state-dir", state, "--id", 1, "--listen",
+                   f"127.0.0.1:{self.presenters_port}")
+        self.hall()
+        until("its call", lambda: sum("is connected" in log.read_text() for _, log in self.logs) == 2)
+        self.api(f"/lectures/{self.lecture}/start-page", "")
+        time.sleep(6)
+        self.assertEqual(self.firsts(), [None, None, None])
 
     def test_its_presenter_can_begin_early(self):
         start = self.book_recorded(600)

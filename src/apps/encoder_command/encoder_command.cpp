@@ -45,7 +45,7 @@ SyntheticSource open_synthetic_source(const SyntheticFlags& flags, ReadScenario 
 }
 
 int run_pooled(AgentLine agent, const SyntheticFlags& flags, ReadScenario read_scenario) try {
-  const EncoderSettings settings = settings_for(agent.duty());
+  const EncoderSettings settings = agent.settings();
   add_to_every_log_line(
       {{"lecture", format_lecture_id(settings.server.lecture)}, {"slot", settings.index() + 1}});
   const auto clock = make_server_clock(settings.server);

@@ -64,17 +64,20 @@ bool OutputSwitch::is_on_air(std::size_t output) {
 Outlet Outlet::for_backup() const {
   Outlet other = *this;
   other.output_ = 1;
+  other.gate_ = std::make_shared<StartGate>(gate_->shown_from());
   other.sender_clock_ = std::make_shared<SenderClock>();
   return other;
 }
 
 void Outlet::show(const SharedPicture& picture, Instant at, std::optional<Made> made,
                   const SenderStamp& stamp) {
+  if (!gate_->passes_picture(at, made, {picture, stamp})) return;
   if (switch_->offer(monotonic_now(), output_, picture, made, stamp).is_on_air)
     source_.show(picture, at, made, stamp);
 }
 
 void Outlet::play(AudioPacket packet, std::optional<Made> made) {
+  if (!gate_->passes_sound(packet.at, made)) return;
   const Instant now = monotonic_now();
   const OutputSwitch::Turn turn = switch_->offer(now, output_, nullptr, {}, packet.stamp);
   if (turn.picture) source_.show(turn.picture, now, turn.made, turn.stamp);
@@ -82,6 +85,8 @@ void Outlet::play(AudioPacket packet, std::optional<Made> made) {
 }
 
 void Outlet::confirm_picture(Instant at) {
+  if (const auto still = gate_->confirm(at))
+    show(still->picture, monotonic_now(), Made{at, at}, still->stamp);
   if (is_on_air()) source_.confirm_picture(at);
 }
 

@@ -6,6 +6,7 @@
 
 #include "media/av1/av1_source.h"
 #include "media/input/sender_clock.h"
+#include "media/input/start_gate.h"
 
 namespace holdfast::inline media {
 
@@ -63,7 +64,8 @@ class OutputSwitch {
 // What one reader may do to the source. Its methods are those of Av1Source and OutputSwitch.
 class Outlet {
  public:
-  explicit Outlet(Av1Source& source) : source_(source) {}
+  explicit Outlet(Av1Source& source, ShownFrom shown_from = {})
+      : source_(source), gate_(std::make_shared<StartGate>(std::move(shown_from))) {}
   // For the reader of the same presenter's backup.
   [[nodiscard]] Outlet for_backup() const;
 
@@ -75,6 +77,7 @@ class Outlet {
   void disconnect();
   void hear(Instant sent_at);
   void note_call(Instant at);
+  void note_sender(bool is_page) { gate_->note_sender(is_page); }
   // Whether it is below the last that this reader had, even in an earlier opening.
   bool note_stamp(std::int64_t stamp) { return stamp < std::exchange(last_stamp_, stamp); }
   // Its call has ended with no goodbye.
@@ -98,6 +101,7 @@ class Outlet {
 
  private:
   Av1Source& source_;
+  std::shared_ptr<StartGate> gate_;
   std::shared_ptr<OutputSwitch> switch_ = std::make_shared<OutputSwitch>(source_.stamps());
   std::shared_ptr<SenderClock> sender_clock_ = std::make_shared<SenderClock>();
   std::size_t output_ = 0;

@@ -12,16 +12,6 @@ namespace {
 
 constexpr Duration kLongestAlone = 1min;
 constexpr Duration kAnswerLasts = 1s;
-// What a caller made just before the start is still on its way, and so may the end of a call be.
-constexpr Duration kOnItsWay = 1s;
-
-Instant start_of(const Duty& duty) {
-  const BookedLecture& booking = duty.lecture().booking;
-  const CampusTime own = std::chrono::floor<Duration>(std::chrono::system_clock::now());
-  const CampusTime origin = duty.campus_origin.value_or(own - monotonic_now().time_since_epoch());
-  return Instant(booking.shown_from() - origin) + (booking.input.empty() ? kOnItsWay : 0s);
-}
-
 int accept_agent() {
   return check_system(accept4(STDIN_FILENO, nullptr, nullptr, SOCK_CLOEXEC), "cannot answer the agent");
 }
@@ -81,6 +71,13 @@ AgentLine::AgentLine() {
   std::string message;
   while (message.empty()) message = agent_.emplace(accept_agent()).receive();
   duty_ = read_duty(message);
+  start_->follow(duty_);
+}
+
+EncoderSettings AgentLine::settings() const {
+  EncoderSettings settings = settings_for(duty_);
+  settings.shown_from = [start = start_](bool is_page) { return start->at(is_page); };
+  return settings;
 }
 
 // The agent takes the line's end for the process's, so a copy stays open until it exits.
@@ -92,7 +89,6 @@ void AgentLine::run(EncoderServer& server) {
   needed_at_ = current_at_ = monotonic_now();
   server.follow(duty_.lecture().plan, duty_.slot);
   server.follow(duty_.record_switch());
-  server.begin_at(start_of(duty_));
   server.loop().watch(STDIN_FILENO, [&] { answer(server); });
   watch(server);
   server.run([&] { beat(server); });
@@ -123,11 +119,8 @@ void AgentLine::hear(EncoderServer& server) try {
     return server.stop();
   }
   if (duty.bulletin.revision < duty_.bulletin.revision) return;
-  // An early start counts from when it is heard, since by then the ingest hosts have heard it too.
-  if (duty.lecture().booking.shown_from() < duty_.lecture().booking.shown_from())
-    heard_start_at_ = monotonic_now();
   duty_ = std::move(duty);
-  server.begin_at(std::max(start_of(duty_), heard_start_at_ + kOnItsWay));
+  start_->follow(duty_);
   server.follow(duty_.lecture().plan, duty_.slot);
   server.follow(duty_.record_switch());
 } catch (const std::invalid_argument& error) {

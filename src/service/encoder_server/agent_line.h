@@ -2,6 +2,7 @@
 
 #include "service/agent/duty.h"
 #include "service/encoder_server/encoder_server.h"
+#include "service/encoder_server/lecture_start.h"
 
 namespace holdfast::inline service {
 
@@ -18,6 +19,7 @@ class AgentLine {
   ~AgentLine();
 
   [[nodiscard]] const Duty& duty() const { return duty_; }
+  [[nodiscard]] EncoderSettings settings() const;
   // Runs the server until it is stopped, or has had neither an agent nor a relay for a minute.
   void run(EncoderServer& server);
   void say_last_words(std::string_view cause) const;
@@ -33,7 +35,7 @@ class AgentLine {
   std::optional<DutyLine> agent_;
   Duty duty_;
   Instant current_at_ = kLongAgo;  // when an agent that hears control last had no more revocations
-  Instant heard_start_at_ = kLongAgo;
+  std::shared_ptr<LectureStart> start_ = std::make_shared<LectureStart>();
   Instant needed_at_ = kLongAgo;
 };
 

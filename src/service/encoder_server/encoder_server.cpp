@@ -161,7 +161,7 @@ bool EncoderServer::follow_plan(Instant now) {
                            life_.consult_peer(monotonic_now(), lecture_.plans(),
                                               heartbeats_.peer_knows_of_stayer(monotonic_now()));
   if (caller) life_.watch_caller(monotonic_now(), lecture_.plans(), source, since, *caller);
-  if (awaits_start(now) || awaits_peer || life_.is_left_over(lecture_.plans(), source, since, caller)) {
+  if (awaits_peer || life_.is_left_over(lecture_.plans(), source, since, caller)) {
     encoder_.withhold(Withholding::kSource);
   } else {
     // Not one frame of a new source may go out as part of the old lecture.
@@ -169,15 +169,6 @@ bool EncoderServer::follow_plan(Instant now) {
         source == SourceState::kLive && life_.seems_over(monotonic_now(), lecture_.plans());
     encoder_.withhold(is_in_doubt ? Withholding::kFrames : Withholding::kNone);
   }
-  return true;
-}
-
-bool EncoderServer::awaits_start(Instant now) {
-  if (begins_at_ == kLongAgo) return false;
-  has_begun_ = monotonic_now() >= begins_at_;
-  if (has_begun_) return false;
-  // A standby keeps the last of both, and would send that when it begins to lead.
-  while (source_->take_capture(now) || source_->take_audio(now)) continue;
   return true;
 }
 

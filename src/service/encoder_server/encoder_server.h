@@ -50,11 +50,6 @@ class EncoderServer {
   // Takes the voters and the other encoder from a plan, in which it has `slot`.
   void follow(const LecturePlan& plan, std::uint32_t slot);
   void follow(const RecordSwitch& told) { encoder_.set_record_switch(basics_.clock().now(), told); }
-  // Until then it decodes its source and throws all of it away, so that it waits for no key at the start.
-  // Once it has begun, no later word stops it.
-  void begin_at(Instant start) {
-    if (!has_begun_) begins_at_ = start;
-  }
 
  private:
   struct Published {
@@ -69,7 +64,6 @@ class EncoderServer {
   [[nodiscard]] std::vector<Address> dependants() const;
   // False while the core is still that of a lecture which has ended. It must then not be run.
   bool follow_plan(Instant now);
-  bool awaits_start(Instant now);
   // True if it withholds a call that has come since the last lecture's end.
   bool watch_stayer();
   void judge_lecture(const EncoderStatus& status);
@@ -88,8 +82,6 @@ class EncoderServer {
   std::optional<KeptText> stayer_;
   SenderWatch sender_watch_;
   bool is_core_stale_ = false;
-  Instant begins_at_ = kLongAgo;
-  bool has_begun_ = false;
   std::optional<SoundMeter> sound_;  // of a real input
   std::unique_ptr<Source> source_;
   AddressBook peer_;  // the other encoder, if any

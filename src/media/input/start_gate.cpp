@@ -1,0 +1,34 @@
+#include "media/input/start_gate.h"
+
+#include <utility>
+
+namespace holdfast::inline media {
+
+void StartGate::note_sender(bool is_page) {
+  const std::scoped_lock lock(mutex_);
+  is_page_ = is_page;
+  held_.reset();
+}
+
+bool StartGate::passes(Instant at, const std::optional<Made>& made) const {
+  if (made) at = std::max(made->earliest, made->latest - kLongestDoubt);
+  return !shown_from_ || at >= shown_from_(is_page_);
+}
+
+bool StartGate::passes_sound(Instant at, const std::optional<Made>& made) {
+  const std::scoped_lock lock(mutex_);
+  return passes(at, made);
+}
+
+bool StartGate::passes_picture(Instant at, const std::optional<Made>& made, Still still) {
+  const std::scoped_lock lock(mutex_);
+  held_ = passes(at, made) ? std::nullopt : std::optional(std::move(still));
+  return !held_;
+}
+
+std::optional<StartGate::Still> StartGate::confirm(Instant at) {
+  const std::scoped_lock lock(mutex_);
+  return held_ && passes(at, {}) ? std::exchange(held_, std::nullopt) : std::nullopt;
+}
+
+}  // namespace holdfast::inline media

@@ -1,0 +1,49 @@
+#pragma once
+
+#include <functional>
+#include <mutex>
+#include <optional>
+
+#include "core/base/age_mark.h"
+#include "core/base/sender_stamp.h"
+#include "media/av1/picture.h"
+
+namespace holdfast::inline media {
+
+// When a lecture begins, for a presenter's page or for any other sender. Any thread may call it.
+using ShownFrom = std::function<Instant(bool is_page)>;
+
+// Holds back what one sender made before the lecture's start, however late it comes. It stands after the
+// decoder, so the start waits for no key. Thread-safe.
+class StartGate {
+ public:
+  // A sender whose stamps have lost time, as in a sleep, looks late for good.
+  static constexpr Duration kLongestDoubt = 10s;
+
+  struct Still {
+    SharedPicture picture;
+    SenderStamp stamp;
+  };
+
+  // With none, all passes.
+  explicit StartGate(ShownFrom shown_from) : shown_from_(std::move(shown_from)) {}
+
+  [[nodiscard]] const ShownFrom& shown_from() const { return shown_from_; }
+  // Before each sender's first picture or sound.
+  void note_sender(bool is_page);
+  // `at` is when it would be played.
+  bool passes_sound(Instant at, const std::optional<Made>& made);
+  bool passes_picture(Instant at, const std::optional<Made>& made, Still still);
+  // The last picture was still on the sender's screen at that time. Gives it, if it was held back until now.
+  std::optional<Still> confirm(Instant at);
+
+ private:
+  [[nodiscard]] bool passes(Instant at, const std::optional<Made>& made) const;
+
+  const ShownFrom shown_from_;
+  std::mutex mutex_;
+  bool is_page_ = false;
+  std::optional<Still> held_;
+};
+
+}  // namespace holdfast::inline media

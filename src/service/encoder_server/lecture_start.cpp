@@ -1,0 +1,29 @@
+#include "service/encoder_server/lecture_start.h"
+
+#include "transport/net/clock.h"
+
+namespace holdfast::inline service {
+namespace {
+
+// No encoder sees the delay inside a caller. It also covers the second to which an order's time is rounded.
+constexpr Duration kRunUp = 1s;
+
+}  // namespace
+
+void LectureStart::follow(const Duty& duty) {
+  const BookedLecture& booking = duty.lecture().booking;
+  const Instant now = monotonic_now();
+  const CampusTime own = std::chrono::floor<Duration>(std::chrono::system_clock::now());
+  const CampusTime origin = duty.campus_origin.value_or(own - now.time_since_epoch());
+  const auto set = [&](std::atomic<Instant>& start, sys_seconds time) {
+    // An input of its own is opened only at the start, and a file must lose nothing.
+    const Instant told = Instant(time - origin) + (booking.input.empty() ? kRunUp : -100ms);
+    start = start.load() <= now ? std::min(start.load(), told) : told;
+  };
+  BookedLecture for_any = booking;
+  for_any.orders.erase(Ordered::kEarlyStartOfPage);
+  set(any_, for_any.shown_from());
+  set(page_, booking.shown_from());
+}
+
+}  // namespace holdfast::inline service
