@@ -20,9 +20,10 @@ bool is_tightly_booked(const Scenario& scenario) {
 
 std::vector<RelayLimits> relays_of(const Scenario& scenario) {
   std::vector<RelayLimits> relays;
-  for (const SiteSpec& site : scenario.sites)
+  for (const SiteSpec& site : scenario.sites) {
     relays.insert(relays.end(), site.relays.size(),
                   {site.max_viewers, site.egress_mbps, site.threads.value_or(1)});
+  }
   return relays;
 }
 

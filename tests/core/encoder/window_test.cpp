@@ -70,13 +70,13 @@ TEST(Window, NoLinkEverHasMoreThanAWindowToCarry) {
            left > 0 && !waiting.empty();) {
         const double step = std::min(left, waiting.front().second);
         left -= step;
-        if ((waiting.front().second -= step) > 0) break;
+        waiting.front().second -= step;
+        if (waiting.front().second > 0) break;
         carried.push_back(waiting.front().first);
         waiting.pop_front();
       }
-      if (random.below(3) == 0)
-        window.on_carried(
-            carried[carried.size() - 1 - random.below(std::min<std::size_t>(carried.size(), 9))]);
+      const std::size_t late = random.below(std::min<std::size_t>(carried.size(), 9));
+      if (random.below(3) == 0) window.on_carried(carried[carried.size() - 1 - late]);
       const auto bytes = static_cast<std::size_t>(window.room(at).bytes * random.unit());
       window.on_made(frame(id), at, bytes);
       waiting.emplace_back(FrameId{id}, bytes);

@@ -129,9 +129,10 @@ TEST(DenseLectures, KeepTheirPictureAsTheirClassesFill) {
   };
   const double full = made_bytes();
   // They are booked, and come too late.
-  for (Json& each : json["cohorts"])
+  for (Json& each : json["cohorts"]) {
     each["joins"] = {{{"from_s", 1}, {"to_s", 3}, {"count", 2}},
                      {{"from_s", 99}, {"to_s", 99}, {"count", 9}}};
+  }
   EXPECT_NEAR(made_bytes() / full, 1, 0.02);
 }
 

@@ -18,6 +18,7 @@ constexpr double kNewsWeight = 0.1;
 constexpr Duration kToleratedDip = 1s;
 constexpr double kTooBusyToLend = 0.95;
 constexpr double kMostOverfilled = 1.15;
+constexpr std::uint32_t kKeptForKeys = 8;  // one seat in so many, at most
 constexpr Duration kJam = 60ms;
 constexpr std::ptrdiff_t kWitnessesOfAJam = 3;
 constexpr Duration kJamMemory = 5s;
@@ -30,7 +31,7 @@ constexpr double kWaveringLossySeats = 0.125;
 // Of a dense lecture's seat, what its frames and sound take at most. The rest is for keys.
 constexpr double kSeatInUse = 0.9;
 // Behind others' keys, a joiner's may wait for this long.
-constexpr Duration kLongestKeyLine = 1s;
+constexpr Duration kLongestKeyLine = 800ms;
 
 Signposts::Seats seats_open_to(bool is_watcher) {
   return is_watcher ? &wire::MapRow::free_seats : &wire::MapRow::open_seats;
@@ -58,15 +59,16 @@ std::optional<wire::Refusal> Admission::judge(Instant now, const wire::Hello& he
   if (is_owed_to_others && hello.borrows) return wire::Refusal{RefusalReason::kUnavailable};
   const bool is_owed = is_watcher && !hello.by_choice && !is_owed_to_others;
   const std::uint32_t closed = is_watcher ? reservations_.closed_to(pass.holder) : 0;
-  const bool is_rescued =
-      is_watcher && hello.stalled && hello.has_seat && !hello.borrows && can_overfill(seated);
+  const bool has_lost_relay = is_watcher && hello.stalled && hello.has_seat && !hello.borrows;
+  const bool is_rescued = has_lost_relay && can_overfill(seated);
   if (is_rescued && seated >= capacity().seats) overfilled_at_ = now;
+  if (has_lost_relay && leaves_keys_no_room(seated)) overfilled_at_ = now;
   if (!is_rescued && free_seats(seated) <= closed + (is_owed ? 0 : held_seats(seated)) &&
       !may_try_link(now, hello, is_watcher, seated) && !is_last_resort(now, hello, is_watcher, seated))
     return hello.by_choice ? wire::Refusal{RefusalReason::kUnavailable} : turn_away(now, hello, is_watcher);
   if (!is_watcher && (must_newcomers_wait(now) || is_rush_ahead_of_gauge(seated)))
     return wire::Refusal{RefusalReason::kUnavailable, kRetryAfter};
-  if (!is_watcher && !has_room_for_key(seated)) return turn_away(now, hello, is_watcher);
+  if (!is_watcher && !has_time_for_key(now, hello, seated)) return turn_away(now, hello, is_watcher);
   if (!has_seat_elsewhere(hello)) ++key_queue_.keys;
   open_seats_ = minus_or_zero(open_seats_, 1);
   if (has_seat_elsewhere(hello) && is_watcher) {
@@ -84,10 +86,19 @@ std::optional<wire::Refusal> Admission::judge(Instant now, const wire::Hello& he
 bool Admission::can_overfill(std::size_t seated) const {
   const std::size_t all = seated_on_host(seated);
   const Capacity host = host_capacity(seated);
-  return !closed_ && !rate().is_dense() && host.limit == RefusalReason::kEgress && !slow_link_mbps() &&
-         deepest_level() == kDeepestLevel && all < std::min<std::size_t>(config_.max_viewers, cpu().seats) &&
-         seated < config_.most_seats && static_cast<double>(all) < kMostOverfilled * host.seats &&
+  return !closed_ && !account_.lending().has_dense_lecture() && host.limit == RefusalReason::kEgress &&
+         !slow_link_mbps() && deepest_level() == kDeepestLevel &&
+         all < std::min<std::size_t>(config_.max_viewers, cpu().seats) && seated < config_.most_seats &&
+         static_cast<double>(all) < kMostOverfilled * host.seats &&
          seated < capacity().seats + seats_elsewhere(&wire::MapRow::free_seats);
+}
+
+// A dense lecture may use nearly all of each seat, so there the keys have little but the free ones.
+bool Admission::leaves_keys_no_room(std::size_t seated) const {
+  if (!rate().is_dense()) return false;
+  const Capacity host = host_capacity(seated);
+  return host.limit == RefusalReason::kEgress &&
+         seated_on_host(seated) >= host.seats - host.seats / kKeptForKeys;
 }
 
 // Only the figure for its link stands in the way, and the student has nowhere else to go.
@@ -181,6 +192,7 @@ void Admission::review(Instant now, std::size_t seated, std::size_t lossy, std::
                                                                             static_cast<double>(seated)))
                     : 0;
   if (!closed_) sent_on_at_.clear();
+  erase_if(kept_from_line_, [&](const auto& each) { return each.second + kRetryAfter < now; });
   crowded_ = static_cast<std::uint32_t>(crowded);
   children_ = children;
   if (seated > 0) reservations_.on_viewer_heard(now);
@@ -276,15 +288,22 @@ std::int64_t Admission::key_bytes() const {
   return key && rate().is_dense() ? std::int64_t{key_queue_.keys} * key->bytes() : 0;
 }
 
-// In a dense lecture a key has only the room that frames leave, and must get through even if they take all
-// that they may.
-bool Admission::has_room_for_key(std::size_t seated) const {
-  if (key_bytes() == 0) return true;
+// In a dense lecture a key has only the room that frames leave, and they may take all that they are sure of.
+Duration Admission::key_line(std::size_t seated) const {
+  if (key_bytes() == 0) return {};
   const Ledger::Claim others = account_.others(Ledger::Rank::kTaken);
   const auto seats = static_cast<std::int64_t>(seated + children_);
   const double left = slow_link_mbps().value_or(config_.egress_mbps) * kBytesPerMbit -
                       kSeatInUse * static_cast<double>(others.bytes_per_s + seats * seat_claim().bytes_per_s);
-  return static_cast<double>(others.key_bytes + key_bytes()) < left * to_seconds(kLongestKeyLine);
+  return from_seconds(static_cast<double>(others.key_bytes + key_bytes()) / std::max(left, 1.0));
+}
+
+// One who is turned away asks once more before it takes that for its answer, and then has little time left.
+bool Admission::has_time_for_key(Instant now, const wire::Hello& hello, std::size_t seated) {
+  const bool asks_again = !hello.was_refused && kept_from_line_.contains(hello.viewer);
+  if (key_line(seated) < (asks_again ? kLongestKeyLine / 4 : kLongestKeyLine)) return true;
+  if (kept_from_line_.size() < kMostSentOn) kept_from_line_.try_emplace(hello.viewer, now);
+  return false;
 }
 
 // Until the root has told it, it is taken to be the plan's, or else the default.
@@ -378,8 +397,8 @@ std::uint32_t Admission::excess(std::size_t seated) const {
   // cost, so it keeps no more than leave it as much room as the others.
   if (reviewed_at_ < overfilled_at_ + wire::kLease) {
     const Load& fleet = stream_.stream_status.fleet;
-    seats -= std::min(
-        seats / 8, minus_or_zero(fleet.free_seats, minus_or_zero(all, seats)) / std::max(fleet.relays, 1U));
+    seats -= std::min(seats / kKeptForKeys, minus_or_zero(fleet.free_seats, minus_or_zero(all, seats)) /
+                                                std::max(fleet.relays, 1U));
   }
   if (!is_overfull(all, seats, overfilled_at_ != kLongAgo || deepest_level() < kDeepestLevel)) return 0;
   return static_cast<std::uint32_t>(part_of(all - seats, seated, all));

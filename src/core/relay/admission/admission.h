@@ -94,7 +94,9 @@ class Admission {
   [[nodiscard]] std::uint32_t booked_by_others(std::size_t seated) const;
   [[nodiscard]] std::size_t lossy_seats() const;
   [[nodiscard]] std::int64_t key_bytes() const;
-  [[nodiscard]] bool has_room_for_key(std::size_t seated) const;
+  [[nodiscard]] bool leaves_keys_no_room(std::size_t seated) const;
+  [[nodiscard]] Duration key_line(std::size_t seated) const;
+  bool has_time_for_key(Instant now, const wire::Hello& hello, std::size_t seated);
   void post(std::size_t seated);
   void post_stake(Instant now, std::size_t seated);
   wire::Refusal turn_away(Instant now, const wire::Hello& hello, bool is_watcher);
@@ -125,6 +127,7 @@ class Admission {
   std::size_t lossy_ = 0;
   std::size_t overweight_ = 0;  // those of its lossy_seats() that no viewer may have
   KeyQueue key_queue_;
+  boost::unordered_flat_map<ViewerId, Instant> kept_from_line_;
   std::uint32_t crowded_ = 0;
   Instant reviewed_at_ = kLongAgo;
   Instant fitted_at_ = kLongAgo;
