@@ -6,6 +6,7 @@ TEST_PRIORITY may be `low`, or `idle`, which is lower still.
 
 import ctypes
 import os
+import signal
 import sys
 
 PR_SET_CHILD_SUBREAPER = 36
@@ -19,6 +20,9 @@ def main(command: list[str]) -> int:
     if priority == "idle":
         os.sched_setscheduler(0, os.SCHED_IDLE, os.sched_param(0))
     if (test := os.fork()) == 0:
+        # Python ignores these, and the test would inherit that.
+        for number in (signal.SIGPIPE, signal.SIGXFSZ):
+            signal.signal(number, signal.SIG_DFL)
         os.execvp(command[0], command)
     while (ended := os.wait())[0] != test:
         pass
