@@ -2,6 +2,7 @@
 
 import re
 import threading
+import time
 import tomllib
 import unittest
 from concurrent.futures import ThreadPoolExecutor
@@ -32,6 +33,17 @@ class LaunchesTest(CourseTest):
             last = self.api("/lectures", booking | {"input": "test" if day < 18 else ""})["lecture"]
         self.assertIn(last, self.launch({LTI + "roles": [ROLES + "membership#Instructor"]}).text)
         self.assertEqual(request(self.viewer_port[1], "/present/").headers["Location"], "../present")
+
+    def test_a_sign_in_outlasts_a_restart_of_control(self):
+        self.serve_course()
+        login = self.platform.login(self.viewer_port[1], {})
+        self.kill(self.controls[0])
+        with ThreadPoolExecutor() as pool:
+            launches = [pool.submit(request, self.viewer_port[1], "/lti/launch", *login), pool.submit(self.launch)]
+            time.sleep(3)
+            self.serve_control()
+        for launch in launches:
+            self.assertEqual(self.door(self.ticket_of(launch.result())), "open")
 
     def test_a_sign_in_outlasts_a_change_of_the_signing_key(self):
         new = tomllib.loads(self.run_to_end(HOLDFAST, "secret", "--pair"))

@@ -28,7 +28,8 @@ std::function<int()> declare_init(CLI::App& app) {
   app.add_option("--agent", plan->agents,
                  "HOST[:PORT] of a host of the campus's encoder pool; once for each");
   app.add_option("--ingest", plan->ingests,
-                 "HOST[:PORT] that a campus's presenters call; by default, each control host");
+                 "HOST[:PORT] that a campus's presenters call; by default each control host, and with only "
+                 "one the last pool host too");
   app.add_option("--recorder", plan->recorders, "HOST[:PORT] where students reach a recorder; once for each");
   app.add_option("--database", plan->database, "The postgresql:// URL that several control hosts share");
   return [file, plan] {

@@ -268,6 +268,12 @@ std::pair<std::string, std::string> campus_texts(const FleetPlan& plan) {
     addresses.push_back(quote(format_host_port(control)));
     if (plan.ingests.empty()) ingests.push_back({control.host, 9000});
   }
+  // The pool's hosts are the only others whose file can make presenters' keys.
+  if (plan.ingests.empty() && ingests.size() == 1) {
+    const auto others = agents | std::views::reverse;
+    const auto spare = std::ranges::find_if_not(others, std::bind_front(is_same_host, ingests.front()));
+    if (spare != others.end()) ingests.push_back({spare->host, 9000});
+  }
   load_settings(
       {.flags = {{"control.address",
                   fmt::format("{}", fmt::join(controls | std::views::transform(format_host_port), ","))}}});

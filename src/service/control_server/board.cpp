@@ -30,6 +30,8 @@ void Board::expect_time(sys_seconds time) {
 
 void Board::post(CampusView view) {
   Posted posted = posted_;
+  const bool is_lent_anew = view.bulletin->secret_lent_from != view_.bulletin->secret_lent_from;
+  view.secret_lent_in = is_lent_anew ? view.bulletin->revision : view_.secret_lent_in;
   if (view.bulletin != view_.bulletin) {
     const bool seals = !is_secret_lent_ || view.bulletin->secret_lent_from != sys_seconds{};
     posted = {view.bulletin->revision,

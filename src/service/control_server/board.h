@@ -18,7 +18,8 @@ struct CampusView {
   std::string database_fault;
   bool are_standbys_behind = false;  // those of its database
   std::string copy_fault;
-  bool steers = false;  // and no other control host does
+  std::uint64_t secret_lent_in = 0;  // the first revision seen with this Bulletin::secret_lent_from
+  bool steers = false;               // and no other control host does
   HeardHosts hosts;
   sys_seconds now;  // the campus's time
 };

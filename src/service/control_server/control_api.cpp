@@ -47,6 +47,15 @@ bool may_be_behind(const CampusView& view) {
   });
 }
 
+// Such a host would refuse a key that follows from the lent secret.
+bool has_uninformed_ingest(const CampusView& view) {
+  return std::ranges::any_of(view.hosts, [&](const auto& each) {
+    const HeardHost& host = each.second;
+    return each.first.kind == HostKind::kIngest && host.silence < kLongestCatchingUp &&
+           host.report.kept < std::max<std::uint64_t>(view.secret_lent_in, 1);
+  });
+}
+
 // An end outlasts the database only once a host keeps it. `revision` is of a bulletin that has it, or 0.
 HttpResponse confirm_end(const Board& board, LectureId id, HttpResponse stored, Instant deadline,
                          std::uint64_t revision = 0) {
@@ -192,6 +201,9 @@ HttpResponse ControlApi::pass_to_clerk(HttpRequest request) {
            (board_.view().bulletin->revision == 0 || !board_.is_time_agreed()))
       std::this_thread::sleep_for(10ms);
     while (is_change(asked) && monotonic_now() < came_at + kLongestCatchingUp && may_be_behind(board_.view()))
+      std::this_thread::sleep_for(10ms);
+    while (board_.lends_secret() && asked.path().ends_with("/keys") &&
+           monotonic_now() < came_at + kLongestCatchingUp && has_uninformed_ingest(board_.view()))
       std::this_thread::sleep_for(10ms);
     while (!is_from_host(asked) && may_lack_bookings()) {
       if (monotonic_now() >= hosts_deadline) return plain(503, "it is taking its catalogue back from a copy");

@@ -17,9 +17,9 @@ namespace holdfast::inline service {
 namespace {
 
 constexpr std::size_t kCallsAtOnce = 8;
-constexpr int kMostSignInsWaiting = 1024;
+constexpr int kMostSignInsWaiting = 4096;
 constexpr Duration kLongestWait = 10s;
-constexpr Duration kSlowAnswer = 2s;
+constexpr Duration kRepeatPeriod = 200ms;
 
 HttpResponse unavailable() {
   return {.status = 503,
@@ -69,11 +69,14 @@ class LaunchDoor {
     thread_local AnyControl control(settings_);
     // By this, control tells a repeat of ours from one of the browser's.
     const std::string path = "/launches?step=" + step + "&errand=" + std::to_string(draw_seed());
-    for (Instant asked_at = monotonic_now(); asked_at <= deadline; asked_at = monotonic_now()) {
+    for (Instant asked_at = monotonic_now(); asked_at <= deadline && !calls_.stopped();
+         asked_at = monotonic_now()) {
       const std::optional<std::string> body = control.post(path, call);
-      const bool is_only_slow =
-          !body && control.refusal().empty() && monotonic_now() > asked_at + kSlowAnswer;
-      if (is_only_slow) continue;
+      // Control is slow, or is restarting.
+      if (!body && control.refusal().empty()) {
+        std::this_thread::sleep_for(asked_at + kRepeatPeriod - monotonic_now());
+        continue;
+      }
       const auto answer = nlohmann::json::parse(body.value_or(control.refusal()));
       return {answer.at("status"), answer.at("type"), answer.at("body"), answer.at("headers")};
     }

@@ -294,6 +294,14 @@ TEST_F(ConfigTest, TheFileAndTheLinksOfACampusOfVersion060StillWork) {
   EXPECT_EQ(student_id("s1025", "physics"), RevocationId{0x25ab642c2272560c}) << "stored revocations hold it";
 }
 
+TEST_F(ConfigTest, TheStarterFileOfACampusHasASecondIngestOnAnotherHost) {
+  write_starter_config(sources.file, {.relays = {"r"}, .controls = {"c"}, .agents = {"a", "b", "c"}});
+  for (const auto& [id, place] : {std::pair{"1", "c:9000"}, {"2", "b:9000"}}) {
+    sources.flags["ingest.id"] = id;
+    EXPECT_EQ(load_settings(sources).ingest.advertise, place);
+  }
+}
+
 TEST_F(ConfigTest, TheStarterFileOfACampusHasNoKeyThatVersion060Refuses) {
   const KnownIssue issue("new-key-on-going-back", "0.6.0 wrote no input_secret");
   const auto keys_of = [](const std::filesystem::path& path) {
