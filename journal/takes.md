@@ -49,6 +49,8 @@ the sign by the booking until they have.
 | 0.8.0 | 0.7.0 | As in 0.7.0, by control's pauses and the frames' ages. Of a late sender it loses the sound that the class got after the switch. Once upgraded, it blanks whatever is sealed as off. |
 | 0.7.0 | 0.8.0 | Each entry waits until control has said that there was no pause by then, for a minute at most. So a lecture with no pause is whole. From a pause on nothing is kept, and the recorder says why. |
 
+Out of that order two leaks remain. A recorder of 0.7.0 that is upgraded before it has heard of a pause keeps that pause's captions, or under old encoders all of it, unless a twin knows. So does one that a restored control tells of no pause, under old encoders.
+
 Both rows were run on real processes of both releases, by a wrapper that chose the program for each role. That is no test in CI.
 
 `recording_pauses`, the pauses' part of `merging`, and the ages in pictures stay for the first row, and can go in the release after 0.8.0. Until then
@@ -67,9 +69,13 @@ The spool and the disk are models, and the library and the twins are not in it.
 | 1 of 2,000 | A shown picture was not played. | The test was wrong. Both leaders had sent that capture, and the other's was played. |
 
 After that, 2,000 of 2,000 seeds kept nothing private and lost nothing that was owed. CI runs 12, and `TAKES_SEEDS=2000 build/recorder_test --gtest_filter='*JudgedTakes*'` runs all, at about a second each.
+Of eight rules that were broken on purpose, the 12 seeds caught seven. The eighth, that relays keep what waits for a disk, is masked by the twin, and `TappedWithSound` has it.
 A picture is owed from 4 s after a recorder could ask for its take's checkpoint.
 
-`service/recorder` and `core/tape` now have 4,796 lines, against 4,852. The large deletions come with segments.
+`service/recorder` and `core/tape` now have 4,807 lines, against 4,852. The large deletions come with segments.
+
+A second reader found two more by reading. I had let control's "no pause so far" vouch for captions under any leader, so a restored control could put a pause's on the record. It now counts only
+under a leader that does not seal. The price is a caption after which no frame ever comes. And a deletion took every unsealed entry, also what encoders of 0.7.0 sent later, so among those it goes by date.
 
 ## Where a lecture is recorded
 

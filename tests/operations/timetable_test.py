@@ -133,6 +133,7 @@ class SqliteTest(RunningTest):
 
     def test_a_booking_that_is_changed_keeps_the_fields_that_are_left_out(self):
         self.agent_keeps = True
+
         def fields():
             lecture, = self.api("/lectures")["lectures"]
             lecture |= self.api(f"/lectures/{lecture['lecture']}/keys", "{}")

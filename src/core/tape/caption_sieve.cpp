@@ -11,6 +11,8 @@ constexpr Duration kLongestWay = 250ms;
 }  // namespace
 
 void CaptionSieve::learn(const FrameHeader& header) {
+  has_seen_a_frame_ = true;
+  has_seen_a_seal_ = has_seen_a_seal_ || header.marks.take != Take::kUnsealed;
   const TakeSpan& told = header.marks.span;
   if (told.take < Take::kLowest) return;
   // Nothing came before the first take, so its captions need no number, and release 0.7.0 can read them.
@@ -32,6 +34,8 @@ std::vector<CaptionSieve::Kept> CaptionSieve::sift(Instant now, const Transcript
                                                    std::uint32_t epoch, SourceTime source_now,
                                                    Instant unbroken_until) {
   while (lines_seen_ < transcript.size()) waiting_since_[lines_seen_++] = now;
+  // A control service that was restored may deny a pause.
+  if (unbroken_until != kNever && (has_seen_a_seal_ || !has_seen_a_frame_)) unbroken_until = kLongAgo;
   std::vector<Kept> kept;
   std::erase_if(waiting_since_, [&](const auto& each) {
     wire::CaptionLine line = transcript.line(now, each.first);

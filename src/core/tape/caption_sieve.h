@@ -19,8 +19,8 @@ class CaptionSieve {
   };
 
   void learn(const FrameHeader& header);
-  // Gives each line once, as soon as it is known to be on the record. One that came before `unbroken_until`
-  // needs no span.
+  // Gives each line once, as soon as it is known to be on the record. If no leader seals, that is one that
+  // came before `unbroken_until`.
   std::vector<Kept> sift(Instant now, const Transcript& transcript, std::uint32_t epoch,
                          SourceTime source_now, Instant unbroken_until);
 
@@ -34,6 +34,8 @@ class CaptionSieve {
   [[nodiscard]] Take take_at(std::uint32_t epoch, SourceTime posted) const;
 
   std::map<std::uint32_t, std::map<Take, Span>> spans_;  // of each epoch
+  bool has_seen_a_frame_ = false;
+  bool has_seen_a_seal_ = false;
   std::uint32_t lines_seen_ = 0;
   std::map<std::uint32_t, Instant> waiting_since_;  // by their numbers in the transcript
 };

@@ -50,6 +50,7 @@ const Inventory::Totals& Inventory::refresh() {
     const auto later = std::ranges::lower_bound(items.sorted, identity, {}, &Item::identity);
     const Item item{identity, place, entry.received, entry.made(), entry.take()};
     items.takes.insert(item.take);
+    totals_.has_seals = totals_.has_seals || item.take != Take::kUnsealed;
     latest_input_ = std::max(latest_input_, item.date - item.made.from);
     items.first = std::min(items.first, item.made.from);
     items.last = std::max(items.last, item.made.until);

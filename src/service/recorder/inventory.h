@@ -25,6 +25,7 @@ class Inventory {
     // Of its frames and sound. A caption may be from long before or after.
     ArchiveWallTime first = ArchiveWallTime::max();
     ArchiveWallTime last;
+    bool has_seals = false;
   };
 
   explicit Inventory(const std::filesystem::path& folder) : files_({folder}) {}

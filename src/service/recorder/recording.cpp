@@ -371,6 +371,9 @@ void Recording::erase(std::uint64_t life) {
 void Recording::erase_through(Take last) {
   const std::uint64_t life = life_after(0);
   const std::scoped_lock lock(mutex_);
+  // Encoders of release 0.7.0 will not seal what comes later either, so only its date tells it apart.
+  if (const Inventory::Totals& totals = inventory().refresh(); totals.digest != 0 && !totals.has_seals)
+    last = {};
   note_.life = std::max(note_.life + 1, life);
   note_.pauses[kFirstDeletion + note_.life] = {.until = date_now(), .through = last};
   inventory();

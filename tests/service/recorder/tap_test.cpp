@@ -424,8 +424,9 @@ TEST_P(TappedLate, KeepsWhatWasMadeOnTheRecordAndNothingElse) {
     if (!is_all(false, at - 200ms, at + 200ms)) continue;
     ++judged;
     ASSERT_TRUE(has(EntryKind::kSound, 40ms)) << to_seconds(at - began);
-    // A checkpoint takes up to 3 s, and none is asked for in an absence.
-    ASSERT_TRUE(has(EntryKind::kFrame, 300ms) || !is_all(false, at - 8s, at) || !is_one_take(at - 8s, at))
+    // A checkpoint takes up to 3 s, and none is asked for in an absence. A sender that leaps from one take
+    // into another needs one too.
+    ASSERT_TRUE(has(EntryKind::kFrame, 300ms) || !is_all(false, at - 8s, at) || !is_one_take(at - 4s, at))
         << to_seconds(at - began);
   }
   EXPECT_GT(judged, 200);

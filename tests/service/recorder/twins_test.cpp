@@ -117,15 +117,15 @@ TEST_F(TwoRecorders, ADeletionThatHasWaitedKeepsWhatCameAfterItsPause) {
   EXPECT_EQ(twin.note_of(id).digest, frame_of(Take{9}, 60).identity());
 }
 
-// One of them is down from before the deletion until after the lecture's end. Under release 0.7.0 that named
-// no take.
+// One of them is down from before the deletion until after the lecture's end. With no `take`, its encoders
+// are of release 0.7.0.
 class DeletedInAPause : public TwoRecorders {
  protected:
   void delete_in_a_pause(Library& at, Duration lead = {}) {
-    ArchiveWriter(at.folder_of(id), id).write(std::vector{frame_at(1, lead)});
+    ArchiveWriter(at.folder_of(id), id).write(std::vector{frame_of(take, 1, lead)});
     at.adopt({.lecture = id, .stream = "law", .recorders = {4}})
         ->follow(RecordingClock(monotonic_now(), date(9s + lead)), {.lead = lead}, /*is_paused=*/true);
-    at.find(id)->erase_through(through);
+    at.find(id)->erase_through(Take{7});
   }
   void delete_and_end(Library& at, Duration lead = {}) {
     delete_in_a_pause(at, lead);
@@ -141,7 +141,7 @@ class DeletedInAPause : public TwoRecorders {
     EXPECT_THAT(bytes_on_disk(), testing::AllOf(Not(HasSubstr("<picture 1>")), HasSubstr("<picture 60>")));
   }
 
-  Take through{};
+  Take take{};
 };
 
 TEST_F(DeletedInAPause, OnAFastClockTakesNothingLater) {
@@ -154,7 +154,7 @@ TEST_F(DeletedInAPause, OnASlowClockTakesAllThatCameBefore) {
 
 // Its clock was set back with the campus's, so its lead is that of the other, which had stopped by then.
 TEST_F(DeletedInAPause, BeforeTheCampussTimeStepsTakesNothingLater) {
-  through = Take{7};
+  take = Take{5};
   record_live(*library, 1, Take{5});
   record_live(*library, 60, Take{9});
   library->find(id)->follow(RecordingClock(), {.lead = 1h}, /*is_paused=*/false);
@@ -165,12 +165,12 @@ TEST_F(DeletedInAPause, BeforeTheCampussTimeStepsTakesNothingLater) {
 }
 
 TEST_F(DeletedInAPause, OnASlowClockThatNoLeadShowsTakesItsTakes) {
-  through = Take{7};
+  take = Take{5};
   record(*library, {frame_of(Take{5}, 1), frame_of(Take{9}, 60)});
   delete_and_end(twin, -1h);
   visit();
   EXPECT_EQ(note().digest, frame_of(Take{9}, 60).identity());
-  EXPECT_EQ(note().pauses.begin()->second.through, through);
+  EXPECT_EQ(note().pauses.begin()->second.through, Take{7});
 }
 
 TEST_F(DeletedInAPause, IsPassedOnBeforeTheLecturesEndToo) {
