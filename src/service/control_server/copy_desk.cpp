@@ -20,6 +20,7 @@ constexpr Duration kRound = 100ms;
 // A keeper with nothing to do is answered after so long, or as soon as there is something.
 constexpr Duration kLongestHold = 1s;
 constexpr Duration kCallLasts = 5s;
+constexpr Duration kHostsAreHeard = 2 * kHostReportPeriod;
 constexpr Duration kFailureLasts = 1min;
 // A keeper on control's own machine guards only against the loss of one file, so nobody waits long for it.
 constexpr Duration kLongestWaitAtHome = 500ms;
@@ -249,9 +250,12 @@ CopyTask CopyDesk::serve(const CopyCall& call) {
 bool CopyDesk::has_everything(const Caller& keeper, const Parts& since) const {
   const Parts now = copy_->parts();
   for (std::size_t at = 0; at < now.size(); ++at) {
-    const bool is_in_log = !since.at(at).has_gap && has(keeper.files, since.at(at).log);
-    const bool is_in_base =
-        now.at(at).log.name != since.at(at).log.name && has_base(keeper.files, now.at(at));
+    const CatalogueCopy::Part& then = since.at(at);
+    const bool has_newest_base = has_base(keeper.files, now.at(at));
+    // The commit may have been just before that log began.
+    const bool is_in_log =
+        !then.has_gap && has(keeper.files, then.log) && (has_newest_base || has(keeper.files, then.last_log));
+    const bool is_in_base = now.at(at).log.name != then.log.name && has_newest_base;
     if (!is_in_log && !is_in_base) return false;
   }
   // A repeat writes nothing, and its first try may have been before this process began.
@@ -259,30 +263,30 @@ bool CopyDesk::has_everything(const Caller& keeper, const Parts& since) const {
 }
 
 HttpResponse CopyDesk::confirm(HttpResponse stored, Instant deadline) const {
-  const Parts since = copy_->parts();
-  const std::scoped_lock lock(mutex_);
-  if (elsewhere_.empty()) deadline = std::min(deadline, monotonic_now() + kLongestWaitAtHome);
-  return {.later = [this, stored = std::move(stored), since, deadline] {
-    return confirm(stored, since, deadline);
-  }};
+  return confirm(std::move(stored), copy_->parts(), monotonic_now(), deadline);
 }
 
-HttpResponse CopyDesk::confirm(HttpResponse stored, const Parts& since, Instant deadline) const {
+HttpResponse CopyDesk::confirm(HttpResponse stored, const Parts& since, Instant stored_at,
+                               Instant deadline) const {
   if (stored.later) stored = stored.later();
   if (!stored.later) {
     const std::scoped_lock lock(mutex_);
-    const bool is_late = monotonic_now() >= deadline;
-    if (is_kept(since) || stored.status / 100 != 2 || (elsewhere_.empty() && (is_late || keepers_.empty())))
+    const Instant now = monotonic_now();
+    // Just after its start it may not have heard of other machines yet.
+    const bool is_alone = elsewhere_.empty() && now > started_at_ + kHostsAreHeard;
+    const bool has_waited = keepers_.empty() || now >= std::min(deadline, stored_at + kLongestWaitAtHome);
+    if (stored.status / 100 != 2 || (is_alone && has_waited) ||
+        ((is_alone || !elsewhere_.empty()) && is_kept(since)))
       return stored;
-    if (is_late) {
+    if (now >= deadline && !elsewhere_.empty()) {
       return plain(
           503,
           "that is stored, but no other machine has a copy of it yet, so the loss of the control host "
           "would undo it; repeat this");
     }
   }
-  return {.later = [this, stored = std::move(stored), since, deadline] {
-    return confirm(stored, since, deadline);
+  return {.later = [this, stored = std::move(stored), since, stored_at, deadline] {
+    return confirm(stored, since, stored_at, deadline);
   }};
 }
 

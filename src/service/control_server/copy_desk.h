@@ -57,7 +57,8 @@ class CopyDesk {
   [[nodiscard]] std::optional<CopyTask> next_to_remove(HostId host, const Caller& caller,
                                                        const CatalogueCopy::Parts& parts) const;
   [[nodiscard]] bool has_everything(const Caller& keeper, const CatalogueCopy::Parts& since) const;
-  HttpResponse confirm(HttpResponse stored, const CatalogueCopy::Parts& since, Instant deadline) const;
+  HttpResponse confirm(HttpResponse stored, const CatalogueCopy::Parts& since, Instant stored_at,
+                       Instant deadline) const;
 
   Board& board_;
   std::vector<Seal> seals_;
