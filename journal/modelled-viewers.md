@@ -12,7 +12,7 @@ Each viewer also had three sockets, and a host allows some 20,000 files and 28,0
 | trailing | A viewer's clock may be half its round trip behind, since nothing that it sends can arrive sooner. | Each step is taken at its own time. What it sends leaves at the next tick of 4 ms, and never early. |
 | running ahead | A batch is run through the link and the core while it is still in the cache. | A link keeps order, so no later packet could have come first. It stops short of the next fault, and for a WebSocket. |
 | resting | Pictures and sound that fall due are shown at the next visit, with their own times. | The core says until when it will send nothing. |
-| one gate for both kinds | A packet joins the relay's queue as it stands, and its wait counts from its stamp. | The rate and the depth bind all. A late thread's packets come in a bunch, and wait longer. |
+| one gate for both kinds | A packet joins the relay's queue as it stands, and its wait counts from its stamp. | The rate and the depth bind all. No wait is counted from before the end of the last queue of over 4 ms. |
 
 The viewers of a shared link go on together, a step at a time, and neither trail nor run ahead. A group is drawn into real time whole.
 
@@ -27,11 +27,13 @@ These are single runs of `bench/relay/viewer_cost.py --seconds 30 --scale 0.6`, 
 | ticks of 4 ms, sends in one call, a delay line that is mostly a queue | 1,141 |
 | resting | 1,090 |
 | running ahead | 952 |
+| memory fetched a few viewers ahead | 0.95 and 0.92 times, side by side with `--slides` |
 
 ## What went wrong
 
 - **The first version was kinder.** Its pictures were uneven 0.3% of the time, against 1.5% in real time. A replay shows a frame every 50 ms, which is just even. On a grid of exactly 1 ms it stayed so, while a real sleep overshoots. Steps of 1.07 ms gave 1.42% and 1.50%.
 - **Four ports were too few.** In `lecture.json` a page turn overflowed their buffers. The pool now opens ports until their buffers come to 128 MB, and the swarm tells of any overflow.
+- **The first gate could be kinder.** A thread that was 60 ms late found the queue drained, and its packets left beside those that had filled it: twice the rate, with no loss.
 - We had guessed that fewer visits would be enough. Resting and the longer tick gained little, since the cost follows the packets.
 - A queue that meets packets by their stamps drops all those of a thread that is 50 ms late. It was not built.
 
@@ -47,8 +49,15 @@ These are the first 30 s of `lecture.json`, with its joins, in turn on an idle V
 | freezes; worst gap, ms | 0; 100, 97, 124 | 0; 118, 118, 134 |
 | uneven, % | 1.80, 1.82, 1.93 | 2.10, 2.05, 2.03 |
 
+**The largest scenarios do not yet fit 32 cores.** These are one run each of f7b03240 on that VM, with no profile in the relay.
+
+| | what happened |
+|---|---|
+| `town-hall.json` | 10,220 viewers took 15.7 cores. The machine was full at about 12,000, and the swarm then ran out of its 20,000 files. |
+| `dense-campus.json` | It ran to its end in 5 GB, and failed seven checks. The swarm took 986 CPU s, the relays 991 and the encoders 767. At most 5,450 were seen watching. |
+
 ## What is next
 
 The profile is flat. The kernel has 38%, mostly for some 50 packets a second that each viewer sends. That alone is 0.2 of the old cost, and those in real time are 0.06.
 ACKs that ride on feedback would save two fifths of those packets, but browsers send them apart, so the relay would look cheaper than it is.
-About a quarter is first touches of memory. A viewer whose state lay in one block could be fetched at once. The lab could also be compiled by a profile, as the relay is.
+About a quarter is first touches of memory. Fetching some of it early won under a tenth, and a viewer whose state lay in one block could be fetched whole. The lab could also be compiled by a profile, as the relay is.

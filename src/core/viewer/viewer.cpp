@@ -1,5 +1,6 @@
 #include "core/viewer/viewer.h"
 
+#include "core/base/prefetch.h"
 #include "core/repair/assembler.h"
 #include "core/viewer/failover/links.h"
 #include "core/wire/viewer_timing.h"
@@ -127,6 +128,11 @@ class Viewer::Core {
   }
 
   [[nodiscard]] Instant quiet_until() const { return quiet_until_; }
+  void prefetch_parts() {
+    playout_.prefetch();
+    if (const Link* feeder = links_.feeder()) prefetch_bytes(feeder, sizeof(Link));
+  }
+
   Playout& playout() { return playout_; }
   Links& links() { return links_; }
 
@@ -386,6 +392,10 @@ Instant Viewer::poll(Instant now) {
 
 Instant Viewer::quiet_until() const {
   return core_->quiet_until();
+}
+
+void Viewer::prefetch(int depth) const {
+  depth == 0 ? prefetch_bytes(core_.get(), sizeof(Core)) : core_->prefetch_parts();
 }
 
 void Viewer::set_visible(bool visible) {

@@ -78,6 +78,9 @@ class Viewer {
   // After poll(). Until then it only shows and plays what it has, unless input comes or that fails.
   [[nodiscard]] Instant quiet_until() const;
 
+  // Starts to load its state, for a driver of thousands. Each depth reads what the one before has loaded.
+  void prefetch(int depth) const;
+
   // A hidden viewer goes on confirming and decoding what later frames need, and displays nothing.
   void set_visible(bool visible);
   // It keeps its seat, gives up its picture and is sent no frame. The picture comes back by a key.

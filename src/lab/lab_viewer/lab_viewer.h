@@ -32,6 +32,11 @@ class LabViewer : public ViewerHost {
 
   // Nothing before it joins, between its lives and after it leaves.
   [[nodiscard]] std::optional<ViewerStatus> status(TrueTime now) const;
+  // As Viewer's.
+  void prefetch_core(int depth) const {
+    if (core_) core_->prefetch(depth);
+    if (depth == 0) speaker_.prefetch();
+  }
 
  protected:
   // Of the step.

@@ -2,6 +2,7 @@
 
 #include <deque>
 
+#include "core/base/prefetch.h"
 #include "core/viewer/viewer_host.h"
 #include "lab/world/fault.h"
 
@@ -20,6 +21,9 @@ class Speaker {
   void run(TrueTime now);
   // Drops those that have not ended by `from` and would begin before `until`.
   void silence(TrueTime from, TrueTime until);
+  void prefetch() const {
+    for (const Queued& queued : queue_) prefetch_bytes(&queued, sizeof(queued));
+  }
 
  private:
   struct Queued {

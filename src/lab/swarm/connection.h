@@ -81,6 +81,8 @@ class Connection {
 
   // It is about to run.
   virtual void prefetch() const {}
+  // Its browser is too. Each depth reads what the one before has loaded.
+  virtual void prefetch_browser(int /*depth*/) const {}
   virtual void move_network(TrueTime now) = 0;
   // kForever if it waits for nothing.
   [[nodiscard]] TrueTime network_due() const { return network_due_; }

@@ -75,7 +75,7 @@ class DelayLine {
 
   void prefetch() const {
     prefetch_bytes(in_order_.data() + taken_,
-                   std::min<std::size_t>(in_order_.size() - taken_, 8) * sizeof(Packet));
+                   std::min<std::size_t>(in_order_.capacity() - taken_, 6) * sizeof(Packet));
   }
 
   // The earliest packet. There must be one.

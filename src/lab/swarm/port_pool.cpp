@@ -82,8 +82,9 @@ class PortPool::State {
  public:
   class Lease final : public ViewerSocket {
    public:
-    Lease(State& pool, const Route& route, Receiver receiver) : pool_(pool), route_(route) {
-      pool.receivers_.emplace(route, std::move(receiver));
+    Lease(State& pool, const Route& route, Receiver receiver, Prefetch prefetch)
+        : pool_(pool), route_(route) {
+      pool.receivers_.emplace(route, Owner{std::move(receiver), std::move(prefetch)});
     }
     ~Lease() override { pool_.receivers_.erase(route_); }
 
@@ -169,6 +170,11 @@ class PortPool::State {
     std::size_t turn = 0;
   };
 
+  struct Owner {
+    ViewerSocket::Receiver receiver;
+    Prefetch prefetch;
+  };
+
   struct Reading {
     TrueTime from;
     TrueTime until;
@@ -197,6 +203,7 @@ class PortPool::State {
     const int count = recvmmsg(ports_[port].socket.get(), messages_.data(), kBatchesInRead, 0, nullptr);
     const TrueTime now = clock_.now();
     ViewerSocket::Batch batch;
+    owned_.clear();
     for (int at = 0; at < count; ++at) {
       mmsghdr& message = messages_[at];
       batch = {.bytes = {&space_[at * kBatchBytes], message.msg_len}, .packet_bytes = message.msg_len};
@@ -206,8 +213,13 @@ class PortPool::State {
       batch.came_at = std::clamp(batch.came_at - reading.start, reading.from, now);
       batch.is_recent = now - batch.came_at < Lateness::kNoticeable;
       message.msg_hdr = envelopes_[at].header();
-      if (const auto found = receivers_.find(route); found != receivers_.end()) found->second(batch);
+      if (const auto found = receivers_.find(route); found != receivers_.end())
+        owned_.emplace_back(&found->second, batch);
     }
+    for (const int depth : {0, 1}) {
+      for (const auto& [owner, each] : owned_) owner->prefetch(depth);
+    }
+    for (const auto& [owner, each] : owned_) owner->receiver(each);
     return count == kBatchesInRead && batch.came_at <= reading.until;
   }
 
@@ -231,8 +243,9 @@ class PortPool::State {
   Descriptor poller_{check_system(epoll_create1(EPOLL_CLOEXEC), "epoll_create1")};
   std::deque<Port> ports_;
   std::map<Address, Bank> banks_;
-  boost::unordered_flat_map<Route, ViewerSocket::Receiver> receivers_;
+  boost::unordered_flat_map<Route, Owner> receivers_;
   std::vector<epoll_event> ready_{1};
+  std::vector<std::pair<const Owner*, ViewerSocket::Batch>> owned_;  // of one read
   std::vector<Waiting> waiting_;
   Bytes waiting_bytes_;
   TrueTime read_up_to_ = -kForever;
@@ -251,8 +264,9 @@ bool PortPool::gives_own_addresses(const Address& relay) {
 }
 
 std::unique_ptr<ViewerSocket> PortPool::open(std::uint32_t viewer, const Address& relay,
-                                             ViewerSocket::Receiver receiver) {
-  return std::make_unique<State::Lease>(*state_, state_->find_route(viewer, relay), std::move(receiver));
+                                             ViewerSocket::Receiver receiver, Prefetch prefetch) {
+  return std::make_unique<State::Lease>(*state_, state_->find_route(viewer, relay), std::move(receiver),
+                                        std::move(prefetch));
 }
 
 TrueTime PortPool::read(const std::function<void()>& after_some) {

@@ -13,6 +13,9 @@ namespace holdfast::inline lab {
 // has an address of its own, so a few ports do. Elsewhere a port serves one connection to each relay.
 class PortPool {
  public:
+  // Called with 0 and then with 1, a few batches before the receiver is.
+  using Prefetch = std::function<void(int depth)>;
+
   // `clock` must outlive it, and it must outlive its sockets.
   explicit PortPool(const RunClock& clock);
   ~PortPool();
@@ -21,8 +24,9 @@ class PortPool {
 
   // While another of the viewer's sockets to that relay is open, the new one differs from it only in its
   // port. Throws std::system_error.
-  std::unique_ptr<ViewerSocket> open(std::uint32_t viewer, const Address& relay,
-                                     ViewerSocket::Receiver receiver);
+  std::unique_ptr<ViewerSocket> open(
+      std::uint32_t viewer, const Address& relay, ViewerSocket::Receiver receiver,
+      Prefetch prefetch = [](int /*depth*/) {});
   // Hands over what has come, with the kernel's time for each batch. Returns the time up to which that is
   // all.
   // `after_some` comes after every few batches, and may open and close sockets.

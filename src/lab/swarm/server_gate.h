@@ -5,6 +5,7 @@
 #include <span>
 
 #include "lab/swarm/standstill.h"
+#include "lab/swarm/viewer_time.h"
 #include "lab/world/server_link.h"
 
 namespace holdfast::inline lab {
@@ -42,17 +43,21 @@ class ServerGate {
 
  private:
   // Threads come with packets that were sent some time ago, and so out of order. Each packet joins the queue
-  // as it stands, and has its wait counted from when it was sent. What a fault holds is let go no sooner.
+  // as it stands, and has its wait counted from when it was sent. But it takes no time in which the link was
+  // full of others, and what a fault holds is let go no sooner.
   Arrivals pass(TrueTime sent_at, PacketShape packet, Party to) {
     latest_ = std::max(latest_, sent_at);
     Arrivals arrivals = link_.send(latest_, packet, to);
-    if (latest_ >= calm_from_.load()) arrivals.delay(sent_at - latest_);
+    if (arrivals.empty() || latest_ < calm_from_.load()) return arrivals;
+    if (*arrivals.begin() > latest_ + kModelledTick) full_until_ = *arrivals.begin();
+    arrivals.delay(std::clamp(full_until_, sent_at, latest_) - latest_);
     return arrivals;
   }
 
   std::atomic<TrueTime> calm_from_ = -kForever;  // the end of its last fault
   alignas(64) std::mutex mutex_;
   TrueTime latest_ = -kForever;
+  TrueTime full_until_ = -kForever;  // the end of the last queue of over a tick
   ServerLink link_;
   Standstill pause_;
 };

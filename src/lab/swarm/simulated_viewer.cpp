@@ -49,6 +49,15 @@ void SimulatedViewer::prefetch(TrueTime now) const {
   }
 }
 
+void SimulatedViewer::prefetch_all(int depth) const {
+  if (depth == 0) return prefetch_bytes(this, sizeof(*this));
+  prefetch_core(depth - 1);
+  if (depth == 1) prefetch_connections();
+  for (const Open& open : connections_) {
+    if (open.connection->network_due() != kForever) open.connection->prefetch_browser(depth - 1);
+  }
+}
+
 void SimulatedViewer::run(TrueTime now) {
   take_turn(now);
   use_sockets(now);

@@ -27,6 +27,9 @@ class SimulatedViewer final : LabViewer {
   void prefetch_own() const { __builtin_prefetch(&connections_); }
   void prefetch_connections() const;
   void prefetch(TrueTime now) const;
+  // Before run_ahead(), for each depth up to this one.
+  static constexpr int kDeepestPrefetch = 2;
+  void prefetch_all(int depth) const;
   // In real time: does all that is due, and sets `wake_at`.
   void run(TrueTime now);
   // In modelled time: takes each step up to `now` at its own time, and sets `wake_at`.

@@ -104,11 +104,18 @@ void ViewerThread::run_in_modelled_time() {
 }
 
 void ViewerThread::run_ahead() {
-  const auto each_fed = [&](const auto& work) {
-    for (const TrueTime* wake_at : commons_.fed) work(viewers_[wake_at - wake_at_.data()]);
+  // Each viewer's memory is fetched a level at a time, while those before it run.
+  constexpr std::ptrdiff_t kLead = SimulatedViewer::kDeepestPrefetch + 1;
+  const std::ptrdiff_t count = std::ssize(commons_.fed);
+  const auto fed = [&](std::ptrdiff_t at) {
+    return at >= 0 && at < count ? &viewers_[commons_.fed[at] - wake_at_.data()] : nullptr;
   };
-  each_fed([](SimulatedViewer& viewer) { viewer.prefetch(kForever - 1us); });
-  each_fed([&](SimulatedViewer& viewer) { viewer.run_ahead(calm_until_); });
+  for (std::ptrdiff_t at = -kLead; at < count; ++at) {
+    for (int depth = 0; depth < kLead; ++depth) {
+      if (const SimulatedViewer* later = fed(at + kLead - depth)) later->prefetch_all(depth);
+    }
+    if (SimulatedViewer* viewer = fed(at)) viewer->run_ahead(calm_until_);
+  }
   commons_.fed.clear();
 }
 

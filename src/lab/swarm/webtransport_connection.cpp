@@ -79,6 +79,14 @@ class WebTransportConnection final : public Connection, WebTransportClientHost {
     to_link_.prefetch();
   }
 
+  void prefetch_browser(int depth) const override {
+    client_.prefetch(depth);
+    if (depth > 0) return;
+    in_link_.prefetch();
+    up_.prefetch();
+    prefetch_bytes(inbox_.data(), sizeof(Bytes));
+  }
+
   void deliver(TrueTime now) override {
     now_ = now;
     for (Bytes& packet : inbox_) {
@@ -130,8 +138,15 @@ class WebTransportConnection final : public Connection, WebTransportClientHost {
       on_batch(binding, batch);
     };
     std::optional<PortPool>& ports = device_.thread.ports;
-    socket_ = ports ? ports->open(device_.plan.index, address_, std::move(receiver))
+    socket_ = ports ? ports->open(device_.plan.index, address_, std::move(receiver),
+                                  [this](int depth) { prefetch_for_batch(depth); })
                     : std::make_unique<WatchedSocket>(device_, address_, std::move(receiver));
+  }
+
+  void prefetch_for_batch(int depth) const {
+    if (depth == 0) return prefetch_bytes(this, sizeof(*this));
+    prefetch_bytes(&device_, sizeof(device_));
+    to_link_.prefetch();
   }
 
   void on_batch(std::uint8_t binding, const ViewerSocket::Batch& batch) {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "core/base/prefetch.h"
 #include "core/base/terms.h"
 #include "transport/quic/client_connection.h"
 
@@ -57,9 +58,16 @@ class WebTransportClient::State final : PacketSink {
     return due_;
   }
 
+  void prefetch_session() const {
+    if (lean_) prefetch_bytes(lean_.get(), kBusySessionBytes);
+  }
+
   [[nodiscard]] const std::string& failure() const { return failure_; }
 
  private:
+  // All but the next key, which is last.
+  static constexpr std::size_t kBusySessionBytes = sizeof(quic::ClientSession) - sizeof(quic::PayloadKey);
+
   enum class Stage : std::uint8_t { kConnecting, kOpen, kClosed };
 
   void with_connection(const auto& work) { lean_ ? work(*lean_) : work(*library_); }
@@ -106,6 +114,10 @@ void WebTransportClient::close(Instant now) {
 
 Instant WebTransportClient::poll(Instant now) {
   return state_->poll(now);
+}
+
+void WebTransportClient::prefetch(int depth) const {
+  depth == 0 ? prefetch_bytes(state_.get(), sizeof(State)) : state_->prefetch_session();
 }
 
 const std::string& WebTransportClient::failure() const {

@@ -50,6 +50,9 @@ class WebTransportClient {
   // Does all that is due, and returns when to call it again if no input comes first; kNever once closed.
   Instant poll(Instant now);
 
+  // Starts to load its state. Each depth reads what the one before has loaded.
+  void prefetch(int depth) const;
+
   // After on_closed(): the cause, in a few words.
   [[nodiscard]] const std::string& failure() const;
 

@@ -51,10 +51,12 @@ TEST(ServerGate, BindsLateAndPromptThreadsByOneQueue) {
   // One that is read late meets no queue that was not there.
   EXPECT_EQ(wait_of(1s), 1ms);
   EXPECT_EQ(wait_of(900ms), 2ms);
-  for (int queued = 3; queued <= 50; ++queued)
-    EXPECT_EQ(wait_of(queued % 2 == 0 ? 1000ms : 990ms), queued * 1ms);
+  for (int queued = 3; queued <= 50; ++queued) EXPECT_EQ(wait_of(1s), queued * 1ms);
   EXPECT_EQ(wait_of(990ms), std::nullopt);
   EXPECT_EQ(wait_of(1s), std::nullopt);
+  // The queue has drained, and yet one that was sent with those cannot have left beside them.
+  EXPECT_EQ(wait_of(1100ms), 1ms);
+  EXPECT_GT(wait_of(1s), 50ms);
 }
 
 TEST(DelayLine, GivesPacketsByTheirTimesAndThenByTheirOrder) {

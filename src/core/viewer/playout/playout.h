@@ -70,6 +70,11 @@ class Playout {
   }
   [[nodiscard]] std::uint32_t withdrawals() const { return store_.confirmed().withdrawals; }
 
+  void prefetch() const {
+    sound_.prefetch();
+    for (const ReferenceStore::Queued& queued : store_.queue()) prefetch_bytes(&queued, sizeof(queued));
+  }
+
  private:
   [[nodiscard]] Instant picture_deadline(Instant now) const;
   [[nodiscard]] SoundBuffer::Point sound_point(Instant now) const;

@@ -2,6 +2,7 @@
 
 #include <deque>
 
+#include "core/base/prefetch.h"
 #include "core/repair/sound_track.h"
 #include "core/viewer/viewer_host.h"
 
@@ -29,6 +30,9 @@ class SoundBuffer {
     return (lateness_.empty() ? now - point.source_now + point.delay : origin_) + captured;
   }
   [[nodiscard]] const wire::SoundHeld& held() const { return held_; }
+  void prefetch() const {
+    prefetch_bytes(track_.by_arrival().data(), track_.by_arrival().size() * sizeof(SoundTrack::Entry));
+  }
 
  private:
   struct Waiting {
