@@ -45,8 +45,9 @@ Pauses read_pauses(const json& list) {
 
 // Release 0.7.0 knew these two by the dates of its open pause.
 void read_open_pause(const json& stored, RecordingNote& note) {
-  const auto fed = std::max<Pause::Time>(
-      Pause::Time(Duration(stored.value("fed_in_a_pause", std::int64_t{}))), note.until + 2s);
+  Pause::Time fed = note.until + 2s;
+  if (const auto told = stored.find("fed_in_a_pause"); told != stored.end() && told->is_number_integer())
+    fed = std::max(fed, Pause::Time(Duration(told->get<std::int64_t>())));
   for (const auto& [revision, pause] : note.pauses) {
     if (pause.until != Pause::kOpen) continue;
     note.is_paused = !note.has_ended;
