@@ -97,6 +97,20 @@ TEST(ADenseLecture, OutlastsARelayAndItsLeaderInAFilm) {
   expect_smooth(play(json));
 }
 
+TEST(ADenseLecture, SeatsNobodyWhoAsksAgainBehindALongLineOfKeys) {
+  Json json = dense_relay();
+  json["duration_s"] = 16;
+  json["cohorts"] = {cohort("wired", 20, 1, 5), cohort("far", 15, 10, 11), cohort("home", 25, 10, 11)};
+  for (std::uint64_t seed = 1; seed <= 3; ++seed)
+    SimulatedRun(parse_scenario(json.dump()), seed).expect_all_checks();
+}
+
+TEST(ADenseLecture, SpreadsALostRelaysViewersSoThatTheirKeysFindRoom) {
+  const Scenario scenario =
+      load_scenario(HOLDFAST_SOURCE_DIR "/tests/lab/sim/full_dense_fleet_loses_a_relay.json");
+  expect_smooth(SimulatedRun(scenario, scenario.seeds.front()));
+}
+
 TEST(DenseLectures, BorrowEachOthersIdleRoom) {
   const SimulatedRun by_turns = play(five_lectures(90));
   const SimulatedRun at_once = play(five_lectures(0));
