@@ -44,8 +44,10 @@ SyntheticSource open_synthetic_source(const SyntheticFlags& flags, ReadScenario 
   return {stream.screen, flags.seed.value_or(stream.seed), monotonic_now(), shown_for(settings)};
 }
 
-int run_pooled(AgentLine agent, const SyntheticFlags& flags, ReadScenario read_scenario) try {
-  const EncoderSettings settings = agent.settings();
+int run_pooled(AgentLine agent, const SyntheticFlags& flags, ReadScenario read_scenario,
+               std::optional<std::int64_t> screen_started_us) try {
+  EncoderSettings settings = agent.settings();
+  if (screen_started_us) settings.screen_started_us = screen_started_us;
   add_to_every_log_line(
       {{"lecture", format_lecture_id(settings.server.lecture)}, {"slot", settings.index() + 1}});
   const auto clock = make_server_clock(settings.server);
@@ -84,7 +86,7 @@ std::function<int()> declare_encoder(CLI::App& app, ReadScenario read_scenario) 
       ->group("Testing");
   const CLI::Option* pooled = app.add_flag("--pooled")->group("");
   return [load, lab, synthetic, read_scenario, pooled] {
-    if (*pooled) return run_pooled({}, *synthetic, read_scenario);
+    if (*pooled) return run_pooled({}, *synthetic, read_scenario, lab->screen_started_us);
     EncoderSettings settings = load();
     keep_generation(settings);
     settings.server.records = lab->server.records;

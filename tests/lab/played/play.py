@@ -23,6 +23,8 @@ def divide(holder, key, share):
 
 
 def shrink_class(scenario, share):
+    if "class_size" in scenario:
+        divide(scenario, "class_size", share)
     for cohort in scenario["cohorts"]:
         for wave in cohort["joins"] + cohort.get("leaves", []):
             divide(wave, "count", share)

@@ -184,6 +184,24 @@ TEST_F(RealProcesses, CarryLecturesThatComeAndGo) {
   EXPECT_EQ(watching_at_the_end(records), 16U);
 }
 
+TEST_F(RealProcesses, BeginEachLectureAtItsFirstFrameAndGiveItItsGuarantee) {
+  auto scenario =
+      nlohmann::json::parse(std::ifstream(HOLDFAST_SOURCE_DIR "/scenarios/cases/dense-relay.json"));
+  scenario.merge_patch(nlohmann::json::parse(R"({"duration_s": 3, "class_size": null, "checks": null,
+    "stream": {"phases": [{"kind": "still", "frames": 9000}, {"kind": "film", "frames": 9000}]},
+    "lectures": [{"name": "film", "first_frame": 9000}],
+    "cohorts": [{"name": "late", "lecture": "film", "link": "wired", "count": 45, "relays": [0, 0],
+                 "joins": [{"from_s": 0, "to_s": 1, "count": 1}, {"from_s": 99, "to_s": 99, "count": 44}]}]})"));
+  result = run_trial(world_of(scenario), options, progress).value();
+  std::map<EventKind, std::uint32_t> last_view;
+  for (const Records records = read_records(scratch.path()); const StoredLog& log : records.logs) {
+    EventReader reader(log);
+    for (StampedEvent next; reader.next(next);) last_view[next.event.kind] = next.event.view;
+  }
+  EXPECT_GT(last_view[EventKind::kCaptured], 10'000U) << "what a capture of the film changes";
+  EXPECT_EQ(last_view[EventKind::kLed], 860U) << "its guarantee";
+}
+
 TEST_F(RealProcesses, OutliveEveryEventOnServers) {
   const Records records = run(small_scenario(28, R"([
     {"at_s": 1, "after_key_ms": 20, "kind": "pause", "who": {"relay_ids": [1]}, "for_s": 2},
