@@ -7,7 +7,9 @@ Sound also kept 120 ms in hand for a change of relay, so it could seldom wait fo
 
 - **Packing** (`quic/packer.cpp`). Small messages to one viewer share packets, in order. Two that make up for each other's loss never do: the pieces of one frame, or two of any other type.
   Nothing is padded, and the packed plan is taken only if it crosses the kernel no more often. So no link gets more bytes or packets than before. It needs no word with the page, since QUIC allows several datagrams in a packet.
-- **Riding** (`repair/sound_sender.cpp`). On a link that gets batches and loses under 3%, sound keeps 50 ms in hand.
+- **Riding** (`repair/sound_sender.cpp`). On a link that gets batches and loses under 3%, sound keeps 50 ms in hand. **It is only [a patch](packing-and-riding.patch).**
+  The tests of sound pass with it. But it moves every run that has sound, and two saved scenarios then break a rule on seeds that held: `joiner_knows_only_restarted_relays` and
+  `replay_falls_ever_further_behind`. They have not been compared on fresh seeds, and the rest of `sim`'s tests have not been run with it.
 
 `sim` does not model packing. There a piece and its sound are lost apart, and really they are lost together.
 
@@ -39,5 +41,5 @@ The price is from `sim` with sound, on seeds 31 to 33.
 
 ## What is next
 
-The aim of 0.60 is missed. With 800 viewers the kernel has half of the thread, and no function of ours has over 3.5%. A viewer sends more packets than it is sent batches, so its answers come next.
+Riding comes first. The aim of 0.60 is missed even with it. With 800 viewers the kernel has half of the thread, and no function of ours has over 3.5%. A viewer sends more packets than it is sent batches, so its answers come next.
 A relay of 75 viewers wakes 300 times a second, and sleeping takes a tenth of its time. Its fixed costs have not been touched.
