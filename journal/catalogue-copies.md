@@ -24,6 +24,10 @@ These were reasoned, and only the last was built.
 
 **A wrong guess.** With SQLite's log I first left checkpoints to SQLite. An existing test copied the file of a killed control host and put it back, as 0.7.0's manual allows, and the crash's log was then replayed into the backup. Each commit is now checkpointed unless a reader is in the way, and a log beside a file that has none is dropped.
 
+**Measured,** once, on a busy machine, with 210,000 bookings and 12 million stays in 1.9 GB. A copy is 1.0 GB. A new control host had the timetable after 11 s and all attendance after 196 s, and confirmed bookings meanwhile in under 1 s.
+
+**Found by others.** A change that fell just before a new log was confirmed by that empty log. And a new control host whose keepers were both down answered as if nothing were booked, so the bulletin now names the hosts that have a copy. It forgets that it began empty if it restarts meanwhile.
+
 **Costs.** Each start of control makes both parts anew. The seal's key is control's signing key, so its config file must be kept.
 
 **Next.** Keep the students' base over a restart. Compress it. Give PostgreSQL without a standby the same copies.

@@ -27,4 +27,6 @@ The wrong guess was that a fixed second covers what is on its way. The sender's 
 
 The gate trusts a sender's lateness only up to 10 s, or one that had slept would keep its lecture dark for as long. No encoder sees a delay of over 1 s inside the sender.
 
+The same gate closes 1 s after the booked end. With control down, the first class had gone on seeing and recording the next one. It closes only by a time that control has told, and a later end is now confirmed only once the encoders have it.
+
 **Next.** A room's call can go to the next lecture's encoders early, since they show none of it until their start.

@@ -5,7 +5,7 @@ import shutil
 import signal
 import time
 import unittest
-from datetime import datetime
+from datetime import UTC, datetime
 
 import recording_test as base
 from archive_file import CAPTION, FRAME, SOUND, dated_entries
@@ -82,6 +82,19 @@ class BookedStartTest(base.WithRecorders, PoolRig):
         self.api(f"/lectures/{self.lecture}/start-page", "")
         time.sleep(6)
         self.assertEqual(self.firsts(), [None, None, None])
+
+    def test_nothing_is_kept_after_the_end_though_control_is_down(self):
+        start = self.book_recorded(-60)
+        self.hall()
+        self.until_all_is_kept()
+        end = int(time.time()) + 10
+        for time_ in (end - 5, end):
+            self.api("/lectures", {"stream": "law", "from": datetime.fromtimestamp(start, UTC).isoformat(),
+                                   "until": datetime.fromtimestamp(time_, UTC).isoformat()})
+        self.kill(self.control)
+        time.sleep(end + 6 - time.time())
+        last = max(date for kind, _, date, _ in dated_entries(self.archive(1, self.lecture)) if kind == SOUND)
+        self.assertAlmostEqual(last, end + 1, delta=2.5)
 
     def test_its_presenter_can_begin_early(self):
         start = self.book_recorded(600)

@@ -98,6 +98,19 @@ class CatalogueCopyTest(CourseTest):
         self.relays[1].send_signal(signal.SIGCONT)
         until("its deletion", lambda: not self.copies(1))
 
+    def test_a_new_control_host_waits_for_keepers_that_are_down(self):
+        self.book("lab", 7200, 9000)
+        self.serve_relay(3)
+        until("a bulletin that names both",
+              lambda: self.disk(3).exists() and self.disk(3).read_text().count("has_copy") == 2)
+        for server in (self.controls[0], *self.relays.values()):
+            self.kill(server)
+        self.replace_control()
+        until("its word", lambda: "Start that host" in self.call("/status")[1])
+        self.assertEqual(self.call("/lectures", headers=READER | {"X-Holdfast-Timeout": "2"})[0], 503)
+        self.serve_relay(2)
+        until("the booking", lambda: '"lab"' in self.call("/lectures")[1])
+
     def test_what_has_expired_leaves_the_copies(self):
         self.assertEqual([self.stay("ada", "00000000000000aa", days_ago=9), self.stay("grace")], [204, 204])
 

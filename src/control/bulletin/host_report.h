@@ -63,6 +63,7 @@ struct HostOffer {
   // ControlLink sets this. Hosts of one machine share a clock and a network.
   std::string machine;
   bool keeps_copies = false;    // of the catalogue, if it is asked to. ControlLink sets this too.
+  bool has_copy = false;        // Likewise.
   bool borrows_secret = false;  // if its file has no control.input_secret. Likewise.
 
   friend bool operator==(const HostOffer&, const HostOffer&) = default;
@@ -113,7 +114,6 @@ struct HostReport {
   std::chrono::sys_seconds certificate_expires;
   bool has_untold_stays = false;  // of a relay: attendance that control has not taken
   // ControlLink sets these.
-  bool has_copy = false;  // of the catalogue
   std::string version;
   std::uint32_t strain = 0;          // the limit of its host that it keeps reaching, counted from 1
   std::uint64_t life = 0;            // drawn at each start

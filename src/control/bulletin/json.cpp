@@ -38,6 +38,7 @@ void fields(auto io, Is<HostOffer> auto& self) {
   io("entrances", self.entrances);
   io("machine", self.machine);
   io("keeps_copies", self.keeps_copies);
+  io("has_copy", self.has_copy);
   io("borrows_secret", self.borrows_secret);
 }
 
@@ -76,7 +77,6 @@ void fields(auto io, Is<HostReport> auto& self) {
   io("certificate_starts", self.certificate_starts);
   io("certificate_expires", self.certificate_expires);
   io("untold_stays", self.has_untold_stays);
-  io("has_copy", self.has_copy);
   io("version", self.version);
   io("strain", self.strain);
   io("life", self.life);

@@ -21,7 +21,7 @@ std::set<HostId> choose_keepers(const HeardHosts& hosts, const std::string& mach
   const auto drawbacks = [&](const HeardHost* host) {
     const HostId id = host->report.offer.id;
     return std::tuple(failing.contains(id), host->machine() == machine, machines.contains(host->machine()),
-                      !present.contains(id), !host->report.has_copy, id.kind == HostKind::kRelay);
+                      !present.contains(id), !host->report.offer.has_copy, id.kind == HostKind::kRelay);
   };
   while (chosen.size() < kKeepers && !able.empty()) {
     const HeardHost* best = std::ranges::min(able, {}, drawbacks);

@@ -41,7 +41,7 @@ class InputSource final : public Av1Source {
       : Av1Source(options.max_mbps, options.wake, options.playout),
         notice_(options.notice),
         on_sound_(options.on_sound),
-        shown_from_(options.shown_from),
+        shown_hours_(options.shown_hours),
         shown_for_(options.shown_for),
         is_one_of_a_pair_(options.is_one_of_a_pair) {
     if (options.may_go_off_the_record) keep_the_past_out_of_keys();
@@ -57,7 +57,7 @@ class InputSource final : public Av1Source {
     return parse_input(url, passphrase)
         .map([&](const InputPlace& place) { return with_fitting_latency(place, is_one_of_a_pair_); })
         .and_then([&](const InputPlace& place) {
-          return readers_.emplace_back(place, wanted, Outlet(*this, shown_from_), notice_).wait_until_open();
+          return readers_.emplace_back(place, wanted, Outlet(*this, shown_hours_), notice_).wait_until_open();
         })
         .map_error([&](std::string cause) {
           // What was meant for the passphrase looks like a file's name.
@@ -89,7 +89,7 @@ class InputSource final : public Av1Source {
  private:
   std::function<void(const std::string&)> notice_;
   std::function<void(ByteView)> on_sound_;
-  ShownFrom shown_from_;
+  ShownHours shown_hours_;
   Duration shown_for_;
   bool is_one_of_a_pair_;
   std::optional<StreamSaver> saver_;

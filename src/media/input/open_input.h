@@ -25,7 +25,7 @@ struct InputOptions {
   Duration shown_for{};           // how long the drawn desktop has been running already
   bool is_one_of_a_pair = false;  // of encoders, which must play a live input at the same time
   bool may_go_off_the_record = false;
-  std::function<Instant(bool is_page)> shown_from;  // as for StartGate
+  std::function<std::pair<Instant, Instant>(bool is_page)> shown_hours;  // as for StartGate
   unsigned threads = 0;  // for each codec of the process; with 0, one for each core, from 4 to 8
   // These three may be called on any thread, and never after the source is destroyed.
   std::function<void()> wake = [] {};  // a take_ call or state() has something new

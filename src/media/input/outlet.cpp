@@ -64,14 +64,14 @@ bool OutputSwitch::is_on_air(std::size_t output) {
 Outlet Outlet::for_backup() const {
   Outlet other = *this;
   other.output_ = 1;
-  other.gate_ = std::make_shared<StartGate>(gate_->shown_from());
+  other.gate_ = std::make_shared<StartGate>(gate_->shown_hours());
   other.sender_clock_ = std::make_shared<SenderClock>();
   return other;
 }
 
 void Outlet::show(const SharedPicture& picture, Instant at, std::optional<Made> made,
                   const SenderStamp& stamp) {
-  if (!gate_->passes_picture(at, made, {picture, stamp})) return;
+  if (!gate_->passes_picture(at, made, {picture, stamp})) return disconnect();
   if (switch_->offer(monotonic_now(), output_, picture, made, stamp).is_on_air)
     source_.show(picture, at, made, stamp);
 }

@@ -64,8 +64,8 @@ class OutputSwitch {
 // What one reader may do to the source. Its methods are those of Av1Source and OutputSwitch.
 class Outlet {
  public:
-  explicit Outlet(Av1Source& source, ShownFrom shown_from = {})
-      : source_(source), gate_(std::make_shared<StartGate>(std::move(shown_from))) {}
+  explicit Outlet(Av1Source& source, ShownHours shown_hours = {})
+      : source_(source), gate_(std::make_shared<StartGate>(std::move(shown_hours))) {}
   // For the reader of the same presenter's backup.
   [[nodiscard]] Outlet for_backup() const;
 

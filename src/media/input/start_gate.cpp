@@ -11,8 +11,10 @@ void StartGate::note_sender(bool is_page) {
 }
 
 bool StartGate::passes(Instant at, const std::optional<Made>& made) const {
-  if (made) at = std::max(made->earliest, made->latest - kLongestDoubt);
-  return !shown_from_ || at >= shown_from_(is_page_);
+  if (!shown_hours_) return true;
+  const auto [from, until] = shown_hours_(is_page_);
+  const auto [earliest, latest] = made.value_or(Made{at, at});
+  return std::max(earliest, latest - kLongestDoubt) >= from && latest < until;
 }
 
 bool StartGate::passes_sound(Instant at, const std::optional<Made>& made) {

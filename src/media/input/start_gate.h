@@ -10,11 +10,11 @@
 
 namespace holdfast::inline media {
 
-// When a lecture begins, for a presenter's page or for any other sender. Any thread may call it.
-using ShownFrom = std::function<Instant(bool is_page)>;
+// When a lecture begins and ends, for a presenter's page or for any other sender. Any thread may call it.
+using ShownHours = std::function<std::pair<Instant, Instant>(bool is_page)>;
 
-// Holds back what one sender made before the lecture's start, however late it comes. It stands after the
-// decoder, so the start waits for no key. Thread-safe.
+// Holds back what one sender made before the lecture's start, however late it comes, or after its end. It
+// stands after the decoder, so the start waits for no key. Thread-safe.
 class StartGate {
  public:
   // A sender whose stamps have lost time, as in a sleep, looks late for good.
@@ -26,9 +26,9 @@ class StartGate {
   };
 
   // With none, all passes.
-  explicit StartGate(ShownFrom shown_from) : shown_from_(std::move(shown_from)) {}
+  explicit StartGate(ShownHours shown_hours) : shown_hours_(std::move(shown_hours)) {}
 
-  [[nodiscard]] const ShownFrom& shown_from() const { return shown_from_; }
+  [[nodiscard]] const ShownHours& shown_hours() const { return shown_hours_; }
   // Before each sender's first picture or sound.
   void note_sender(bool is_page);
   // `at` is when it would be played.
@@ -40,7 +40,7 @@ class StartGate {
  private:
   [[nodiscard]] bool passes(Instant at, const std::optional<Made>& made) const;
 
-  const ShownFrom shown_from_;
+  const ShownHours shown_hours_;
   std::mutex mutex_;
   bool is_page_ = false;
   std::optional<Still> held_;

@@ -28,6 +28,7 @@ std::string write_duty(const Duty& duty) {
                       {"on_the_record_ms", duty.on_the_record_for / 1ms},
                       {"bulletin", write_bulletin(duty.bulletin)}};
   if (duty.playout_ms) json["playout_ms"] = *duty.playout_ms;
+  json["time_told"] = duty.is_time_told;
   if (duty.campus_origin) json["campus_origin_ms"] = duty.campus_origin->time_since_epoch() / 1ms;
   return json.dump();
 }
@@ -53,6 +54,7 @@ Duty read_duty(std::string_view json) try {
     duty.campus_origin =
         CampusTime(std::clamp(read.at("campus_origin_ms").get<std::int64_t>(), -kFarthest, kFarthest) * 1ms);
   }
+  duty.is_time_told = read.value("time_told", false);
   duty.bulletin = read_bulletin(read.at("bulletin").get<std::string>());
   if (duty.bulletin.lectures.size() != 1 || duty.slot > 1 || duty.lecture().plan.encoders.size() != 2 ||
       duty.lecture().replaced.size() != 2)

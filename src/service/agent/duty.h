@@ -21,6 +21,7 @@ struct Duty {
   // The campus's time when this machine's monotonic clock began. An agent of release 0.7.0 does not say.
   std::optional<CampusTime> campus_origin;
   Duration on_the_record_for{};  // at least, if it is
+  bool is_time_told = false;     // by control, or else `campus_origin` is a guess
 
   [[nodiscard]] const OpenLecture& lecture() const { return bulletin.lectures.begin()->second; }
   [[nodiscard]] RecordSwitch record_switch() const {

@@ -70,8 +70,8 @@ void Post::keep(Instant now, CampusTime time, const Bulletin& bulletin, LectureI
     server.input_secret = secret;
     const Duration on_for =
         bulletin.pauses.contains(lecture) ? now - host_.takes.at(lecture).second : kAlways;
-    process_->tell(
-        {server, own.site, own.threads, own.playout_ms, slot, excerpt_for(open, bulletin), origin, on_for});
+    process_->tell({server, own.site, own.threads, own.playout_ms, slot, excerpt_for(open, bulletin), origin,
+                    on_for, host_.control.campus_time(now).has_value()});
   }
   kill_if_hung();
 }

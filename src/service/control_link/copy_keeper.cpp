@@ -9,7 +9,13 @@ namespace holdfast::inline service {
 CopyKeeper::CopyKeeper(const ServerSettings& settings, HostId id)
     : id_(id),
       folder_(std::filesystem::path(settings.state_dir) / (format_host_id(id) + ".catalogue")),
-      control_(settings.control.at(0), settings) {}
+      control_(settings.control.at(0), settings) {
+  try {
+    has_copy_ = !folder_.files().empty();
+  } catch (const std::runtime_error&) {
+    has_copy_ = true;  // perhaps
+  }
+}
 
 CopyPiece CopyKeeper::carry_out(const CopyTask& task) const {
   using enum CopyTask::Verb;

@@ -33,7 +33,7 @@ class CopyKeeper {
   Poster control_;
   bool has_failed_ = false;
   std::atomic<bool> is_wanted_ = false;
-  std::atomic<bool> has_copy_ = true;  // until it has looked
+  std::atomic<bool> has_copy_ = false;
   std::atomic<bool> is_stopped_ = false;
 };
 

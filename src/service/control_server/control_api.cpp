@@ -205,7 +205,7 @@ HttpResponse ControlApi::pass_to_clerk(HttpRequest request) {
     while (board_.lends_secret() && asked.path().ends_with("/keys") &&
            monotonic_now() < came_at + kLongestCatchingUp && has_uninformed_ingest(board_.view()))
       std::this_thread::sleep_for(10ms);
-    while (!is_from_host(asked) && may_lack_bookings()) {
+    while (!is_from_host(asked) && !asked.path().starts_with("/hosts") && may_lack_bookings()) {
       if (monotonic_now() >= hosts_deadline) return plain(503, "it is taking its catalogue back from a copy");
       std::this_thread::sleep_for(10ms);
     }

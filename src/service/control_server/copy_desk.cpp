@@ -55,7 +55,8 @@ CopyDesk::CopyDesk(EventLoop& loop, const ControlSettings& settings, const std::
       copy_(std::make_shared<CatalogueCopy>(database, settings.signing_keys.at(0))),
       catalogue_(database),
       started_at_(monotonic_now()),
-      kept_at_(started_at_) {
+      kept_at_(started_at_),
+      is_empty_(catalogue_.revisions().bulletin == 0) {
   for (const std::string& key : settings.signing_keys) seals_.push_back(copy_seal(key));
   watch_sqlite(database, copy_);
   for (const CopyPart part : {CopyPart::kTimetable, CopyPart::kStudents}) {
@@ -96,7 +97,13 @@ void CopyDesk::choose() {
   for (const auto& [id, host] : hosts) {
     if (could_keep_elsewhere(host, board_.machine())) elsewhere_.insert(id);
   }
-  board_.note_copy_fault(fault(now));
+  std::string trouble = fault(now);
+  for (const auto& [id, host] : hosts) {
+    if (!is_awaited(host) || !host.is_lost()) continue;
+    trouble = "Its catalogue was lost, and " + format_host_id(id) +
+              " has a copy. Start that host, or retire it if its disk is lost too.";
+  }
+  board_.note_copy_fault(std::move(trouble));
 }
 
 // With the lock held.
@@ -128,12 +135,21 @@ bool CopyDesk::is_keeper(HostId host) const {
   return keepers_.contains(host);
 }
 
+// With the lock held.
+bool CopyDesk::is_awaited(const HeardHost& host) const {
+  return is_empty_ && host.report.offer.has_copy && !host.is_retired &&
+         !callers_.contains(host.report.offer.id);
+}
+
 bool CopyDesk::may_lack_bookings(const HeardHosts& hosts) const {
   const Instant now = monotonic_now();
   const std::scoped_lock lock(mutex_);
   return std::ranges::any_of(hosts, [&](const auto& each) {
     const auto caller = callers_.find(each.first);
-    if (caller == callers_.end()) return each.second.report.has_copy && now < started_at_ + kCallLasts;
+    if (caller == callers_.end()) {
+      return is_awaited(each.second) || (each.second.has_reported && each.second.report.offer.has_copy &&
+                                         now < started_at_ + kCallLasts);
+    }
     return caller->second.hands_in_timetable && caller->second.heard_at > now - kCallLasts;
   });
 }
@@ -228,6 +244,8 @@ CopyTask CopyDesk::serve(const CopyCall& call) {
   if (call.has_failed) failed_at_[call.host] = caller.heard_at;
   if (keeps) caller.kept_at = caller.heard_at;
   if (!keeps) caller.has_had_timetable = false;
+  if (call.piece.file.starts_with(kCopyParts[0]) && !caller.hands_in_timetable && caller.unreadable.empty())
+    is_empty_ = false;
   callers_[call.host] = caller;
   if (!task) task = next_to_remove(call.host, caller, parts);
   const bool do_all_have_it = std::ranges::all_of(std::views::keys(keepers_), [&](HostId id) {

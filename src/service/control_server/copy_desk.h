@@ -48,6 +48,7 @@ class CopyDesk {
   };
 
   void choose();
+  [[nodiscard]] bool is_awaited(const HeardHost& host) const;
   std::string fault(Instant now);
   [[nodiscard]] bool is_kept(const CatalogueCopy::Parts& since) const;
   CopyTask serve(const CopyCall& call);
@@ -68,6 +69,7 @@ class CopyDesk {
   Instant taken_at_ = kLongAgo;  // when it last took rows back
   Instant kept_at_;              // when the catalogue last had a keeper, or needed none
   mutable std::mutex mutex_;
+  bool is_empty_;  // the catalogue was at the start, and has taken no timetable back
   std::map<HostId, Caller> callers_;
   std::map<HostId, Instant> keepers_;  // since when
   std::map<HostId, Instant> failed_at_;

@@ -10,19 +10,23 @@
 namespace holdfast::inline service {
 namespace {
 
+// The host of an encoder of the lecture that follows an older plan. Empty if there is none.
+std::string who_lacks(const CampusView& view, LectureId lecture, std::uint64_t revision) {
+  for (const auto& [id, host] : view.hosts) {
+    for (const EncoderReport& each : host.report.encoders) {
+      const bool is_behind = each.revision != 0 && each.revision < revision;
+      if (each.lecture == lecture && is_behind && !is_unseated(view.hosts, each)) return format_host_id(id);
+    }
+  }
+  return "";
+}
+
 // Empty if nobody does.
 std::string who_lacks_the_input(const CampusView& view, const BookedLecture& booking) {
   const auto open = view.bulletin->lectures.find(booking.id);
   if (open == view.bulletin->lectures.end()) return "";
   if (open->second.booking.input != booking.input) return "the pool";
-  for (const auto& [id, host] : view.hosts) {
-    for (const EncoderReport& each : host.report.encoders) {
-      const bool is_behind = each.revision != 0 && each.revision < open->second.input_changed_at;
-      if (each.lecture == booking.id && is_behind && !is_unseated(view.hosts, each))
-        return format_host_id(id);
-    }
-  }
-  return "";
+  return who_lacks(view, booking.id, open->second.input_changed_at);
 }
 
 std::string who_lacks_the_switch(const CampusView& view, const BookedLecture& booking) {
@@ -47,6 +51,8 @@ bool may_end_too_soon(const CampusView& view, const BookedLecture& booking) {
   if (open->second.booking.until < booking.until && open->second.booking.changed_at <= booking.changed_at)
     return true;
   if (open->second.made_longer_at == 0) return false;
+  // An encoder shows nothing after the end that it knows.
+  if (!who_lacks(view, booking.id, open->second.made_longer_at).empty()) return true;
   bool do_all_go_on = true;
   for (const auto& [id, host] : view.hosts) {
     if (id.kind != HostKind::kRelay || host.is_retired) continue;
@@ -72,7 +78,7 @@ std::string doubt_about(const CampusView& view, const BookedLecture& booking) {
            (booking.record ? " is on, so it may begin late"
                            : " is off, so it may still be recorded; bring that host back, or retire it");
   }
-  return may_end_too_soon(view, booking) ? "the relays have not taken the later end of " + booking.stream +
+  return may_end_too_soon(view, booking) ? "the hosts have not taken the later end of " + booking.stream +
                                                ", so it may end at the former one; repeat the change"
                                          : "";
 }

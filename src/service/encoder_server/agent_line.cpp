@@ -76,7 +76,7 @@ AgentLine::AgentLine() {
 
 EncoderSettings AgentLine::settings() const {
   EncoderSettings settings = settings_for(duty_);
-  settings.shown_from = [start = start_](bool is_page) { return start->at(is_page); };
+  settings.shown_hours = [start = start_](bool is_page) { return start->at(is_page); };
   return settings;
 }
 

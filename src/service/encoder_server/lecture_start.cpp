@@ -24,6 +24,9 @@ void LectureStart::follow(const Duty& duty) {
   for_any.orders.erase(Ordered::kEarlyStartOfPage);
   set(any_, for_any.shown_from());
   set(page_, booking.shown_from());
+  // One wrong clock must end nothing early. If control is up, its word has come by then.
+  if (duty.is_time_told) sure_origin_ = origin;
+  if (sure_origin_) end_ = Instant(booking.until - *sure_origin_) + kRunUp;
 }
 
 }  // namespace holdfast::inline service

@@ -35,7 +35,7 @@ std::unique_ptr<Source> open_source(const EncoderSettings& settings, EventLoop& 
        .shown_for = shown_for(settings),
        .is_one_of_a_pair = settings.encoders.size() > 1,
        .may_go_off_the_record = settings.may_go_off_the_record,
-       .shown_from = settings.shown_from,
+       .shown_hours = settings.shown_hours,
        .threads = settings.threads,
        .wake = [&loop] { loop.wake(); },
        .notice = log_input,

@@ -31,7 +31,7 @@ struct EncoderSettings {
   double ends_after_s = 300;  // with no source; zero for never
   // On a campus, recording can be turned on and off with no word to the encoder.
   bool may_go_off_the_record = false;
-  std::function<Instant(bool is_page)> shown_from;  // on a campus; see StartGate
+  std::function<std::pair<Instant, Instant>(bool is_page)> shown_hours;  // on a campus; see StartGate
   std::uint32_t generation = 0;
   std::uint32_t input_mark = 0;  // as in EncoderConfig
   std::string replaces;          // HOST:PORT of the generation before

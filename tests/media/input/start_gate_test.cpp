@@ -9,13 +9,15 @@ constexpr Instant kStart{1h};
 
 class StartGateTest : public testing::Test {
  protected:
-  StartGate gate{[](bool is_page) { return is_page ? kStart - 10min : kStart; }};
+  StartGate gate{[](bool is_page) { return std::pair(is_page ? kStart - 10min : kStart, kStart + 1h); }};
 };
 
 TEST_F(StartGateTest, GoesByWhenASenderMayHaveMadeIt) {
   EXPECT_FALSE(gate.passes_sound(kStart + 3s, Made{kStart - 1ms, kStart + 3s}));
   EXPECT_TRUE(gate.passes_sound(kStart + 3s, Made{kStart, kStart + 3s}));
   EXPECT_TRUE(gate.passes_sound(kStart + 10s, Made{kStart - 5min, kStart + 10s})) << "it has slept";
+  EXPECT_TRUE(gate.passes_sound(kStart + 61min, Made{kStart + 59min, kStart + 59min}));
+  EXPECT_FALSE(gate.passes_sound(kStart + 61min, Made{kStart + 59min, kStart + 1h}));
 }
 
 TEST_F(StartGateTest, GivesAStillPictureOnceItIsKnownToHaveStayed) {
