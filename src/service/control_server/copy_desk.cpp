@@ -17,8 +17,10 @@ using Verb = CopyTask::Verb;
 using Parts = CatalogueCopy::Parts;
 
 constexpr Duration kRound = 100ms;
-// A keeper with nothing to do is answered after so long, or as soon as there is something.
-constexpr Duration kLongestHold = 1s;
+// A keeper with nothing to do is answered after so long, or as soon as there is something. Its host's exit
+// waits for that.
+constexpr Duration kLongestHold = 150ms;
+constexpr Duration kHungAfter = 2s;
 constexpr Duration kCallLasts = 5s;
 constexpr Duration kHostsAreHeard = 2 * kHostReportPeriod;
 constexpr Duration kFailureLasts = 1min;
@@ -86,7 +88,7 @@ void CopyDesk::choose() {
     present.insert(id);
     // One whose disk hangs reports on, and calls no more.
     const Instant called_at = std::max(since, callers_.contains(id) ? callers_.at(id).heard_at : kLongAgo);
-    if (called_at < now - 2 * kLongestHold) failed_at_[id] = now;
+    if (called_at < now - kHungAfter) failed_at_[id] = now;
   }
   const auto failed = std::views::keys(failed_at_);
   const std::set<HostId> chosen =
