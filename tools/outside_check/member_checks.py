@@ -117,8 +117,11 @@ def check_included(run: Run, viewer: Viewer, counts: Counts, verdict: Verdict) -
     unsettled = [*spans_of(viewer.blocks), (-NEVER, viewer.times[0]), (viewer.end, NEVER),
                  *(gap for gap in viewer.gaps if gap[1] - gap[0] > 500 * MS)]
     rejoining = rejoining_spans(run, viewer)
-    unsettled = union([*rejoining, *((start, end + 5 * SECOND) for start, end in unsettled)])
     memberships = union((each.start - run.clock_error, each.end) for each in run.views.of_viewer[viewer.id])
+    # Its relay's first report of it may still be on its way for a lease.
+    owing = [(lost, min([due, *(start + 1500 * MS for start, _ in memberships if start > lost)]))
+             for lost, due in rejoining]
+    unsettled = union([*owing, *((start, end + 5 * SECOND) for start, end in unsettled)])
     for lost, due in rejoining:
         if due < viewer.end and not touches(viewer.refusals, due, due):
             verdict.expect("membership.rejoin", any(lost < start <= due for start, _ in memberships), due,

@@ -46,9 +46,14 @@ std::function<int()> declare(CLI::App& app) {
   CLI::Option* one_fault =
       app.add_flag("--one-fault", options->one_fault,
                    "Play one everyday fault a seed, in a fixed fleet, and count each kind");
+  CLI::Option* crowd = app.add_flag("--crowd", options->crowd,
+                                    "Play one fault a seed, in a nearly full fleet of hundreds of viewers")
+                           ->excludes(one_fault);
   for (const char* drawn :
-       {"--encoders", "--tree", "--full", "--masked", "--split", "--wide", "--lectures", "--slow"})
+       {"--encoders", "--tree", "--full", "--masked", "--split", "--wide", "--lectures", "--slow"}) {
     one_fault->excludes(drawn);
+    crowd->excludes(drawn);
+  }
   app.add_flag("--safety-only", options->safety_only,
                "Pass over checks 5 to 8, 11 and 12, which promise timing");
   app.add_flag("--quic", options->real_quic, "Run ngtcp2 itself on simulated time");

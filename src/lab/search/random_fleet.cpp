@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <array>
 
+#include "core/base/load.h"
+
 namespace holdfast::inline lab::search {
 namespace {
 
@@ -140,7 +142,80 @@ Json random_sites(Dice& dice, int relays, int max_viewers, int longest_rtt_ms) {
   return sites;
 }
 
+// In a third of the seeds, half of the class is behind the link of one building.
+Json crowd_cohorts(Dice& dice, int viewers, int relays) {
+  constexpr std::array<int, kCoveredClasses> kPercents{2, 50, 10, 30, 5, 3};
+  const int late_percent = dice.one_of({0, 0, 15});
+  Json cohorts;
+  for (std::size_t index = 0; index < kCoveredClasses; ++index) {
+    const char* link = kLinkClasses.at(index).name;
+    const int count = viewers * kPercents.at(index) / 100;
+    const int late = count * late_percent / 100;
+    Json cohort{{"name", link}, {"link", link}, {"count", count}, {"relays", {0, relays - 1}}};
+    cohort["joins"].push_back({{"from_s", 1}, {"to_s", 7}, {"count", count - late}});
+    if (late > 0) cohort["joins"].push_back({{"from_s", 10}, {"to_s", 17}, {"count", late}});
+    if (index == 1 && dice.chance(1.0 / 3))
+      cohort["shared"] = {
+          {"size", count}, {"mbps", count * dice.between(5, 8)}, {"queue_ms", dice.one_of({50, 500})}};
+    cohorts.push_back(cohort);
+  }
+  return cohorts;
+}
+
+Json crowd_events(Dice& dice, const Json& cohorts, int relays, bool loses_relay) {
+  const Json any_relay{{"relays", {0, relays - 1}}, {"pick", 1}};
+  Json event{{"at_s", dice.between(12, 13)}, {"kind", "kill"}, {"who", any_relay}, {"for_s", nullptr}};
+  if (loses_relay) return Json::array({event});
+  switch (dice.whole(0, 2)) {
+    case 0:
+      event.update(
+          {{"kind", "pause"}, {"for_s", span({0.05, 0.4})}, {"repeat", {{"every_s", 1.1}, {"until_s", 16}}}});
+      return Json::array({event});
+    case 1:
+      event["who"] = {{"role", "encoder"}};
+      return Json::array({event});
+    default:
+      event.update({{"kind", "outage"}, {"for_s", dice.between(0.3, 4)}});
+      Json events;
+      for (const Json& cohort : cohorts) {
+        event["who"] = {{"cohort", cohort["name"]}, {"pick", cohort["count"]}};
+        events.push_back(event);
+      }
+      return events;
+  }
+}
+
 }  // namespace
+
+Json random_crowd(std::uint64_t seed) {
+  Dice dice{Random(seed).fork(0)};
+  const int relays = dice.whole(3, 7);
+  const int viewers = relays * dice.whole(35, 50);
+  const bool loses_relay = dice.chance(0.5);
+  const double seats =
+      viewers / (loses_relay ? dice.between(0.6, 0.9) * (relays - 1) : dice.between(0.75, 0.93) * relays);
+  Json scenario{{"name", "crowd-" + std::to_string(seed)},
+                {"summary", "Made by holdfast search."},
+                {"seeds", Json::array({seed})},
+                {"duration_s", 24},
+                {"encoders", 2},
+                {"stream", random_stream(dice)},
+                {"encoder_link", random_encoder_link(dice)},
+                {"sites", random_sites(dice, relays, viewers, 17)},
+                {"cohorts", crowd_cohorts(dice, viewers, relays)},
+                {"checks", {{"refusals", "none"}}}};
+  scenario["stream"].update({{"sound", true}, {"max_mbps", kLeastDefaultMbps}});
+  // Each relay also feeds about two others.
+  for (Json& site : scenario["sites"])
+    site["egress_mbps"] = std::ceil(seats + 2) * kLeastDefaultMbps * kSeatToCap;
+  for (std::size_t index = 0; index < kCoveredClasses; ++index) {
+    Json link = random_link(dice, kLinkClasses.at(index));
+    link.erase("breaks");
+    scenario["links"][kLinkClasses.at(index).name] = link;
+  }
+  scenario["events"] = crowd_events(dice, scenario["cohorts"], relays, loses_relay);
+  return scenario;
+}
 
 Json random_fleet(Dice& dice, std::uint64_t seed, const FleetShape& shape) {
   const int relays = shape.is_tree ? dice.whole(66, 90) : dice.whole(shape.is_masked ? 3 : 2, 6);

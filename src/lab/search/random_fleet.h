@@ -18,4 +18,8 @@ Json random_fleet(Dice& dice, std::uint64_t seed, const FleetShape& shape);
 // Gives some scenarios sound, and some a playout delay of the operator's choosing.
 void add_sound_and_playout(Dice dice, Json& scenario);
 
+// A whole scenario: relays that their links limit, with dozens of viewers each, and one fault that many meet
+// at once.
+Json random_crowd(std::uint64_t seed);
+
 }  // namespace holdfast::inline lab::search

@@ -91,8 +91,9 @@ search::Json random_scenario(const SearchOptions& options, std::uint64_t seed,
 // Returns what describe_failures() says of it.
 std::string run_seed(const SearchOptions& options, std::uint64_t seed) {
   const SimulationOptions simulation{.threads = 1, .real_quic = options.real_quic};
-  const search::Json json =
-      options.one_fault ? search::one_fault_scenario(seed) : random_scenario(options, seed, simulation);
+  const search::Json json = options.crowd       ? search::random_crowd(seed)
+                            : options.one_fault ? search::one_fault_scenario(seed)
+                                                : random_scenario(options, seed, simulation);
   const auto judge = [&](const search::Json& scenario) {
     return describe_failures(simulate_and_check(keep(options, seed, scenario), seed, simulation),
                              options.safety_only);
@@ -119,6 +120,7 @@ std::string replay_command(const SearchOptions& options, std::uint64_t seed) {
   if (options.slow) command += " --slow";
   if (options.lectures) command += " --lectures";
   if (options.one_fault) command += " --one-fault";
+  if (options.crowd) command += " --crowd";
   if (options.safety_only) command += " --safety-only";
   return fmt::format("search --first {} --seeds 1 --write . --shrink{}", seed, command);
 }

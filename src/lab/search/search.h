@@ -25,6 +25,7 @@ struct SearchOptions {
   bool slow = false;       // each seed also has relays with little CPU, and servers that slow down
   bool lectures = false;   // and other lectures that come and go, on relays with worker threads
   bool one_fault = false;  // each seed plays one everyday fault in a fixed fleet, and draws none of the rest
+  bool crowd = false;      // or one fault in a nearly full fleet of some hundred viewers
   // Each is drawn from the seed unless it is given.
   std::optional<int> encoders;
   std::optional<bool> tree;

@@ -29,6 +29,8 @@ constexpr Duration kRestAfterPass = 5s;
 constexpr Duration kRestAfterGrowth = 2s;
 // A link can fail after its trial.
 constexpr Duration kProofLasts = 5min;
+// A process that stands still keeps its turn.
+constexpr Duration kLongestWaitForTurn = 60s;
 constexpr Duration kRateMemory = 4s;
 // For repairs, sound and headers.
 constexpr double kOverhead = 1.25;
@@ -68,6 +70,7 @@ void LinkProver::forget() {
   trial_.reset();
   proven_kbps_.reset();
   rests_until_ = {};
+  waits_since_.reset();
 }
 
 std::optional<Duration> LinkProver::poll(const wire::HeartbeatStamp& own, ServerPort& port) {
@@ -81,16 +84,23 @@ std::optional<Duration> LinkProver::poll(const wire::HeartbeatStamp& own, Server
     if (is_proven) rests_until_ = std::max(rests_until_, own.uptime + kRestAfterGrowth);
     if (is_proven || relays_.empty()) return std::nullopt;
     if (own.uptime < rests_until_) return rests_until_;
-    begin();
+    std::optional<TrialTurn> turn = TrialTurn::take();
+    waits_since_ = waits_since_.value_or(own.uptime);
+    if (!turn && own.uptime < *waits_since_ + kLongestWaitForTurn)
+      return rests_until_ = own.uptime + kRestAfterFailure / 3;
+    begin(std::move(turn));
   }
   plan_train(own);
   return send_train(own.uptime, port).value_or(own.uptime + kTrainSpacing);
 }
 
 // Other relays judge each new attempt, so that no few with thin links of their own decide.
-void LinkProver::begin() {
-  trial_ =
-      Trial{.kbps = needed_kbps(), .is_spread = failed_trials_ % 2 == 1, .last_train = kTrainsForABucket};
+void LinkProver::begin(std::optional<TrialTurn> turn) {
+  waits_since_.reset();
+  trial_ = Trial{.turn = std::move(turn),
+                 .kbps = needed_kbps(),
+                 .is_spread = failed_trials_ % 2 == 1,
+                 .last_train = kTrainsForABucket};
   const std::size_t first = static_cast<std::size_t>(failed_trials_) * kMostJudges;
   for (std::size_t place = 0; place < std::min(relays_.size(), kMostJudges); ++place)
     trial_->judges.push_back(relays_[(first + place) % relays_.size()]);
@@ -161,6 +171,7 @@ void LinkProver::count_train(Duration uptime, bool was_fast) {
   if (trial_->slow_trains >= kTellingFailures || is_probing(failed_trials_, trial_->fast_trains))
     return end(uptime, false);
   if (trial_->fast_trains < kTrainsInTrial) return;
+  if (!has_met_bucket_ && (!trial_->turn || trial_->turn->is_in_crowd())) return end(uptime, true);
   if (!has_met_bucket_) prove(uptime);
   trial_->asks_for_room = true;
 }

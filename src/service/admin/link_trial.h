@@ -7,6 +7,7 @@
 
 #include "core/fleet/envelope.h"
 #include "core/wire/heartbeat.h"
+#include "service/admin/trial_turn.h"
 
 namespace holdfast::inline service {
 
@@ -20,7 +21,7 @@ namespace holdfast::inline service {
 // queue. So every other attempt spreads its trains out, and only the policer drops those too.
 //
 // A trial that has passed goes on, to empty a large bucket, for as long as the link has room for it beside a
-// leader.
+// leader, unless many of the host's standbys are trying it.
 class LinkProver {
  public:
   // `stream_bytes` is the running count of the frames that this encoder has made, and `copies` is how many
@@ -46,6 +47,7 @@ class LinkProver {
   };
 
   struct Trial {
+    std::optional<TrialTurn> turn;
     double kbps = 0;  // the need as it began
     std::vector<Address> judges;
     wire::LinkTrial datagram;  // the newest train is copies of it
@@ -64,7 +66,7 @@ class LinkProver {
   };
 
   [[nodiscard]] double needed_kbps() const;
-  void begin();
+  void begin(std::optional<TrialTurn> turn);
   void plan_train(const wire::HeartbeatStamp& own);
   // Returns the uptime at which more of the train is due, or nothing once it has left.
   std::optional<Duration> send_train(Duration uptime, ServerPort& port);
@@ -82,6 +84,7 @@ class LinkProver {
   int failed_trials_ = 0;        // in a row
   bool has_met_bucket_ = false;  // so only a whole trial counts
   Duration rests_until_{};
+  std::optional<Duration> waits_since_;  // for a turn
   std::optional<Instant> counted_at_;
   std::uint64_t stream_bytes_ = 0;
   double bytes_per_second_ = 0;
