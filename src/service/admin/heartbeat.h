@@ -143,6 +143,7 @@ class HeartbeatCollector {
   HeartbeatCollector(Instant now, std::uint64_t life, std::string_view stream, bool has_peer,
                      ServerPort& port);
 
+  void take_turns_at_link() { prover_.take_turns(); }
   // False if the datagram is not for the heartbeats alone.
   bool on_datagram(Instant now, const Address& from, ByteView datagram);
   Instant on_wake(Instant now) { return pauses_.on_wake(now); }

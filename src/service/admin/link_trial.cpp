@@ -84,9 +84,9 @@ std::optional<Duration> LinkProver::poll(const wire::HeartbeatStamp& own, Server
     if (is_proven) rests_until_ = std::max(rests_until_, own.uptime + kRestAfterGrowth);
     if (is_proven || relays_.empty()) return std::nullopt;
     if (own.uptime < rests_until_) return rests_until_;
-    std::optional<TrialTurn> turn = TrialTurn::take();
+    std::optional<TrialTurn> turn = takes_turns_ ? TrialTurn::take() : std::nullopt;
     waits_since_ = waits_since_.value_or(own.uptime);
-    if (!turn && own.uptime < *waits_since_ + kLongestWaitForTurn)
+    if (takes_turns_ && !turn && own.uptime < *waits_since_ + kLongestWaitForTurn)
       return rests_until_ = own.uptime + kRestAfterFailure / 3;
     begin(std::move(turn));
   }
@@ -171,7 +171,8 @@ void LinkProver::count_train(Duration uptime, bool was_fast) {
   if (trial_->slow_trains >= kTellingFailures || is_probing(failed_trials_, trial_->fast_trains))
     return end(uptime, false);
   if (trial_->fast_trains < kTrainsInTrial) return;
-  if (!has_met_bucket_ && (!trial_->turn || trial_->turn->is_in_crowd())) return end(uptime, true);
+  if (!has_met_bucket_ && takes_turns_ && (!trial_->turn || trial_->turn->is_in_crowd()))
+    return end(uptime, true);
   if (!has_met_bucket_) prove(uptime);
   trial_->asks_for_room = true;
 }

@@ -31,6 +31,8 @@ class LinkProver {
   [[nodiscard]] std::uint32_t own_peak_kbps() const { return own_peak_kbps_; }
   // Those that it would feed as the leader.
   void set_relays(std::vector<Address> relays) { relays_ = std::move(relays); }
+  // With the other standbys of its host.
+  void take_turns() { takes_turns_ = true; }
   void forget();
   // `own` is this process's stamp now. Returns the uptime at which to call it again, if no answer comes.
   std::optional<Duration> poll(const wire::HeartbeatStamp& own, ServerPort& port);
@@ -81,7 +83,8 @@ class LinkProver {
   std::optional<Trial> trial_;
   std::optional<double> proven_kbps_;
   Duration proven_at_{};
-  int failed_trials_ = 0;        // in a row
+  int failed_trials_ = 0;  // in a row
+  bool takes_turns_ = false;
   bool has_met_bucket_ = false;  // so only a whole trial counts
   Duration rests_until_{};
   std::optional<Duration> waits_since_;  // for a turn

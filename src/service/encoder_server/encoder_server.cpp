@@ -106,6 +106,7 @@ EncoderServer::EncoderServer(const EncoderSettings& settings, ServerClock& clock
   own_name_.follow(fleet_.local_address());
   witnesses_.follow(fleet_.local_address());
   encoder_.set_witnesses(witnesses_.addresses());
+  heartbeats_.take_turns_at_link();
   heartbeats_.set_input_mark(settings.input_mark);
   heartbeats_.set_generation(settings.generation);
   if (const auto admin = parse_host_port(settings.server.admin_listen))

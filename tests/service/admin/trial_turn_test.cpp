@@ -10,7 +10,10 @@ namespace {
 // A standby whose one relay finds each train fast.
 class Standby final : ServerPort {
  public:
-  Standby() { prover.set_relays({Address{.port = 1}}); }
+  Standby() {
+    prover.take_turns();
+    prover.set_relays({Address{.port = 1}});
+  }
 
   // Returns whether it sent a train.
   bool step(Duration uptime) {
