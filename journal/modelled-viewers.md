@@ -49,6 +49,21 @@ These are the first 30 s of `lecture.json`, with its joins, in turn on an idle V
 | freezes; worst gap, ms | 0; 100, 97, 124 | 0; 118, 118, 134 |
 | uneven, % | 1.80, 1.82, 1.93 | 2.10, 2.05, 2.03 |
 
+Both kinds show the same. These ran side by side on the busy Xeon, as `viewer_cost.py --seconds 35 --scale 0.4`, with seeds 41 and 42, and then 43 and 44 with `--slides`.
+
+| | real | modelled |
+|---|---|---|
+| freezes | none | none |
+| gap p99.9, ms | 55, 54, 51, 51 | 51, 54, 50, 50 |
+| uneven, % | 1.19, 1.19, 0.71, 0.73 | 1.22, 1.24, 0.74, 0.81 |
+| first picture p50, ms | 385, 388, 259, 269 | 393, 391, 269, 274 |
+| bytes | 1.975, 1.982, 2.253, 2.260 | 1.975, 1.983, 2.259, 2.266 |
+| sends of the relay and the viewers in 20 s, thousands | 568, 570, 710, 706 | 586, 581, 723, 721 |
+| the relay, µs for a viewer-second | 471, 533, 452, 468 | 456, 515, 437, 460 |
+| a viewer | 1,891, 2,116, 1,790, 1,815 | 879, 973, 877, 908 |
+
+So a relay is about 3% cheaper beside modelled viewers. Compare two relays only with viewers of one kind.
+
 **The largest scenarios do not yet fit 32 cores.** These are one run each of f7b03240 on that VM, with no profile in the relay.
 
 | | what happened |
