@@ -10,6 +10,9 @@ namespace {
 using wire::Claim;
 using wire::Stage;
 
+// Longer than a relay can stand still and keep its session.
+constexpr Duration kSurelyLapsed = 2s;
+
 }  // namespace
 
 KeyLedger::State KeyLedger::state() const {
@@ -153,6 +156,9 @@ void KeyLedger::describe(std::string_view contact, Instant lease_ends_at, wire::
   if (!tenure->is_spent() || tenure->claim == Claim::kLeft) return;
   if (tenure->statement.stage != Stage::kMember) report.credit = tenure->paid;
   report.lease = tenure->statement.stamp + (lease_ends_at - tenure->stated_at);
+  // By then the relay has let it go or lost its session, and no new lease undoes that.
+  if (tenure->counts_until != kLongAgo && lease_ends_at - wire::kLease > tenure->counts_until + kSurelyLapsed)
+    return;
   // The relay lets it go with one report, and may be lost with it until the next.
   tenure->counts_until = std::max(tenure->counts_until, lease_ends_at + 2 * wire::kReportTakes);
 }

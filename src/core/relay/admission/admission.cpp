@@ -61,6 +61,8 @@ std::optional<wire::Refusal> Admission::judge(Instant now, const wire::Hello& he
   const std::uint32_t closed = is_watcher ? reservations_.closed_to(pass.holder) : 0;
   const bool has_lost_relay = is_watcher && hello.stalled && hello.has_seat && !hello.borrows;
   const bool is_rescued = has_lost_relay && can_overfill(seated);
+  if (has_lost_relay && std::exchange(rescued_at_, now) < now - wire::kLease)
+    before_rescues_ = seated_on_host(seated);
   if (is_rescued && seated >= capacity().seats) overfilled_at_ = now;
   if (has_lost_relay && leaves_keys_no_room(seated)) overfilled_at_ = now;
   if (!is_rescued && free_seats(seated) <= closed + (is_owed ? 0 : held_seats(seated)) &&
@@ -397,8 +399,10 @@ std::uint32_t Admission::excess(std::size_t seated) const {
   // cost, so it keeps no more than leave it as much room as the others.
   if (reviewed_at_ < overfilled_at_ + wire::kLease) {
     const Load& fleet = stream_.stream_status.fleet;
-    seats -= std::min(seats / kKeptForKeys, minus_or_zero(fleet.free_seats, minus_or_zero(all, seats)) /
-                                                std::max(fleet.relays, 1U));
+    const std::uint32_t room =
+        minus_or_zero(fleet.free_seats, minus_or_zero(all, seats)) / std::max(fleet.relays, 1U);
+    // Its own members stay, or it would go on counting them while others feed them.
+    seats -= std::min({seats / kKeptForKeys, room, minus_or_zero(seats, before_rescues_)});
   }
   if (!is_overfull(all, seats, overfilled_at_ != kLongAgo || deepest_level() < kDeepestLevel)) return 0;
   return static_cast<std::uint32_t>(part_of(all - seats, seated, all));

@@ -131,7 +131,9 @@ class Admission {
   std::uint32_t crowded_ = 0;
   Instant reviewed_at_ = kLongAgo;
   Instant fitted_at_ = kLongAgo;
-  std::uint32_t open_seats_ = 0;      // to newcomers, when it last knew
+  std::uint32_t open_seats_ = 0;  // to newcomers, when it last knew
+  Instant rescued_at_ = kLongAgo;
+  std::size_t before_rescues_ = 0;    // seated on the host
   Instant overfilled_at_ = kLongAgo;  // on purpose, so it does not wait for a tenth too many
   bool closed_ = false;
   bool is_last_to_serve_ = false;
