@@ -255,6 +255,7 @@ scopedTest("one who waits before a booked lecture opens is let into it", async (
   await until("it to open", async () => opened.test(await hall.command("lecture", "list")));
   await tab.untilState("notStarted");
   lecture.present("blue");
+  await hall.command("lecture", "start", lecture.id);
   await expectToWatch(tab, "blue");
   const states = await tab.seen("states");
   assert.ok(states.includes("ticketEarly"), "a page that had no lecture yet needs no reload");
