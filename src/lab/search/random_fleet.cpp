@@ -154,9 +154,10 @@ Json crowd_cohorts(Dice& dice, int viewers, int relays) {
     Json cohort{{"name", link}, {"link", link}, {"count", count}, {"relays", {0, relays - 1}}};
     cohort["joins"].push_back({{"from_s", 1}, {"to_s", 7}, {"count", count - late}});
     if (late > 0) cohort["joins"].push_back({{"from_s", 10}, {"to_s", 17}, {"count", late}});
-    if (index == 1 && dice.chance(1.0 / 3))
+    if (index == 1 && dice.chance(1.0 / 3)) {
       cohort["shared"] = {
           {"size", count}, {"mbps", count * dice.between(5, 8)}, {"queue_ms", dice.one_of({50, 500})}};
+    }
     cohorts.push_back(cohort);
   }
   return cohorts;

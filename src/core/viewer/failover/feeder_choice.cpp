@@ -97,15 +97,15 @@ bool FeederChoice::is_better(Instant now, const Link& link, const Link& feeder) 
 bool FeederChoice::is_worth_its_seat(Instant now, const Link& link) {
   const Link& feeder = *set_.feeder();
   if (is_stalled(now, feeder)) return true;
+  // The next counter would have to send another key.
+  if (counter_.is_at(link) && !counter_.is_keyed() && !link.seat.is_left_for_home &&
+      !alarm_.reached(now, link.seat.key_piece_at + Link::kPatience))
+    return true;
   // One relay sends at a time. This one would send everything again when it woke.
   if (link.since < feeder.since && is_silent_beside(now, link, feeder)) return false;
   // A relay soon takes back a silent seat that is only on trial, so the new feeder must first hear that it is
   // one.
   if (feeder.seat.arrivals.answered_at() <= changed_at_ && !is_silent(now, link)) return true;
-  // The next counter would have to send another key.
-  if (counter_.is_at(link) && !counter_.is_keyed() && !link.seat.is_left_for_home &&
-      !alarm_.reached(now, link.seat.key_piece_at + Link::kPatience))
-    return true;
   // A feeder that trickles ends each stall, and yet the frames stay late.
   const Instant useful_at = std::max(
       link.seat.led_at, playout_.overdue(now) > Link::kStall ? std::max(link.since, feeder.since) : kLongAgo);
