@@ -40,6 +40,14 @@ Json five_lectures(int step) {
   return json;
 }
 
+// They are booked, and come too late.
+void leave_most_seats_empty(Json& json) {
+  for (Json& each : json["cohorts"]) {
+    each["joins"] = {{{"from_s", 1}, {"to_s", 3}, {"count", 2}},
+                     {{"from_s", 99}, {"to_s", 99}, {"count", 9}}};
+  }
+}
+
 SimulatedRun play(const Json& json) {
   return SimulatedRun(parse_scenario(json.dump()));
 }
@@ -142,12 +150,17 @@ TEST(DenseLectures, KeepTheirPictureAsTheirClassesFill) {
     return bytes;
   };
   const double full = made_bytes();
-  // They are booked, and come too late.
-  for (Json& each : json["cohorts"]) {
-    each["joins"] = {{{"from_s", 1}, {"to_s", 3}, {"count", 2}},
-                     {{"from_s", 99}, {"to_s", 99}, {"count", 9}}};
-  }
+  leave_most_seats_empty(json);
   EXPECT_NEAR(made_bytes() / full, 1, 0.02);
+}
+
+TEST(DenseLectures, KeepTheirPictureAsTheirClassesFillWhereAnswersLimitTheLoan) {
+  Json json = five_lectures(90);
+  const double full = play(json).report.picture_share.value();
+  leave_most_seats_empty(json);
+  const double empty = play(json).report.picture_share.value();
+  const KnownIssue issue("smaller-loan-when-full", "difference between empty and full");
+  EXPECT_NEAR(empty, full, 0.02);
 }
 
 TEST(ThePictureShare, IsWholeWithNoShrinkingAndCountsACaptureThatNobodySawAsNothing) {
