@@ -15,3 +15,44 @@ That test now ignores other ports than its server's. Any test that counts packet
 Four checks that are new in that version are off. One repeats `cert-env33-c`. The others object to constant strings in tests, to zeroing libaom's settings, and to a method that calls its base's.
 
 Running the sanitized and the plain real-time tests together would save about 200 s more. We did not, since on a full machine two of 2,005 tests failed for lack of CPU.
+
+## From 42 minutes, by a schedule
+
+CI had grown to 42 minutes. Its stages ran in turn, and in the longest two only eight files ran at once, mostly waiting. So we measured each test once, on five cores of a busy machine:
+
+| work | tests | seconds | of CPU | on five cores |
+|---|---|---|---|---|
+| operations | 341 | 3,884 | 1,020 | 263 s, with the cores 78% busy |
+| browsers | 49 files | 1,624 | 2,142 | 864 s, at 50% |
+| other C++ tests | 1,804 | 2,200 | 580 | 441 s |
+| the last and operations, sanitized | 2,143 | 6,100 | 2,750 | 810 s, at 68% |
+| simulations, with `played` | 1,422 | | 5,400 | |
+| mutants, mostly compiling | 67 | | 1,040 | |
+| linters | 774 files | | 2,150 | |
+
+We guess 6,000 CPU seconds for the sanitized simulations. So the tests need about 18,000, or 9.5 minutes of 32 cores. That is the limit, and two thirds of it is simulation.
+
+| change | what it gains |
+|---|---|
+| Each Python case is a test, in its own network namespace. | The longest test falls from over 10 minutes to 145 s. |
+| A test in real time books the cores that it used last time, as a resource of ctest's. Half of all cores can be booked. | About 50 cases of operations fit at once, and not 8. A browser's file books up to 3.4 cores. |
+| Simulations, mutants and linters run beside them, under `SCHED_IDLE`. | The other half is used. Simulations of over 200 CPU seconds get `nice 10`, or the run would end by waiting for them. |
+| clang-tidy's passes are remembered, by the files that `clang-scan-deps` lists. | An unchanged file costs a hash, and not 2.7 s. No preprocessor runs. |
+| The mutants compile through ccache, and ccache ignores the checkout's folder even with debug information. | A fresh clone finds both in the cache. |
+
+**Why half.** The runs above were denser, beside other work at idle priority, and no test failed for want of CPU. A denser schedule would gain little, since the simulations need the rest.
+`pool` and `presenter` ran alone before, and now book two and four cores.
+
+**Not chosen.**
+
+- *Sets of cores.* Priorities leave no core unused when one kind of work runs out.
+- *A faster linker.* All links but the profiled relay's take 17 s of 4,900.
+- *Precompiled headers.* They would help only a cold build, which takes 165 s on 32 cores, and they would hide missing includes. We did not try them.
+- *Remembering a simulation's result.* It would save most, but a test that did not run shows nothing.
+
+**Wrong at first.** ctest reads a folder's scripts before its tests, so the browsers' bookings were lost and all started at once. And the launcher, being Python, passed on its ignoring of SIGPIPE, which made each test kinder.
+
+**The chance failure of `thin_links`** was [a bug of the product](bugs/v06-k20-standby-called-ready.md).
+One failure is not traced. In `monitoring`, a relay that the test had stopped got SIGHUP and ran on, just as the shell that had started ctest in the background ended. We suspect the kernel's signals to an orphaned process group.
+
+**Next.** Only cheaper simulations can gain much. A C++ test that fails still removes its own folder.
