@@ -34,14 +34,14 @@ We guess 6,000 CPU seconds for the sanitized simulations. So the tests need abou
 
 | change | what it gains |
 |---|---|
-| Each Python case is a test, in its own network namespace. | The longest test falls from over 10 minutes to 145 s. |
+| Each Python case is a test, in its own network namespace. | The longest takes 145 s. The cases of `standby_input` alone had summed to 621 s. |
 | A test in real time books the cores that it used last time, as a resource of ctest's. Half of all cores can be booked. | About 50 cases of operations fit at once, and not 8. A browser's file books up to 3.4 cores. |
 | Simulations, mutants and linters run beside them, under `SCHED_IDLE`. | The other half is used. Simulations of over 200 CPU seconds get `nice 10`, or the run would end by waiting for them. |
 | clang-tidy's passes are remembered, by the files that `clang-scan-deps` lists. | An unchanged file costs a hash, and not 2.7 s. No preprocessor runs. |
 | The mutants compile through ccache, and ccache ignores the checkout's folder even with debug information. | A fresh clone finds both in the cache. |
 
 **Why half.** The runs above were denser, beside other work at idle priority, and no test failed for want of CPU. A denser schedule would gain little, since the simulations need the rest.
-`pool` and `presenter` ran alone before, and now book two and four cores.
+With 110% booked, `browser.tree` failed, since relays stood still for 0.3 s. It now books four cores. `pool` and `presenter` ran alone before, and book two and four.
 
 **Not chosen.**
 

@@ -20,7 +20,8 @@ set_tests_properties(browser.next_release PROPERTIES FIXTURES_SETUP next_release
 set_property(TEST browser.upgrade APPEND PROPERTY FIXTURES_REQUIRED next_release)
 
 get_directory_property(tests TESTS)
-set(timing_gaps browser.presenter browser.teaching_day)
+# These fail if one of their many processes must wait for a core.
+set(timing_gaps browser.presenter browser.teaching_day browser.tree)
 list(REMOVE_ITEM tests ${timing_gaps})
 holdfast_when_testing("holdfast_schedule(SECONDS 60 BOOKING 200 TESTS ${tests})
 holdfast_schedule(SECONDS 60 BOOKING 400 LEAST 400 TESTS ${timing_gaps})")
