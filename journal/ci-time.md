@@ -43,6 +43,8 @@ We guess 6,000 CPU seconds for the sanitized simulations. So the tests need abou
 **Why half.** The runs above were denser, beside other work at idle priority, and no test failed for want of CPU. A denser schedule would gain little, since the simulations need the rest.
 With 110% booked, `browser.tree` failed, since relays stood still for 0.3 s. It now books four cores. `pool` and `presenter` ran alone before, and book two and four.
 
+**An edit of the relay.** Without the profile, an edit of `seat.cpp` built `holdfast` and `relay_test` in 5 s, and the 332 tests ran in 10 s on four cores. That is one run.
+
 **Not chosen.**
 
 - *Sets of cores.* Priorities leave no core unused when one kind of work runs out.
