@@ -391,12 +391,15 @@ void RecorderServer::close_tapes(Instant now) {
   for (auto& [id, tape] : tapes_) {
     const bool has_ended =
         tape.closes_at != kNever && !(control_ && control_->bulletin().lectures.contains(id));
-    if (has_ended && tape.tap.feeders() > 0) {
+    if (tape.closes_at == kNever && tape.tap.lacks_seals(now) && !times_of(id).is_unbroken())
+      tape.is_cut_short = true;
+    const bool is_fed = tape.tap.feeders() > 0 && !tape.is_cut_short;
+    if (has_ended && is_fed) {
       fed_to_the_end_[id] = now;
       if (!tape.tap.is_catching_up(now)) times_of(id).note_fed_at_the_end(now);
     }
     const bool awaits_more = tape.tap.is_catching_up(now) || (!has_ended && tape.tap.is_draining());
-    if (tape.tap.feeders() > 0 && !awaits_more && tape.spool.fault().empty()) times_of(id).note_fed();
+    if (is_fed && !awaits_more && tape.spool.fault().empty()) times_of(id).note_fed();
     if (now < tape.closes_at && awaits_more) tape.closes_at = std::max(tape.closes_at, now + 1s);
   }
   std::erase_if(tapes_, [now](const auto& each) {

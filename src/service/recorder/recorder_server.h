@@ -44,6 +44,7 @@ class RecorderServer {
     Instant held_back_since = kNever;
     std::uint64_t dropped = 0;
     bool has_hole = false;
+    bool is_cut_short = false;  // it has left out what was public, for want of seals
   };
 
   HttpsIdentity serve(const Certificate& certificate);
