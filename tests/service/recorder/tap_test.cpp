@@ -55,10 +55,11 @@ class Tapped : public testing::TestWithParam<std::uint32_t>, private ServerPort 
       while (!switches.empty() && switches.begin()->first <= fleet.now())
         record(switches.extract(switches.begin()).mapped());
       const std::vector<Packet> packets = std::exchange(inbox_, {});
-      if (!tap) continue;
+      if (is_suspended) slept += 5ms;
+      if (!tap || is_suspended) continue;
       for (const Packet& packet : packets)
-        tap->on_message(fleet.now(), MiniFleet::address_of(packet.from), packet.bytes);
-      EXPECT_GT(tap->poll(fleet.now()), fleet.now());
+        tap->on_message(fleet.now() - slept, MiniFleet::address_of(packet.from), packet.bytes);
+      EXPECT_GT(tap->poll(fleet.now() - slept), fleet.now() - slept);
     }
   }
 
@@ -103,6 +104,8 @@ class Tapped : public testing::TestWithParam<std::uint32_t>, private ServerPort 
   std::optional<Tap> tap;
   std::vector<ArchiveEntry> entries;
   std::uint64_t loss_percent = 0;
+  bool is_suspended = false;  // and its clock stands still
+  Duration slept{};
 
  private:
   bool passes() { return random_.below(100) >= loss_percent; }
@@ -205,6 +208,39 @@ TEST_P(Tapped, FollowsASwitchThatOnlyTheStandbyIsToldOf) {
   run(5s);
   EXPECT_GT(entries.size(), 60U);
   for (const ArchiveEntry& entry : entries) ASSERT_LT(entry.received, told + 300ms);
+}
+
+TEST_P(Tapped, TakesNothingFromAPauseThatBeganWhileItsMachineWasSuspended) {
+  record(true, kAlways);
+  start();
+  run(6s);
+  is_suspended = true;
+  run(4s);
+  record(false);
+  run(100ms);
+  const FrameId last_public = fleet.events(EventKind::kMade).back().event.frame;
+  run(10s);
+  is_suspended = false;
+  run(10s);
+  EXPECT_EQ(tap->feeders(), 2U);
+  EXPECT_GT(entries.size(), 100U);
+  for (const ArchiveEntry& entry : entries)
+    ASSERT_LE(Frame::verify(entry.body).value().header().id, last_public);
+}
+
+// Its leader is of release 0.7.0, and recording was off for the first 20 s.
+TEST_P(Tapped, TakesNothingUnsealedFromAPauseThatARestoredControlDenies) {
+  run(20s);
+  const FrameId last_private = fleet.events(EventKind::kMade).back().event.frame;
+  start();
+  tap->set_unbroken_until(fleet.now() + 5s);
+  run(5s);
+  ASSERT_THAT(entries, testing::Not(IsEmpty()));
+  const KnownIssue issue("pause-denied-in-an-upgrade", "is_private");
+  const auto is_private = [&](const ArchiveEntry& entry) {
+    return Frame::verify(entry.body).value().header().id <= last_private;
+  };
+  EXPECT_FALSE(std::ranges::any_of(entries, is_private));
 }
 
 TEST_P(Tapped, CanPlayTheLast30SecondsOfAnyAbsence) {
