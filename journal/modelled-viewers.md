@@ -39,17 +39,21 @@ These are single runs of `bench/relay/viewer_cost.py --seconds 30 --scale 0.6`, 
 
 ## Figures
 
-These are the first 30 s of `lecture.json`, with its joins, in turn on an idle VM with 32 vCPUs of AMD EPYC, on seeds 9100 to 9102. The swarm still had four ports a thread, and lost about a thousand batches in each run.
+These are `bench/relay/viewer_cost.py scenarios/lecture.json`, in turn on an idle VM with 32 vCPUs of AMD EPYC, on seeds 9200 to 9202. **A viewer costs 0.48 of what it did.** All checks held.
 
-| | 0.7.0 | 8000d36d |
-|---|---|---|
-| a viewer, µs for a second | 3,179, 3,085, 3,343 | 1,519, 1,679, 1,723 |
-| its relay | 1,556, 1,571, 1,744 | 1,473, 1,615, 1,677 |
-| the swarm's memory, MB | 3,169 | 968 |
-| freezes; worst gap, ms | 0; 100, 97, 124 | 0; 118, 118, 134 |
-| uneven, % | 1.80, 1.82, 1.93 | 2.10, 2.05, 2.03 |
+| | 0.7.0 | 615a6df7 | its 151 in real time |
+|---|---|---|---|
+| a viewer, µs for a second | 2,496, 2,814, 2,722 | 1,268, 1,378, 1,297 | |
+| its relay | 1,039, 1,158, 1,125 | 1,048, 1,138, 1,083 | |
+| the swarm's memory, MB | 3,169 | 1,115 | |
+| freezes | 0, 0, 0 | **1, 1, 1** | 0, 0, 0 |
+| worst gap, ms | 140, 147, 137 | **208, 196, 188** | 96, 97, 134 |
+| uneven, % | 0.58, 0.60, 0.58 | 0.72, 0.73, 0.71 | 0.57, 0.51, 0.56 |
+| bytes | 1.696, 1.699, 1.700 | 1.706, 1.706, 1.708 | 1.707, 1.697, 1.692 |
 
-Both kinds show the same. These ran side by side on the busy Xeon, as `viewer_cost.py --seconds 35 --scale 0.4`, with seeds 41 and 42, and then 43 and 44 with `--slides`.
+At this size modelled time is a little harsher. Its threads of 500 viewers were up to 66 ms late, which is the likely cause. Smaller threads have not been tried.
+
+With 400 viewers both kinds show the same. These ran side by side on the busy Xeon, as `viewer_cost.py --seconds 35 --scale 0.4`, with seeds 41 and 42, and then 43 and 44 with `--slides`.
 
 | | real | modelled |
 |---|---|---|
