@@ -32,6 +32,9 @@ A strain makes `holdfast status` exit 1, which holds up an upgrade. Refused batc
 
 The first was reasoned about, and not built.
 
+The count then blamed a relay for the drops of a leader on its host, whose link was full (`operations.thin_links`). So the status leaves this strain out while it names the leader's link. The relay's log and metrics still have it.
+That also holds back, for that time, the verdict on a relay elsewhere.
+
 ## Batches
 
 A refusal has many causes, and the error does not tell them apart. After 16 refused batches in a row, 1,024 packets go alone, and then one batch is tried. A card that refuses all costs one failed call in a thousand.

@@ -85,6 +85,11 @@ std::optional<RelayVerdict> judge_whose_link(const FleetWatch& watch, const Watc
 std::optional<RelayVerdict> judge_limits(const FleetWatch& watch, const WatchedRelay& relay) {
   if (relay.heartbeat.strain == 0) return std::nullopt;
   const HostLimitTerms terms = terms_of_strain(relay.heartbeat.strain);
+  // The kernel counts these for a whole host, so they may be the drops of a leader on the same one.
+  const Jam& jam = watch.encoders().leaders_jam();
+  if (terms.limit == HostLimit::kSendQueue &&
+      (jam.was_just_seen(watch.now()) || watch.now() - jam.episode().ended_at < kFaultMemory))
+    return std::nullopt;
   return fault(terms.state(), kWarning, watch.now(), std::string(terms.text));
 }
 
