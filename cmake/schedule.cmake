@@ -7,17 +7,22 @@ cmake_policy(VERSION 3.25)
 set(bookable 50)
 set(least_booking 20)
 # A simulation that takes more CPU goes before the others, or the run would end by waiting for it.
-set(longest_idle_s 200)
+set(longest_idle_s 220)
 
 set(jobs $ENV{JOBS})
 if(NOT jobs)
   execute_process(COMMAND nproc OUTPUT_VARIABLE jobs OUTPUT_STRIP_TRAILING_WHITESPACE)
 endif()
+# Two runs that share a machine set this, so that either can fill it once the other has ended.
+set(idle_jobs $ENV{IDLE_JOBS})
+if(NOT idle_jobs)
+  set(idle_jobs ${jobs})
+endif()
 math(EXPR most_booking "${jobs} * ${bookable}")
-set(CTEST_RESOURCE_SPEC_FILE ${holdfast_build}/Testing/cores-${jobs}.json)
+set(CTEST_RESOURCE_SPEC_FILE ${holdfast_build}/Testing/cores-${jobs}-${idle_jobs}.json)
 file(CONFIGURE OUTPUT ${CTEST_RESOURCE_SPEC_FILE} @ONLY CONTENT [[
 {"version": {"major": 1, "minor": 0},
- "local": [{"booked": [{"id": "0", "slots": @most_booking@}], "idle": [{"id": "0", "slots": @jobs@}]}]}
+ "local": [{"booked": [{"id": "0", "slots": @most_booking@}], "idle": [{"id": "0", "slots": @idle_jobs@}]}]}
 ]])
 
 file(STRINGS ${holdfast_times} rows REGEX "^[0-9]")

@@ -30,18 +30,21 @@ CI had grown to 42 minutes. Its stages ran in turn, and in the longest two only 
 | mutants, mostly compiling | 67 | | 1,040 | |
 | linters | 774 files | | 2,150 | |
 
-We guess 6,000 CPU seconds for the sanitized simulations. So the tests need about 18,000, or 9.5 minutes of 32 cores. That is the limit, and two thirds of it is simulation.
+We guessed 6,000 CPU seconds for the sanitized simulations, and they took 8,600. In the first whole run the tests used 22,000, or 11.5 minutes of 32 cores. That is the limit, and two thirds of it is simulation.
 
 | change | what it gains |
 |---|---|
 | Each Python case is a test, in its own network namespace. | The longest takes 145 s. The cases of `standby_input` alone had summed to 621 s. |
 | A test in real time books the cores that it used last time, as a resource of ctest's. Half of all cores can be booked. | About 50 cases of operations fit at once, and not 8. A browser's file books up to 3.4 cores. |
-| Simulations, mutants and linters run beside them, under `SCHED_IDLE`. | The other half is used. Simulations of over 200 CPU seconds get `nice 10`, or the run would end by waiting for them. |
+| Simulations, mutants and linters run beside them, under `SCHED_IDLE`. | The other half is used. Simulations of over 220 CPU seconds get `nice 10`, or the run would end by waiting for them. |
 | clang-tidy's passes are remembered, by the files that `clang-scan-deps` lists. | An unchanged file costs a hash, and not 2.7 s. No preprocessor runs. |
 | The mutants compile through ccache, and ccache ignores the checkout's folder even with debug information. | A fresh clone finds both in the cache. |
 
 **Why half.** The runs above were denser, beside other work at idle priority, and no test failed for want of CPU. A denser schedule would gain little, since the simulations need the rest.
 With 110% booked, `browser.tree` failed, since relays stood still for 0.3 s. It now books four cores. `pool` and `presenter` ran alone before, and book two and four.
+
+**The first whole run** took 1,119 s, with caches that were partly warm and some other work on the machine. The builds and fuzzers ended at 191 s, the tests in real time at about 750 s, the plain simulations at 865 s and the sanitized ones last.
+No test failed for want of CPU. The sanitized simulations ran only 13 at once, which left up to 16 cores unused. Now each build's may run on three quarters of the cores.
 
 **An edit of the relay.** Without the profile, an edit of `seat.cpp` built `holdfast` and `relay_test` in 5 s, and the 332 tests ran in 10 s on four cores. That is one run.
 
