@@ -77,7 +77,7 @@ TEST(ADenseLecture, IsNotMadeOfAStreamThatCannotShrink) {
 
 TEST(ADenseLecture, SeatsFewerWhoseLinksAreLossy) {
   Json json = dense_relay();
-  json["cohorts"] = {cohort("far", 60, 1, 8)};
+  json["cohorts"] = Json::array({cohort("far", 60, 1, 8)});
   const SimulatedRun run = play(json);
   run.expect_all_checks();
   EXPECT_GE(run.report.all.fps_min, 28);
