@@ -68,6 +68,11 @@ LinkProfile viewer_link(Carrier carrier, const wire::Hello& hello, SourceTime no
           .longest_batch = carrier == Carrier::kWebTransport ? hello.longest_batch : 0U};
 }
 
+// A page fills a dense lecture's link for most of its window, and no spare would be quicker.
+Duration patience_in(const wire::StreamStatus& status) {
+  return status.rate().is_dense() ? (window_of(status.playout) - kDefaultPlayout) * 3 / 4 : Duration{};
+}
+
 auto standing(const wire::Notice& notice) {
   return std::tuple(notice.keyed, notice.epoch, notice.source, notice.starved, notice.cut_off, notice.leave,
                     notice.too_slow, notice.member, notice.no_key, notice.paused, notice.statement.stage,
@@ -124,16 +129,10 @@ void Seat::replan(Instant now) {
   const double two_copies = 2 * context_.admission->stream_cap_mbps() * 1000 * kBytesPerKbit;
   sender_.share_link(now, only_helps && sender_.bytes_per_second() < two_copies);
   feed_.plan(now, context_.stream, attendee_, sender_);
-  if (feed_.sends_membership_key()) pace_key(now);
-}
-
-// At home only a crowd can fill a link, such as that of a building.
-void Seat::pace_key(Instant now) {
-  KeyPace::Crowd& crowd = is_from_other_site() ? context_.keys_abroad : context_.keys_at_home;
-  const Duration queue = sender_.outward_queue() - context_.own_backlog.at(sender_.reached_at());
-  const double share = key_pace_.share(now, queue, crowd);
-  if (is_from_other_site() || crowd.is_large())
-    sender_.limit_key_rate(now, KeyDelivery::kMembershipRate * share);
+  if (feed_.sends_membership_key() && is_from_other_site()) {
+    sender_.limit_key_rate(now, KeyDelivery::kMembershipRate *
+                                    key_pace_.share(now, sender_.outward_queue(), context_.paced_keys));
+  }
 }
 
 bool Seat::is_from_other_site() const {
@@ -198,8 +197,7 @@ void Seat::serve(Instant now) {
 }
 
 bool Seat::key_yields() const {
-  return (feed_.sends_membership_key() || context_.stream.stream_status.rate().is_dense()) &&
-         sender_.owes_only_key();
+  return context_.stream.stream_status.rate().is_dense() && sender_.owes_only_key();
 }
 
 void Seat::serve_all_but_key(Instant now) {
@@ -293,7 +291,8 @@ void Seat::notify(Instant now, bool is_idle) {
                       .member = attendee_.stage() == wire::Stage::kMember,
                       .no_key = feed_.lacks_key() || stream.is_stopped_by_fence(now),
                       .batches = sender_.sends_batches(),
-                      .paused = stream.stream_status.paused};
+                      .paused = stream.stream_status.paused,
+                      .patience = patience_in(stream.stream_status)};
   const bool is_news = standing(notice) != standing(told_);
   if (!is_news && !is_idle && now < next_notice_at_) return;
   told_ = notice;

@@ -106,7 +106,6 @@ bool Turns::serve_key(Instant now) {
 
 void Turns::end_turn(Instant now, ViewerConnection& connection) {
   charge_egress(now, std::exchange(context_.uncharged_bytes, 0));
-  context_.own_backlog.note(now, egress_.empty_at());
   connection.queued_for = kNever;
   queue(now, connection);
 }

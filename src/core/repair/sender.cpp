@@ -17,8 +17,6 @@ constexpr Duration kLongestReordering = 80ms;
 constexpr std::size_t kEnvelopeBytes = 76;  // a piece's header, QUIC, UDP and IP
 constexpr double kPacketBytes = wire::kMaxPieceBytes + kEnvelopeBytes;
 constexpr Duration kOutage = 150ms;  // with no answer
-constexpr Duration kLongestBreak = 1500ms;
-constexpr Duration kShortRoundTrip = 30ms;
 constexpr Duration kQueueAllowance = 120ms;
 constexpr Duration kLongestFirstRoundTrip = 400ms;
 // Past this the receiver is gone, or its answers are stuck in a queue that would make every frame stale.
@@ -370,15 +368,11 @@ Instant Sender::probe_due() const {
 
 Duration Sender::probe_spacing() const {
   // Behind a long queue answers are late with nothing lost, and probes would keep it long.
-  if (rate_.queue() > kQueueAllowance) return std::min(rate_.queue() / 4, kOutage);
+  if (!profile_.answers_leaves && rate_.queue() > kQueueAllowance)
+    return std::min(rate_.queue() / 4, kOutage);
   const Duration usual =
       std::clamp<Duration>(Duration{500'000'000 / (path_.round_trip().count() + 1)}, 4ms, 8ms);
-  if (!is_in_outage()) return usual;
-  // A probe saves the round trip that it would take to learn of the outage's end. That is worth little on a
-  // short link, and nothing once the break is too long to be mended unseen.
-  const bool is_worth_it =
-      path_.round_trip() > kShortRoundTrip && last_sent_at_ < last_progress_at_ + kLongestBreak;
-  return is_worth_it ? usual / 2 : kLongestPause / 2;
+  return is_in_outage() ? usual / 2 : usual;
 }
 
 bool Sender::is_in_outage() const {

@@ -122,7 +122,7 @@ void KeyLedger::settle(Instant now, Tenure& tenure) {
   if (tenure.is_spent() && tenure.statement.stage == Stage::kDropped) {
     has_debt_ = true;
     // It lasts long enough for a relay that is in the middle of a key to hear of it, and begin again.
-    dropped_at_ = std::min(now + wire::kReportTakes, tenure.counts_until);
+    if (is_key_begun_) dropped_at_ = std::min(now + wire::kReportTakes, tenure.counts_until);
   }
   // One that never counted the viewer signs no release, and has not used the credit.
   if (!has_credit() && !tenure.paid.is_handover() && tenure.statement.stage == Stage::kReleased)

@@ -57,6 +57,7 @@ class KeyLedger {
   void leave_all();
   void give_up(Tenure& tenure);
   void on_key(Instant now);
+  void set_key_begun(bool is_begun) { is_key_begun_ = is_begun; }
   void on_statement(Instant now, std::string_view contact, const wire::Statement& statement);
 
   // For a report to that relay, which it allows to count the viewer until `lease_ends_at`.
@@ -71,7 +72,8 @@ class KeyLedger {
 
   std::vector<Tenure> tenures_;
   bool has_debt_ = true;  // which only a key pays
-  Instant dropped_at_ = kLongAgo;
+  bool is_key_begun_ = false;
+  Instant dropped_at_ = kLongAgo;  // with part of a key in hand
   wire::Credit credit_;
   std::uint64_t spent_serial_ = 0;
   std::uint32_t keys_ = 0;

@@ -29,6 +29,7 @@ struct Notice {
   bool no_key = false;   // the viewer needs a key, and none can be made
   bool batches = false;  // frames come two at a time
   bool paused = false;   // as in the stream status
+  Duration patience{};   // frames may wait so much longer than usual for the relay's link, with no fault
   std::vector<Offer> offers;
   Audience audience;  // it comes with offers
 
@@ -49,6 +50,7 @@ struct Notice {
     offer_list(io, self.offers);
     io.tagged(20, self.audience);
     io.tagged(40, self.batches);
+    io.tagged(70, self.patience);
     io.tagged(130, self.paused);
   }
 };
@@ -63,14 +65,13 @@ struct WaitAck {
   bool starved = false;  // these three as in a notice
   bool cut_off = false;  // also if it is in another run than the viewer
   bool member = false;
-  bool crowded = false;  // the fleet is too full for a relay's viewers to move at every hiccup
   ByteView padding;
 
   static void fields(auto& io, auto& self) {
     io.number(self.hello);
     io.fixed(self.site);
     Statement::fields(io, self.statement);
-    io.flags(self.ready, self.starved, self.cut_off, self.member, self.crowded);
+    io.flags(self.ready, self.starved, self.cut_off, self.member);
     io.padding(self.padding);
   }
 };

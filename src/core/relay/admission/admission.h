@@ -67,8 +67,6 @@ class Admission {
   }
   // What it tells the map of its seats.
   [[nodiscard]] wire::MapRow row(std::size_t seated) const;
-  // It would seat one more viewer whose relay has gone, though it may have no free seat.
-  [[nodiscard]] bool can_overfill(std::size_t seated) const;
   [[nodiscard]] bool has_room_for_child(std::size_t seated) const;
   [[nodiscard]] std::size_t room_for_children(std::size_t seated) const;
   // What that many seats leave of the link, but no less than the children's own streams need.

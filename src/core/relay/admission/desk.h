@@ -24,7 +24,6 @@ struct Occupant {
 struct Vacancy {
   std::uint32_t free_seats = 0;
   std::size_t waiting_elsewhere = 0;  // the other sections' connections that have no seat
-  bool can_overfill = false;
 };
 
 // A section's way to its lecture's Admission, which may be on another thread.

@@ -14,16 +14,6 @@ constexpr Duration kStaleHello = 1200ms;
 // A page that runs is heard more often than this, and one that reloads is away for longer.
 constexpr Duration kPageGone = 200ms;
 
-// Fewer cannot fill a link by moving together.
-constexpr std::uint32_t kCrowdOfARelay = 32;
-
-// Three seats in four are taken.
-bool is_crowded(const Load& fleet) {
-  const std::uint64_t viewers = std::uint64_t{fleet.members} + fleet.guests;
-  return viewers > 3 * std::uint64_t{fleet.free_seats} &&
-         viewers > std::uint64_t{kCrowdOfARelay} * fleet.relays;
-}
-
 }  // namespace
 
 void Door::on_opened(Instant now, ConnectionId id, Carrier carrier) {
@@ -158,7 +148,6 @@ void Door::acknowledge_wait(Instant now, ViewerConnection& connection, const wir
   wire::WaitAck ack = attendance_.standing(now, hello);
   ack.site = context_.map.here().site;
   ack.ready = !admission_.is_closed() && !context_.stream.is_cut_off(now) && !is_overbooked();
-  ack.crowded = is_crowded(context_.stream.stream_status.fleet);
   static constexpr std::array<std::uint8_t, kMaxMessageBytes> kZeros{};
   if (hello.padded) ack.padding = ByteView(kZeros).subspan(wire::write(ack).view().size());
   send(connection, ack);
@@ -169,8 +158,7 @@ void Door::acknowledge_wait(Instant now, ViewerConnection& connection, const wir
 bool Door::is_overbooked() const {
   const Load& fleet = context_.stream.stream_status.fleet;
   const std::size_t others = std::max(fleet.relays, 2U) - 1;
-  const auto [free_seats, waiting_elsewhere, can_overfill] = admission_.room();
-  if (can_overfill) return false;
+  const auto [free_seats, waiting_elsewhere] = admission_.room();
   // Each viewer waits at two relays.
   const std::size_t waiting = waiting_elsewhere + table_.open.size() - table_.seats.size();
   // A spare with no seat at all costs a new connection in the middle of a failover.

@@ -215,7 +215,7 @@ std::vector<ConnectionId> Sections::seats() const {
 }
 
 Vacancy Sections::room_beside(std::size_t own_waiting) const {
-  return {admission_.free_seats(seated()), waiting() - own_waiting, admission_.can_overfill(seated())};
+  return {admission_.free_seats(seated()), waiting() - own_waiting};
 }
 
 std::size_t Sections::crowded() const {

@@ -19,6 +19,7 @@ class Counter {
   void on_key(Instant now) { ledger_.on_key(now); }
   void on_notice(Instant now, const Link& link, const wire::Notice& notice);
   void on_wait_ack(Instant now, const Link& link, const wire::WaitAck& ack);
+  void set_key_begun(bool is_begun) { ledger_.set_key_begun(is_begun); }
   // A live frame from the counter, whose confirmation can carry the answer to an invitation.
   void on_live() { ledger_.accept(); }
   void on_woken(Instant now);

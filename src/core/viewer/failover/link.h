@@ -135,9 +135,7 @@ struct Link {
     const Instant excused_until = std::clamp(answer_due_at() + 60ms, seat.fed_at, seat.fed_at + pause);
     // The next batch is due a frame later than a single frame would be.
     const Instant idle_from = std::min(heard_at, excused_until) + (seat.notice.batches ? kBatchWait : 0ms);
-    // A longer playout delay is the time that a frame may wait for a full link.
-    const Duration patience = std::max<Duration>(seat.notice.playout - 320ms, {}) * 3 / 4;
-    return std::max(idle_from, seat.woken_at) + (has_picture ? kStall + patience : 2 * kStall);
+    return std::max(idle_from, seat.woken_at) + (has_picture ? kStall + seat.notice.patience : 2 * kStall);
   }
 
   // A first key by TCP stands still for this long while a loss is mended.
@@ -190,7 +188,6 @@ struct Link {
   Instant met_queue_at = kNever;  // by a seat in another site, and it may not be the viewer's own
   int prompt_pings = 0;           // in a row, while it is being sounded
   bool is_ready = true;           // by the relay's word, until it says otherwise
-  bool is_crowded = false;        // by the same
   bool counts_viewer = false;     // by the same
   bool holds_seat = false;        // it gave one, and lacked only a key
   bool is_probed = false;         // a message of full size has come

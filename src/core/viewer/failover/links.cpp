@@ -90,7 +90,6 @@ void Links::on_wait_ack(Instant now, Link& link, const wire::WaitAck& ack) {
   link.on_answer(now);
   link.site = ack.site;
   link.is_ready = ack.ready;
-  link.is_crowded = ack.crowded;
   // A source that had ended may be back, which a relay that is cut off does not hear.
   for (Link& each : set_.all()) {
     if (!ack.starved && each.seat.starved_since < now - link.answer_took - Link::kPatience)
@@ -297,6 +296,7 @@ void Links::on_key_piece(Instant now, const Link& link, const wire::FrameTag& ke
 void Links::set_begun_key(Instant now, const Assembler::BegunKey& key) {
   begun_key_ = key;
   key_began_at_ = key.tag == wire::FrameTag{} ? kNever : std::min(key_began_at_, now);
+  counter_.set_key_begun(key_began_at_ != kNever);
 }
 
 // Only once in each silence, since a background tab oversleeps every timer.
@@ -320,7 +320,6 @@ void Links::poll(Instant now) {
   if (now < alarm_.at() && need_ == Need::kNothing) return;
   alarm_.clear();
   if (left_) return;
-  blackout_.poll(now);
   dialer_.redial_counter(now);
   dialer_.end_blind_probes(now);
   choice_.poll(now);
@@ -373,8 +372,7 @@ void Links::poll(Instant now) {
   }
   choice_.keep_best_carrier(now);
   for (Link& link : set_.all()) {
-    if (speaks(now, link) && alarm_.reached(now, std::max(link.next_hello_at, next_word_at(link.hello_at))))
-      say_hello(now, link);
+    if (speaks(now, link) && alarm_.reached(now, link.next_hello_at)) say_hello(now, link);
   }
 }
 
@@ -448,12 +446,7 @@ void Links::ask_next(Instant now) {
       if (set_.feeder() != nullptr && other.heard_at > other.since) return false;
       // Its own seat is worth the risk of two, until it has been frozen so long that both might send a key.
       if (set_.is_at_feeder(link) && now - playout_.last_displayed_at() < Link::kPatience) return false;
-      // This one has answered since. The one that was asked has not, and may have gone with the feeder.
-      const Link* feeder = set_.feeder();
-      const bool is_outdone =
-          feeder != nullptr && feeder->heard_at < other.since - Link::kStall && link.replied_at > other.since;
-      return !alarm_.reached(now,
-                             other.since + other.round_trip + (is_outdone ? Link::kStall / 3 : Link::kStall));
+      return !alarm_.reached(now, other.since + other.round_trip + Link::kStall);
     };
     if (set_.any(is_in_the_way) || !restraint_.may_ask(now, link)) continue;
     set_.ask(now, link);
