@@ -1,5 +1,8 @@
 # Keeping a crowd calm
 
+**The cures below are not in the product.** They turned [fourteen saved runs](#what-the-cures-turn-red) red, and are kept as [a patch](crowd-cures.patch).
+What is in: the stricter check 4 and the viewer's fix for it, the scenarios and their benchmark, `sim`'s hosts, `search --crowd`, and the standbys' turns.
+
 ## The problem
 
 The fleet hides a fault while it has slack. When it is full, each viewer reacts alone, and recovery costs the most just when room is least.
@@ -12,7 +15,7 @@ The fleet hides a fault while it has slack. When it is full, each viewer reacts 
 | live | from an outage's end until every picture stays under 1 s old |
 | seats; handshakes | those of viewers who were seated before the first fault, from then on, over the class |
 
-0.7.0's cores on seed 101, and these on seeds 301 and 302:
+0.7.0's cores on seed 101, and those with the cures on seeds 301 and 302:
 
 | scenario | seeds that hold | gap, ms | other |
 |---|---|---|---|
@@ -30,7 +33,7 @@ The fleet hides a fault while it has slack. When it is full, each viewer reacts 
 | `takeover` | 0 of 1; 2 of 2 | 267; 117 | seats 0.4%; 1.2% |
 | `two-faults` | 0 of 1; 0 of 2 | 367; 297 | rejoin 7.4; 8.0 s |
 
-What still fails is check 4: up to 27 viewers are members again too late. Of the fault search's 400 seeds from 690000000, 0.7.0's cores fail 29 and these 28.
+What still fails with the cures is check 4: up to 27 viewers are members again too late. Of the fault search's 400 seeds from 690000000, 0.7.0's cores fail 29 and those with the cures 28.
 
 ## A key that was not sent whole
 
@@ -75,6 +78,38 @@ At 130 ms less the spare's round trips, 2.6% still moved. A kill in a full fleet
 - Shedding down to the others' room first sent a full relay's own members away. It went on counting them, so a later cut left them out unnoticed.
 - A crowd's count of keys began anew with one straggler, which froze the others' pace. We tuned the aimed queue for three rounds before seeing that.
 
+## What the cures turn red
+
+Each breaks its rule once or twice, with all the cures in (b2b41aa0). The last column counts the fresh seeds that break that rule, without and with them, by `tests/lab/played/compare.py`.
+
+| scenario | seed | rule | fresh seeds |
+|---|---|---|---|
+| `rough-day`, at full size | 6801 | `membership.left_out` | not compared |
+| `thin-uplinks` (`sim.Overload`) | 1 | `membership.left_out` | 3; 3 of 6 |
+| `silent_spare_is_dialed_first` (`sim.Search/Found`) | its first | `recovery.gap`, `recovery.key_sent` | 0; 2 and 14; 16 of 30 |
+| `far_helper_is_left_on_tcp` | 204466 | `return.late` | 0; 1 of 30 |
+| `joiner_makes_do_with_an_old_key` | 13000488 | `recovery.key_sent` | 0; 1 of 30 |
+| `replay_falls_ever_further_behind` | 8201198 | `recovery.key_sent` | 0; 1 of 20 |
+| `carried_over_behind_a_dead_hub` | 8608435 | `recovery.gap` | 0; 0 of 30 |
+| `redirected_back_to_a_flapping_relay` | 10029512 | `return.stuck` | 0; 0 of 30 |
+| `last-relay-standing` | 9601 | `recovery.gap` | 0; 0 of 20 |
+| `rough-night` | 11101 | `recovery.key_sent` | not compared |
+| `search-97000205` | 97000205 | `join.late` | 25; 25 of 30 |
+| `leaving_in_the_middle_of_a_key` | 208122, 208123 | `recovery.key_sent` | 1; 1 of 30 |
+| `relay_misses_its_own_viewers` | 200521 | `recovery.gap` | 1; 1 of 30 |
+| `dead_relays_spend_the_dial_budget` | 8202881 | `recovery.key_sent` | 3; 1 of 20 |
+
+About a dozen saved scenarios were not played to their end, so there may be more. We know something of three causes:
+
+- In `rough-day` a viewer on a weak link changes its feeder 9 ms after its second seat, and stays counted at the old one, which is cut off 0.7 s later. That is the known issue `left-out`, which `small-fleet-full` showed with no cure but the keys' pace. A quicker change of feeder (`is_silent_beside`) may make it likelier.
+- In `thin-uplinks` two viewers' keys take over 3 s at a relay that its CPU limits, and they are members up to 180 ms late. That seed held before 2aba27be, which keeps a silent relay's seat during a key.
+- In `silent_spare_is_dialed_first` a far viewer has a gap of 810 ms. No fresh seed has a gap without the cures, so it may well be theirs.
+
+Four stayed red with every cure switched off, and their causes are mended. The viewer put keys off for 150 ms after every drop, which it now does only with part of a key in hand (`redirected_back…`, and `dead_relays…` on seed 8202883).
+And a long playout delay made viewers patient, as only a dense lecture's should be (`joiner_makes_do…`, `search-97000205`). Those four have not been played with the cures since.
+
+We added all the cures before we played the saved scenarios, so no failure could be laid to one of them. Bring them back one at a time, with `played` after each.
+
 ## Lanes, which lost
 
 [This patch](crowd-lanes.patch), on d45e80c5, has the changes above and also lets viewers behind one bottleneck take turns at it. A relay finds them with no word of addresses:
@@ -108,6 +143,8 @@ Eight at most now run at once on a host, and half of those stop after 0.8 s. Tha
 
 ## What is next
 
+First the cures, as above. Then:
+
 1. **The collapse.** A relay that finds its link full must keep a seat for whoever had one, and forget a figure that passed within seconds. A standby whose own card queues must not stand for election.
 2. **One decision for failover.** `Link` still has its fields. The decision should be a pure function from symptoms to one diagnosis, which names the only step allowed:
 
@@ -119,7 +156,7 @@ Eight at most now run at once on a host, and half of those stop after 0.8 s. Tha
    | the same, and the frames will run out | the relay | ask the spare that answered last |
    | the feeder asks it to leave | a move | ask one relay at a time |
 
-   `Blackout`, `Restraint` and `FeederChoice` are those rows, scattered. A spare's answer should name its newest frame, so that the second row needs no request. Move them with no change of behaviour first, which identical records can prove.
+   The patch's `Blackout`, `Restraint` and `FeederChoice` are those rows, scattered. A spare's answer should name its newest frame, so that the second row needs no request. Move them with no change of behaviour first, which identical records can prove.
 3. **Lanes,** with a rate that holds while outsiders fill the queue, and each seat told its share. Only they can take the building's last freezes away, or make it live 4.5 s after a long outage.
 4. **Far viewers after a blink** need 2.4 to 3.2 s, since each of nine spine steps waits a round trip. A key would take about 1.3 s, but is not owed to one who is under 3 s behind.
 5. **Late members.** Keys begin 2.1 s after the loss, and wait longest at the relay that took the most viewers. It should send those at the end of its line elsewhere.
