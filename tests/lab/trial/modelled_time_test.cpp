@@ -157,9 +157,11 @@ TEST_P(PortPoolToward, GivesAPacketTheTimeAtWhichItCame) {
 
 TEST_P(PortPoolToward, CountsWhatItWasTooLateToRead) {
   const Connection& connection = connect(0, relays[0]);
-  for (int round = 0; round < 2; ++round) {
-    for (int packet = 0; packet < (round == 0 ? 300'000 : 1); ++packet)
-      relays[0].send(connection.seen_as, Bytes(1200));
+  for (int packet = 0; packet < 300'000; ++packet) relays[0].send(connection.seen_as, Bytes(1200));
+  relays[0].flush();
+  // The kernel tells of the loss with the next packet that finds room, behind all those that wait.
+  while ((connection.marks.empty() || connection.marks.back() == 0) && clock.now() < 60s) {
+    relays[0].send(connection.seen_as, Bytes{1});
     relays[0].flush();
     pool.read();
   }
