@@ -1,2 +1,2 @@
-add_executable(first_bulletin first_bulletin.cpp)
-target_link_libraries(first_bulletin PRIVATE holdfast_world holdfast_bulletin holdfast_net)
+add_executable(plan_lectures plan_lectures.cpp)
+target_link_libraries(plan_lectures PRIVATE holdfast_world holdfast_bulletin holdfast_net)

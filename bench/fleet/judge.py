@@ -9,7 +9,6 @@ import json
 import math
 import re
 import socket
-import statistics
 import subprocess
 import sys
 import tempfile
@@ -18,7 +17,8 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
-from layout import ENCODER_HOSTS, PROGRAM, RECORDS_PORT, Layout
+from excuses import LEAST_KEPT_UP, copy_with_excuses, fell_behind, find_excused, mean_of
+from layout import PROGRAM, RECORDS_PORT, Layout
 
 HOSTS_AT_ONCE = 24
 HOST_PATIENCE_S = 300
@@ -58,29 +58,42 @@ def gather(host: str, folder: Path) -> Any:
             partial.rename(folder)
             connection.send(b".")
     summary = json.loads((folder / "host.json").read_text())
-    late = [re.search(r"was (\d+) ms late", log.read_text()) for log in folder.glob("swarm.log")]
-    return summary | {"swarm_late_ms": int(late[0][1]) if late and late[0] else 0}
+    logs = "".join(log.read_text() for log in folder.glob("swarm.log"))
+    late = re.search(r"was (\d+) ms late at worst, at ([-\d.]+) s", logs)
+    return summary | {"swarm_late_ms": int(late[1]) if late else 0, "swarm_late_at_s": float(late[2]) if late else 0}
 
 
 def print_rig(hosts: list[Any]) -> None:
-    print("The relays' hosts, in each 5 s: the median host's worst second / the worst host's (its name)")
-    for figure in FIGURES:
-        print(f"{figure}:")
-        cells = []
-        for at in range(0, len(hosts[0]["seconds"]), 5):
-            worst = [(max(second.get(figure, 0) for second in host["seconds"][at:at + 5]), host["host"])
-                     for host in hosts[ENCODER_HOSTS:]]
-            value, name = max(worst)
-            cells.append(f"{at} s: {statistics.median(each for each, _ in worst):.0f}/{value:.0f} ({name})")
-        print("  " + "  ".join(cells))
-    for host in hosts[:ENCODER_HOSTS]:
-        means = {way: statistics.mean(second[way] for second in host["seconds"] if way in second)
-                 for way in ("in_mbps", "out_mbps")}
-        print(f"The encoder on {host['host']} used {host['cpu_s']:.1f} CPU s; its host sent "
-              f"{means['out_mbps']:.1f} Mbit/s and received {means['in_mbps']:.1f}.")
+    print("| hosts | reading | mean: the median host | the worst | worst second: the median host | the worst |")
+    print("|---" * 6 + "|")
+    for role in dict.fromkeys(host["role"] for host in hosts):
+        its = [host for host in hosts if host["role"] == role]
+        for figure in FIGURES:
+            means = sorted((mean_of(host, figure), host["host"]) for host in its)
+            peaks = sorted(max((second.get(figure, 0), host["host"], at) for at, second in enumerate(host["seconds"]))
+                           for host in its)
+            if peaks[-1][0] > 0:
+                print(f"| {role} | {figure} | {means[len(its) // 2][0]:.1f} | {means[-1][0]:.1f} ({means[-1][1]}) | "
+                      f"{peaks[len(its) // 2][0]:.0f} | {peaks[-1][0]:.0f} ({peaks[-1][1]}, at {peaks[-1][2]} s) |")
     print(f"The busiest hub fed {max(host['most_children'] for host in hosts)} relays.")
-    late = sorted((host["swarm_late_ms"], host["host"]) for host in hosts[ENCODER_HOSTS:])
+    late = sorted((host["swarm_late_ms"], host["host"]) for host in hosts if host["swarm_late_ms"]) or [(0, "none")]
     print(f"The swarms ran {late[len(late) // 2][0]} ms late at the median, and {late[-1][0]} on {late[-1][1]}.")
+
+
+def check(arguments: argparse.Namespace, records: Path, error_ms: int, report: str, *flags: str) -> int:
+    sys.stdout.flush()
+    return subprocess.run([arguments.program, "check", records, "--clock-error-ms", str(error_ms), "--verbose",
+                           "--report", arguments.results / report, *flags]).returncode
+
+
+def check_those_who_kept_up(arguments: argparse.Namespace, excused: list[str], error_ms: int) -> int:
+    with tempfile.TemporaryDirectory() as scratch:
+        share = copy_with_excuses(arguments.records, excused, Path(scratch))
+        print(f"\nAgain, with the viewers of {', '.join(excused)} owed only safety. {share:.1%} kept up.")
+        status = check(arguments, Path(scratch), error_ms, "report-kept-up.json")
+    if share < LEAST_KEPT_UP:
+        print(f"FAILED: under {LEAST_KEPT_UP:.0%} of the viewers had a host that kept up")
+    return status or int(share < LEAST_KEPT_UP)
 
 
 def keep_excerpt(arguments: argparse.Namespace) -> None:
@@ -109,9 +122,13 @@ def main() -> int:
     print_rig(hosts)
     offsets = [offset for host in hosts for offset in host["offsets_ms"]]
     error_ms = math.ceil(max(offsets) - min(offsets) + CLOCK_MARGIN_MS)
-    print(f"The clocks were within {error_ms} ms of each other.", flush=True)
-    status = subprocess.run([arguments.program, "check", arguments.records, "--clock-error-ms", str(error_ms),
-                             "--verbose", "--report", arguments.results / "report.json"]).returncode
+    print(f"The clocks were within {error_ms} ms of each other.")
+    excused = find_excused(hosts)
+    if others := [each["host"] for each in hosts if fell_behind(each) and each["host"] not in excused]:
+        print(f"These fell behind, and are not excused: {', '.join(others)}.")
+    status = check(arguments, arguments.records, error_ms, "report.json", "--time")
+    if excused and status == 1:
+        status = check_those_who_kept_up(arguments, excused, error_ms)
     if (arguments.results / "report.json").exists():
         keep_excerpt(arguments)
     troubles = [f"FAILED: {host['host']}: {trouble}" for host in hosts for trouble in host["troubles"]]

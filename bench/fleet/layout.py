@@ -8,7 +8,6 @@ from typing import Any
 
 ROOT = Path(__file__).resolve().parents[2]
 PROGRAM = Path(os.environ.get("HOLDFAST", ROOT / "build/holdfast"))
-ENCODER_HOSTS = 2  # the first two hosts run an encoder of each lecture, and nothing else
 FLEET_PORT = 7400
 ADMIN_PORT = 7410
 PROBE_PORT = 7420
@@ -18,32 +17,39 @@ VIEWER_PORT = 7443
 ENCODER_PORTS = 7500
 ENCODER_ADMIN_PORTS = 7600
 MOST_LECTURES = 100
+ENCODERS_S, RELAYS_S, SWARM_S = 21, 20, 15  # how long before the run each starts
 
 
-def read_lectures(plan: Path) -> dict[str, Any]:
-    """Those of its bulletin, by their streams. Only a plan of several lectures has one."""
-    lectures = json.loads((plan / "bulletin").read_text().partition("\n")[2])["lectures"]
-    return {lecture["booking"]["stream"]: lecture | {"id": name} for name, lecture in lectures.items()}
+@dataclass(frozen=True)
+class Lecture:
+    stream: str
+    hosts: list[str]  # of its encoders, by their slots
+    screen_lead_s: float  # how long before the run its screen began
+    flags: list[str]  # its rates and delay
+    id: str | None  # if the scenario names its lectures
 
 
 @dataclass(frozen=True)
 class Layout:
-    hosts: list[str]  # after the encoders', one for each relay, by its id
+    encoder_hosts: list[str]
+    relays: dict[int, str]  # their hosts, by their ids
+    viewer_hosts: list[str]  # with none, each relay's host runs the viewers whose home it is
     judge: str
     duration_s: float
     admin_token: str
-    streams: list[str]  # of the lectures
+    lectures: list[Lecture]
     environment: dict[str, str]  # of the relays and the swarms
-    faults: list[dict[str, Any]]  # as a scenario's events
+    faults: list[dict[str, Any]]  # as faults.py writes them
 
     @staticmethod
     def load(plan: Path) -> "Layout":
-        return Layout(**json.loads((plan / "layout.json").read_text()))
+        fields = json.loads((plan / "layout.json").read_text())
+        return Layout(**fields | {"relays": {int(relay): host for relay, host in fields["relays"].items()},
+                                  "lectures": [Lecture(**lecture) for lecture in fields["lectures"]]})
 
     @property
-    def relay_hosts(self) -> list[str]:
-        return self.hosts[ENCODER_HOSTS:]
+    def hosts(self) -> list[str]:
+        return [*self.encoder_hosts, *self.relays.values(), *self.viewer_hosts]
 
-    @property
-    def relays(self) -> range:
-        return range(len(self.relay_hosts))
+    def role_of(self, host: str) -> str:
+        return "encoder" if host in self.encoder_hosts else "viewer" if host in self.viewer_hosts else "relay"

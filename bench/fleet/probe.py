@@ -34,6 +34,7 @@ def read_counters() -> dict[str, float]:
     return {"ticks": sum(ticks), "busy": sum(ticks) - ticks[3] - ticks[4],
             "in": max((int(card[1]) for card in cards), default=0),
             "out": max((int(card[9]) for card in cards), default=0),
+            "in_packets": max((int(card[2]) for card in cards), default=0),
             "packets": max((int(card[2]) + int(card[10]) for card in cards), default=0), "stolen": ticks[7],
             "dropped": int(udp[1][udp[0].index("RcvbufErrors")]) + sum(int(card[12]) for card in cards)}
 
@@ -116,6 +117,7 @@ class Probe(asyncio.DatagramProtocol):
                               in_mbps=more["in"] * 8e-6 / (now - counted_at),
                               out_mbps=more["out"] * 8e-6 / (now - counted_at),
                               kilopackets=more["packets"] / 1000 / (now - counted_at),
+                              in_kilopackets=more["in_packets"] / 1000 / (now - counted_at),
                               stolen_pct=100 * more["stolen"] / more["ticks"])
                 for name, process in self.processes.items():
                     used, self.cpu_s[process] = self.cpu_s[process], read_cpu_s(process)

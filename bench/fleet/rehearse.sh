@@ -2,6 +2,7 @@
 # Rehearses a load test on this machine, with a network namespace for each host. It needs root.
 # Usage: rehearse.sh FOLDER HOSTS [PLAN-OPTION...]
 # With CORES=N each relay's host has N cores of its own, which --starve needs.
+# With VIEWER_HOSTS=N the last N hosts run the viewers.
 set -euo pipefail
 [[ ${REHEARSING:-} ]] || REHEARSING=1 exec unshare --net --mount "$0" "$@"
 here=$(dirname "$0") folder=$1 count=$2
@@ -18,7 +19,12 @@ for ((index = 1; index <= count; index++)); do
   ip -n "$host" link set card up
   ip -n "$host" link set lo up
 done
-(IFS=, && "$here/plan.py" "$folder/plan" --encoders "${hosts[*]:0:2}" --region "1:${hosts[*]:2}" "${@:3}")
+viewers=${VIEWER_HOSTS:-0}
+relays=$(IFS=, && echo "${hosts[*]:2:count-2-viewers}")
+places=(--encoders "${hosts[0]},${hosts[1]}" --region "1:$relays")
+[[ " $* " != *" --scenario "* ]] || places=("${places[@]:0:2}" --relays "$relays")
+((viewers == 0)) || places+=(--viewers "$(IFS=, && echo "${hosts[*]:count-viewers}")")
+"$here/plan.py" "$folder/plan" "${places[@]}" "${@:3}"
 for index in "${!hosts[@]}"; do
   host=${hosts[index]} command=("$here/host.py" --relay-share 1)
   if ((${CORES:-0} > 0 && index >= 2)); then

@@ -1,0 +1,15 @@
+# The lecture on real hosts
+
+## The questions
+
+0.7.0 failed a check of `scenarios/lecture.json` in three runs of three on 71 virtual machines, and a viewer cost its relay four times as much there as on one machine. One machine cannot say why, since loopback has no card and nobody takes its CPU.
+
+1. Where do a relay's 4.4 ms for a viewer's second go on such a host?
+2. Which checks fail for viewers whose own host kept up, and by what chain of events?
+3. After the cures: does the lecture hold, and what does it cost beside 0.7.0 on the same hosts?
+
+Each of the 40 relays needs its own host, or the answer to the second question is another. So the smallest fleet is one encoder's host, 40 of two cores for relays, and about 30 of three for viewers.
+
+## The rule for hosts that fell behind
+
+It was fixed before any run, and is `bench/fleet/excuses.py`. A lateness of under 100 ms cannot alone make a gap of 250, so it excuses nothing.
