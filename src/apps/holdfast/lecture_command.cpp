@@ -31,6 +31,7 @@ CLI::App* declare_add(CLI::App& app, BookingOrder& order) {
   add_field("class_size", "The seats that are kept for it; else 30");
   add_field("max_mbps", "Its stream's highest rate; else the highest that fits");
   add_field("site", "Where most of its class is");
+  add_field("room", "The room whose encoder it gets for its hours");
   add_field("input", "What FFmpeg opens, such as a camera, or test; else a presenter calls by SRT");
   add->add_flag("--record{yes},--no-record{no}")
       ->description("Record it, so that students can rewind and replay it")

@@ -91,6 +91,7 @@ struct Bulletin {
   // Of a campus with no control.input_secret: zero until its pool and ingest hosts all borrow one from
   // control. Lectures of earlier starts keep the keys that have been handed out.
   sys_seconds secret_lent_from;
+  CampusRooms rooms;
 
   friend bool operator==(const Bulletin&, const Bulletin&) = default;
 

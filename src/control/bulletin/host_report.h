@@ -6,6 +6,7 @@
 #include <string_view>
 #include <vector>
 
+#include "control/timetable/campus_room.h"
 #include "core/base/address.h"
 #include "core/base/ids.h"
 #include "core/base/time.h"
@@ -91,6 +92,17 @@ struct EncoderReport {
   friend bool operator==(const EncoderReport&, const EncoderReport&) = default;
 };
 
+// One output of a room's encoder, as an ingest host has it.
+struct RoomCall {
+  RoomId room{};
+  bool is_backup = false;
+  bool has_picture = false;
+  bool has_sound = false;
+  std::uint32_t late_s = 0;  // more than it was lately, as behind a link that is too slow
+
+  friend bool operator==(const RoomCall&, const RoomCall&) = default;
+};
+
 // What a host tells each control host.
 struct HostReport {
   HostOffer offer;
@@ -112,7 +124,8 @@ struct HostReport {
   // Of the certificate that an ingest host or a recorder serves, if it has one.
   std::chrono::sys_seconds certificate_starts;
   std::chrono::sys_seconds certificate_expires;
-  bool has_untold_stays = false;  // of a relay: attendance that control has not taken
+  bool has_untold_stays = false;     // of a relay: attendance that control has not taken
+  std::vector<RoomCall> room_calls;  // of an ingest host
   // ControlLink sets these.
   std::string version;
   std::uint32_t strain = 0;          // the limit of its host that it keeps reaching, counted from 1

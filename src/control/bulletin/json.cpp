@@ -58,6 +58,14 @@ void fields(auto io, Is<EncoderReport> auto& self) {
   io("keeps_input", self.keeps_its_input);
 }
 
+void fields(auto io, Is<RoomCall> auto& self) {
+  io("room", self.room);
+  io("backup", self.is_backup);
+  io("picture", self.has_picture);
+  io("sound", self.has_sound);
+  io("late_s", self.late_s);
+}
+
 void fields(auto io, Is<HostReport> auto& self) {
   io("offer", self.offer);
   io("draining", self.is_draining);
@@ -77,6 +85,7 @@ void fields(auto io, Is<HostReport> auto& self) {
   io("certificate_starts", self.certificate_starts);
   io("certificate_expires", self.certificate_expires);
   io("untold_stays", self.has_untold_stays);
+  io("room_calls", self.room_calls);
   io("version", self.version);
   io("strain", self.strain);
   io("life", self.life);
@@ -103,6 +112,15 @@ void fields(auto io, Is<BookedLecture> auto& self) {
   io("state", self.state);
   io("changed_at", self.changed_at);
   io("orders", self.orders);
+  io("room", self.room);
+}
+
+void fields(auto io, Is<CampusRoom> auto& self) {
+  io("name", self.name);
+  io("keyed_at", self.keyed_at);
+  io("delay_s", self.delay_s);
+  io("removed", self.is_removed);
+  io("changed_at", self.changed_at);
 }
 
 void fields(auto io, Is<EncoderSlot> auto& self) {
@@ -165,6 +183,7 @@ void fields(auto io, Is<Bulletin> auto& self) {
   io("pauses", self.pauses);
   io("retired_lives", self.retired_lives);
   io("secret_lent_from", self.secret_lent_from);
+  io("rooms", self.rooms);
 }
 
 void require(bool holds, const char* cause) {
@@ -173,8 +192,8 @@ void require(bool holds, const char* cause) {
 
 template <typename Value>
 json encode(const Value& value) {
-  if constexpr (Is<Value, LectureId>) {
-    return format_lecture_id(value);
+  if constexpr (Is<Value, LectureId> || Is<Value, RoomId>) {
+    return format_lecture_id(LectureId{raw(value)});
   } else if constexpr (Is<Value, HostId>) {
     return format_host_id(value);
   } else if constexpr (Is<Value, Address>) {
@@ -216,8 +235,8 @@ void decode(const json& from, Value& value) {
     require(result.has_value(), "an id or an address is malformed");
     return *result;
   };
-  if constexpr (Is<Value, LectureId>) {
-    value = LectureId{parsed(parse_hex_id)};
+  if constexpr (Is<Value, LectureId> || Is<Value, RoomId>) {
+    value = Value{parsed(parse_hex_id)};
   } else if constexpr (Is<Value, HostId>) {
     value = parsed(parse_host_id);
   } else if constexpr (Is<Value, Address>) {
@@ -319,7 +338,7 @@ HostReport read_report(std::string_view json) {
   require(report.clock_ms / 1000 <= UINT32_MAX, "a clock is out of its range");
   report.fault.resize(std::min(report.fault.size(), kMaxFaultBytes));
   require(report.version.size() <= kMaxNameBytes && report.carried.size() <= 2 * kMaxOpenLectures &&
-              report.encoders.size() <= 2 * kMaxOpenLectures,
+              std::max(report.encoders.size(), report.room_calls.size()) <= 2 * kMaxOpenLectures,
           "a text or a list is too long");
   return report;
 }

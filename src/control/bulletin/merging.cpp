@@ -129,7 +129,9 @@ bool forgets_lectures(const Bulletin& next, const Bulletin& last) {
     if (kept == next.lectures.end()) return !next.has_ended(each.first);
     return reconciled(kept->second.booking, each.second.booking) != kept->second.booking;
   };
-  return std::ranges::any_of(last.lectures, is_dropped) || forgets_pauses(next, last) ||
+  CampusRooms rooms = next.rooms;
+  return take_rooms(rooms, last.rooms) || std::ranges::any_of(last.lectures, is_dropped) ||
+         forgets_pauses(next, last) ||
          std::ranges::any_of(last.ended, [&](const auto& each) { return !next.has_ended(each.first); }) ||
          std::ranges::any_of(last.closed, [&](const auto& each) { return lacks_end(next, each.second); });
 }
@@ -140,6 +142,7 @@ Bulletin merged(const Bulletin& own, const Bulletin& theirs) {
   const Bulletin& earlier = is_theirs_later ? own : theirs;
   Bulletin next = later;
   next.secret_lent_from = std::max(own.secret_lent_from, theirs.secret_lent_from);
+  take_rooms(next.rooms, earlier.rooms);
   take_ends(next, earlier);
   take_lectures(next, earlier);
   std::uint64_t last_number = std::max(own.revision, theirs.revision);

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <utility>
+
 #include "control/timetable/times.h"
 #include "core/wire/lecture_id.h"
 
@@ -53,14 +55,50 @@ constexpr const char* kHasEnded = "the lecture of that start has ended";
 
 }  // namespace
 
+std::string clash_of_rooms(sys_seconds now, const BookedLecture& booking, const BookedLecture& other) {
+  const sys_seconds both_from = std::max({now, booking.has_room_from(), other.has_room_from()});
+  if (other.id == booking.id || booking.is_over(both_from) || other.is_over(both_from) ||
+      booking.room.empty() || !other.is_in(room_id(booking.room)))
+    return "";
+  return fmt::format("room: {} is taken: {}", other.room,
+                     in_the_way(other, other.has_room_from() < other.from ? ", which has begun early" : ""));
+}
+
 BookingDesk::BookingDesk(sys_seconds now, const HeardHosts& hosts, const Bulletin& bulletin,
-                         std::span<const BookedLecture> known, std::span<const std::string> streams)
-    : now_(now), hosts_(hosts), bulletin_(bulletin), room_(hosts, known, bulletin) {
+                         std::span<const BookedLecture> known, std::span<const std::string> streams,
+                         CampusRooms rooms)
+    : now_(now), hosts_(hosts), bulletin_(bulletin), room_(hosts, known, bulletin), rooms_(std::move(rooms)) {
   for (const std::string& stream : streams) courses_[first_lecture_of(stream)].name = stream;
   for (const BookedLecture& booking : known) {
     courses_[first_of_its_stream(booking.id)].by_start.emplace(booking.from, booking);
     ids_.insert(booking.id);
+    if (!booking.room.empty()) in_rooms_[room_id(booking.room)][{booking.from, booking.id}] = booking;
   }
+}
+
+std::string BookingDesk::refusal_of_room(const BookedLecture& booking) const {
+  if (booking.room.empty()) return "";
+  const RoomId id = room_id(booking.room);
+  const auto is_in_service = [](const auto& each) { return !each.second.is_removed; };
+  if (!rooms_.contains(id) && std::cmp_greater_equal(std::ranges::count_if(rooms_, is_in_service), kMaxRooms))
+    return fmt::format("room: the campus has {} rooms already", kMaxRooms);
+  const auto taken = in_rooms_.find(id);
+  if (taken == in_rooms_.end()) return "";
+  const auto last = taken->second.upper_bound({booking.until + kChangeOfLectures, LectureId{}});
+  for (auto each = taken->second.lower_bound({booking.from - kLongestLecture - 1h, LectureId{}});
+       each != last; ++each) {
+    std::string clash = clash_of_rooms(now_, booking, each->second);
+    if (!clash.empty() && !bulletin_.ended.contains(each->second.id)) return clash;
+  }
+  return "";
+}
+
+void BookingDesk::take_room(const BookedLecture& booking) {
+  if (booking.room.empty()) return;
+  const RoomId id = room_id(booking.room);
+  in_rooms_[id][{booking.from, booking.id}] = booking;
+  CampusRoom& room = rooms_.try_emplace(id, CampusRoom{booking.room}).first->second;
+  if (std::exchange(room.is_removed, false)) room.changed_at = std::max(now_, room.changed_at + 1s);
 }
 
 std::string BookingDesk::fit_into(const Course& course, BookedLecture& booking) const {
@@ -105,6 +143,9 @@ std::string BookingDesk::refusal_of_change(const BookedLecture& old, const Booke
   const std::uint32_t cap = open->second.plan.max_kbps;
   if (changed.max_kbps != old.max_kbps && changed.max_kbps != cap)
     return fmt::format("max_mbps: the lecture has opened, so its cap stays {:g} Mbit/s", cap / 1000.0);
+  // An ingest host that is out of reach would go on giving it the old one, whoever came in there.
+  if (!old.room.empty() && !changed.is_in(room_id(old.room)))
+    return "room: the lecture has opened in " + old.room + "; remove it and add it again";
   if (changed.input == old.input) return "";
   // The test picture has a codec of its own, and a recording can have only one.
   if (changed.input == kTestInput || old.input == kTestInput)
@@ -157,6 +198,7 @@ BookingOutcome BookingDesk::book(BookedLecture booking, const OmittedFields& omi
     room_.remove(same->second);
   }
   std::string refusal = fit_into(course, booking);
+  if (refusal.empty()) refusal = refusal_of_room(booking);
   if (refusal.empty()) refusal = room_.refusal(now_, booking, is_new ? BookedLecture{} : same->second);
   if (!refusal.empty()) {
     if (!is_new) room_.add(same->second);
@@ -164,7 +206,11 @@ BookingOutcome BookingDesk::book(BookedLecture booking, const OmittedFields& omi
     if (is_of_a_past_course) course.name = booking.stream;
     return {booking, refusal, false, is_of_a_past_course};
   }
-  if (!is_new) course.by_start.erase(same);
+  if (!is_new) {
+    in_rooms_[room_id(same->second.room)].erase({booking.from, booking.id});
+    course.by_start.erase(same);
+  }
+  take_room(booking);
   course.name = booking.stream;
   course.by_start.emplace(booking.from, booking);
   ids_.insert(booking.id);

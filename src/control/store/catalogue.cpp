@@ -35,7 +35,7 @@ constexpr std::array kSchema{
     "CREATE INDEX IF NOT EXISTS bookings_by_start ON bookings (starts_at, id)"};
 constexpr std::string_view kFormat = "2";
 constexpr const char* kColumns =
-    "id, stream, title, starts_at, ends_at, state, class_size, max_kbps, site, input, record";
+    "id, stream, title, starts_at, ends_at, state, class_size, max_kbps, site, input, record, room";
 
 std::string text_of(sys_seconds time) {
   return to_string(time.time_since_epoch().count());
@@ -52,7 +52,8 @@ Database::Row row_of(const BookedLecture& booking) {
           to_string(booking.max_kbps),
           booking.site,
           booking.input,
-          booking.record ? "1" : "0"};
+          booking.record ? "1" : "0",
+          booking.room};
 }
 
 BookedLecture booking_of(const Database::Row& row) {
@@ -71,8 +72,16 @@ BookedLecture booking_of(const Database::Row& row) {
           row[8],
           row[9],
           number(10) != 0,
-          time(11),
-          parse_orders(row[12])};
+          time(12),
+          parse_orders(row[13]),
+          row[11]};
+}
+
+// A copy has its newer columns last, and one of an earlier release lacks them.
+BookedLecture booking_of_copy(Database::Row row) {
+  row.resize(14);
+  std::rotate(row.begin() + 11, row.end() - 1, row.end());
+  return booking_of(row);
 }
 
 // Release 0.7.0 did not note who changed a booking. So of a changed one, a file turns no recording on, and
@@ -89,7 +98,7 @@ void presume_orders(Database& database) {
     const sys_seconds at(std::chrono::seconds(std::stoll(row[2])));
     BookedLecture booking{.until = at};
     if (bulletin.lectures.contains(LectureId{parse_hex_id(row[0]).value_or(0)}))
-      note_orders(at, {}, {}, booking);
+      note_orders(at, {"room"}, {}, booking);
     if (row[1] == "0") booking.orders[Ordered::kRecord] = at;
     if (!booking.orders.empty()) rows.push_back({row[0], format_orders(booking.orders)});
   }
@@ -110,6 +119,7 @@ Catalogue::Catalogue(const std::string& place) : database_(open_database(place))
     if (database.run("SELECT revision FROM revisions WHERE name = 'format'", {}).at(0).at(0) != kFormat)
       throw std::runtime_error("control.database was written by a later release of Holdfast");
     presume_orders(database);
+    RoomTable(database).create();
     RevocationTable(database).create();
     StudentTables(database).create();
     CopiedTables(database).create();
@@ -163,7 +173,7 @@ void Catalogue::store(std::span<const BookedLecture> bookings) {
   database_->insert(std::string("bookings (") + kColumns + ')', std::move(rows),
                     "ON CONFLICT (id) DO UPDATE SET title = excluded.title, ends_at = excluded.ends_at, "
                     "class_size = excluded.class_size, max_kbps = excluded.max_kbps, site = excluded.site, "
-                    "input = excluded.input, record = excluded.record");
+                    "input = excluded.input, record = excluded.record, room = excluded.room");
   for (const std::string& stream : streams) note_stream(stream);
 }
 
@@ -188,7 +198,7 @@ std::vector<BookingOutcome> Catalogue::book(sys_seconds now, const HeardHosts& h
     std::vector<std::string> streams;
     for (const Database::Row& row : database_->run("SELECT name FROM streams", {})) streams.push_back(row[0]);
     const Bulletin stored = bulletin();
-    BookingDesk desk(now, hosts, stored, known, streams);
+    BookingDesk desk(now, hosts, stored, known, streams, rooms());
     std::map<LectureId, std::size_t> last_change;
     for (const std::size_t at : order) {
       outcomes[at] = desk.book(bookings[at], omitted, asker);
@@ -198,6 +208,7 @@ std::vector<BookingOutcome> Catalogue::book(sys_seconds now, const HeardHosts& h
     std::vector<BookedLecture> changed;
     for (const auto& [id, at] : last_change) changed.push_back(outcomes[at].booking);
     store(changed);
+    RoomTable(*database_).take(desk.rooms());
     publish_switches(now, stored, changed);
   });
   return outcomes;
@@ -235,8 +246,20 @@ BookedLecture Catalogue::start_early(sys_seconds now, BookedLecture booking, Ord
   if (now >= booking.from || booking.orders.contains(order)) return booking;
   booking.changed_at = stamp_of_change(now, booking);
   booking.orders[order] = now;
-  change_bookings([&] { store({&booking, 1}); });
+  change_bookings([&] {
+    if (order == Ordered::kEarlyStart && !booking.room.empty()) {
+      for (const BookedLecture& other : during(now, booking.from)) {
+        if (const std::string clash = clash_of_rooms(now, booking, other); !clash.empty())
+          throw RoomIsTaken(clash + "; end that lecture first");
+      }
+    }
+    store({&booking, 1});
+  });
   return booking;
+}
+
+void Catalogue::take_rooms(const CampusRooms& rooms) {
+  change_bookings([&] { RoomTable(*database_).take(rooms); });
 }
 
 std::optional<BookedLecture> Catalogue::find(LectureId id) {
@@ -375,8 +398,9 @@ void Catalogue::take_rows(std::span<const CopiedRow> rows) {
   database_->transact([&] {
     for (const Database::Row& row : tables["streams"]) note_stream(row[0]);
     std::vector<BookedLecture> bookings;
-    std::ranges::transform(tables["bookings"], std::back_inserter(bookings), booking_of);
+    std::ranges::transform(tables["bookings"], std::back_inserter(bookings), booking_of_copy);
     if (!bookings.empty()) change_bookings([&] { take_newer(bookings); });
+    if (!tables["rooms"].empty()) change_bookings([&] { RoomTable(*database_).take_rows(tables["rooms"]); });
     revocations().take_rows(tables["revocations"]);
     students().take_rows(tables["courses"], tables["students"], tables["stays"]);
   });
@@ -393,6 +417,7 @@ bool Catalogue::catch_up(const Bulletin& theirs) {
       if (lecture.booking.orders.empty()) lecture.booking.orders = find(id).value_or(BookedLecture{}).orders;
     }
     const Bulletin next = merged(own, theirs);
+    RoomTable(*database_).take(theirs.rooms);
     is_taken = next.revision != own.revision;
     if (!is_taken) return;
     // Any other row may have a change that is newer than either bulletin.

@@ -3,9 +3,14 @@
 #include "control/steering/booking_desk.h"
 #include "control/store/copied_tables.h"
 #include "control/store/revocation_table.h"
+#include "control/store/room_table.h"
 #include "control/store/student_tables.h"
 
 namespace holdfast::inline control {
+
+struct RoomIsTaken : std::invalid_argument {
+  using std::invalid_argument::invalid_argument;
+};
 
 // Every lecture that was ever booked, and the newest bulletin. No booking is deleted, so no id is used twice.
 // Any number of these, on any hosts, may share a database, and each belongs to one thread at a time. Every
@@ -40,7 +45,7 @@ class Catalogue {
                                    Asker asker = Asker::kOrder);
   // Nothing if there is no such booking. No state is ever taken back.
   std::optional<BookedLecture> advance(LectureId id, BookedLecture::State state);
-  // `order` is one of the two early starts.
+  // `order` is one of the two early starts. Throws RoomIsTaken.
   BookedLecture start_early(sys_seconds now, BookedLecture booking, Ordered order);
   [[nodiscard]] std::optional<BookedLecture> find(LectureId id);
   [[nodiscard]] bool has_stream(const std::string& name);
@@ -50,6 +55,9 @@ class Catalogue {
   [[nodiscard]] std::vector<BookedLecture> during(sys_seconds from, sys_seconds until);
   // No lecture that was ever booked has an id of this time or a later one.
   [[nodiscard]] sys_seconds first_unused_start();
+  [[nodiscard]] CampusRooms rooms() { return RoomTable(*database_).all(); }
+  // It counts as a change of the bookings.
+  void take_rooms(const CampusRooms& rooms);
   // All that steer() needs.
   [[nodiscard]] std::vector<BookedLecture> to_steer(sys_seconds now);
 

@@ -52,8 +52,9 @@ bool read_record(std::string text) {
   return false;
 }
 
-// In the order of Ordered.
-constexpr auto kOrderedFields = std::span(kBookingFields).subspan<2>();
+// In the order of Ordered. An early start is no field.
+constexpr std::array<std::string_view, 10> kOrderedFields{
+    "until", "title", "class_size", "max_mbps", "site", "input", "record", "", "", "room"};
 
 // False if it had that value.
 bool take(Ordered field, const BookedLecture& from, BookedLecture& to) {
@@ -73,6 +74,8 @@ bool take(Ordered field, const BookedLecture& from, BookedLecture& to) {
       return copy(&BookedLecture::input);
     case Ordered::kRecord:
       return copy(&BookedLecture::record);
+    case Ordered::kRoom:
+      return copy(&BookedLecture::room);
     default:
       return false;
   }
@@ -85,11 +88,13 @@ Ordered field_named(std::string_view name) {
 }  // namespace
 
 sys_seconds BookedLecture::shown_from() const {
-  sys_seconds start = from;
-  for (const Ordered early : {Ordered::kEarlyStart, Ordered::kEarlyStartOfPage}) {
-    if (orders.contains(early)) start = std::min(start, orders.at(early));
-  }
-  return start;
+  const auto page = orders.find(Ordered::kEarlyStartOfPage);
+  return page == orders.end() ? has_room_from() : std::min(has_room_from(), page->second);
+}
+
+sys_seconds BookedLecture::has_room_from() const {
+  const auto early = orders.find(Ordered::kEarlyStart);
+  return early == orders.end() ? from : std::min(from, early->second);
 }
 
 std::string format_orders(const Orders& orders) {
@@ -122,7 +127,8 @@ BookedLecture read_booking(const Cell& cell) {
                         .until = parse_time("until", cell("until")),
                         .site = read_text(cell, "site", kMaxNameBytes),
                         .input = read_text(cell, "input", kMaxInputBytes),
-                        .record = read_record(cell("record"))};
+                        .record = read_record(cell("record")),
+                        .room = read_room_name(cell("room"))};
   require_stream_name(booking.stream);
   require(booking.from > kFirstStart && booking.from < kLastEnd, "from: must be in the years 2026 to 2099");
   require(booking.until >= booking.from + 1min && booking.until <= booking.from + kLongestLecture,
@@ -155,7 +161,8 @@ void keep_omitted(const OmittedFields& omitted, const BookedLecture& old, Booked
 void note_orders(sys_seconds at, const OmittedFields& omitted, const BookedLecture& old,
                  BookedLecture& changed) {
   for (const std::string_view name : kOrderedFields) {
-    if (std::ranges::count(omitted, name) > 0 || (name == "until" && changed.until == old.until)) continue;
+    if (name.empty() || std::ranges::count(omitted, name) > 0) continue;
+    if (name == "until" && changed.until == old.until) continue;
     changed.orders[field_named(name)] = at;
   }
 }

@@ -8,6 +8,7 @@
 #include <string>
 #include <vector>
 
+#include "control/timetable/campus_room.h"
 #include "core/base/ids.h"
 
 namespace holdfast::inline control {
@@ -33,6 +34,7 @@ enum class Ordered : std::uint8_t {
   kRecord,
   kEarlyStart,
   kEarlyStartOfPage,  // which shows nothing but what a presenter's page sends
+  kRoom,
 };
 
 // When each was last ordered. No file changes those, and of two copies the later order holds.
@@ -57,11 +59,15 @@ struct BookedLecture {
   bool record = false;
   sys_seconds changed_at;  // later with each change, and perhaps zero before the first
   Orders orders;
+  std::string room;  // whose encoder's call it gets for its hours, if any
 
   friend bool operator==(const BookedLecture&, const BookedLecture&) = default;
 
   // Nothing of it is shown or recorded before then.
   [[nodiscard]] sys_seconds shown_from() const;
+  // The same, for any sender but a presenter's page. Its room is taken from then on.
+  [[nodiscard]] sys_seconds has_room_from() const;
+  [[nodiscard]] bool is_in(RoomId id) const { return !room.empty() && room_id(room) == id; }
   // Its presenter has begun early on the page, and the hall may still have the last class.
   [[nodiscard]] bool takes_only_a_page(sys_seconds now) const {
     return now < from && orders.contains(Ordered::kEarlyStartOfPage) &&
@@ -71,8 +77,8 @@ struct BookedLecture {
 };
 
 // What a booking is made of, in a timetable's columns, in the API and on the command line.
-inline constexpr std::array<std::string_view, 9> kBookingFields{
-    "stream", "from", "until", "title", "class_size", "max_mbps", "site", "input", "record"};
+inline constexpr std::array<std::string_view, 10> kBookingFields{
+    "stream", "from", "until", "title", "class_size", "max_mbps", "site", "input", "record", "room"};
 // The text of a field, which is empty if it is absent.
 using Cell = std::function<std::string(std::string_view name)>;
 

@@ -18,8 +18,9 @@ using nlohmann::json;
 
 void print_lecture(const json& lecture, std::ostream& out) {
   const auto text = [&](const char* name) { return lecture.value(name, ""); };
-  out << fmt::format("{}  {}  {}  {:7}  {}{}{}\n", text("lecture"), text("from"), text("until"),
-                     text("state"), text("stream"), text("title").empty() ? "" : "  ", text("title"));
+  out << fmt::format("{}  {}  {}  {:7}  {}{}{}{}\n", text("lecture"), text("from"), text("until"),
+                     text("state"), text("stream"), text("title").empty() ? "" : "  ", text("title"),
+                     text("room").empty() ? "" : "  in " + text("room"));
   if (lecture.contains("fault")) out << "  " << text("fault") << '\n';
 }
 

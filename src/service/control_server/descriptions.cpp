@@ -79,6 +79,7 @@ ordered_json Descriptions::lecture(const BookedLecture& booking) const {
   json["state"] = state_of(booking);
   if (booking.max_kbps != 0) json["max_mbps"] = booking.max_kbps / 1000.0;
   if (!booking.site.empty()) json["site"] = booking.site;
+  if (!booking.room.empty()) json["room"] = booking.room;
   if (booking.record) json["record"] = true;
   const auto open = view_.bulletin->lectures.find(booking.id);
   if (open == view_.bulletin->lectures.end()) return json;

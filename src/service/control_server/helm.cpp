@@ -66,6 +66,7 @@ void Helm::read(sys_seconds now, const Catalogue::Revisions& stored) {
   }
   if (stored.bookings == bookings_revision_ && abs(now - bookings_read_for_) < 10s) return;
   bookings_ = catalogue_.to_steer(now);
+  rooms_ = catalogue_.rooms();
   const auto shown = std::make_shared<std::vector<BookedLecture>>(bookings_);
   std::erase_if(*shown, [now](const BookedLecture& each) {
     return each.until <= now - 1h || each.from >= now + kChangeOfLectures + kLongestLecture;
@@ -79,6 +80,10 @@ Bulletin Helm::decide(sys_seconds now, const HeardHosts& hosts) {
   Steered steered = steer(now, *view_.bulletin, hosts, bookings_);
   steer_students(now, hosts, steered.bulletin);
   lend_secret(now, hosts, steered.bulletin);
+  if (take_rooms(steered.bulletin.rooms, rooms_)) {
+    steered.bulletin.revision = view_.bulletin->revision + 1;
+    steered.bulletin.made_at = now;
+  }
   view_.faults = std::move(steered.faults);
   return std::move(steered.bulletin);
 }

@@ -30,6 +30,7 @@ class Helm {
   std::shared_ptr<Board> board_;
   std::chrono::days keeps_attendance_;
   CampusView view_;
+  CampusRooms rooms_;
   std::vector<BookedLecture> bookings_;
   sys_seconds bookings_read_for_;
   std::uint64_t bookings_revision_ = 0;

@@ -138,5 +138,18 @@ TEST_F(StoredFormat, TheCatalogueAndAHostsBulletinOfRelease070OpenWholeAndItsOrd
   EXPECT_EQ(catalogue.list({.stream = "law"}), law);
 }
 
+TEST_F(StoredFormat, TheBookingsOfRelease070HaveNoRoomUntilAFileGivesThemOne) {
+  samples = HOLDFAST_SOURCE_DIR "/tests/control/store/0.7.0";
+  std::vector<BookedLecture> file = open("catalogue.sqlite").list({.stream = "law"});
+  EXPECT_THAT(file, testing::Each(testing::Field(&BookedLecture::room, "")));
+  for (BookedLecture& row : file) row.room = "Moot court";
+  Catalogue(copy).book(file.at(0).from + 1min, {}, file, {}, Asker::kFile);
+
+  Catalogue again(copy);
+  EXPECT_THAT(again.list({.stream = "law"}),
+              testing::Each(testing::Field(&BookedLecture::room, "Moot court")));
+  EXPECT_EQ(again.rooms().at(room_id("moot-court")).name, "Moot court");
+}
+
 }  // namespace
 }  // namespace holdfast

@@ -18,7 +18,7 @@ TEST(TimetableFile, IsReadAsSpreadsheetsSaveIt) {
                              .class_size = 30};
   for (const char* text :
        {"stream,from,until,title\nhall,2027-02-01T09:00Z,2027-02-01T10:00Z,\"Forces, \"\"and\"\"; so on\"",
-        "\ufeffTitle;Room;Stream;From;Until;Class size\r\n\"Forces, \"\"and\"\"; so on\";\"A\r\n1\";hall;"
+        "\ufeffTitle;Desk;Stream;From;Until;Class size\r\n\"Forces, \"\"and\"\"; so on\";\"A\r\n1\";hall;"
         "2027-02-01 10:00:00+01:00;2027-02-01 11:00+0100;30.0\r\n;;;;;\r\n",
         "Spring, 2027\r\rstream\tfrom\tuntil\ttitle\r hall \t2027-02-01T09:00Z\t2027-02-01T10:00Z\tForces, "
         "\"and\"; so "
@@ -52,14 +52,14 @@ TEST(TimetableFile, FindsItsColumnsHoweverTheyAreWritten) {
       .stream = "hall", .from = kNine, .until = kNine + 1h, .class_size = 120, .record = true};
   const std::string row = "\nA;hall;B;2027-02-01T09:00:00.000Z;2027-02-01T10:00Z\u00a0;120;yes\n";
   for (const std::string names :
-       {"room;stream;note;from;until;class size\u00a0;record\u00a0",
-        "room;stream;note;from;until;\"class\r\nsize\";\u200brecord",
-        "room;stream;note;from;until;ClassSize;record\xa0",
-        "All streams, from now until \"June\nroom;stream;note;from;until;class_size;record",
-        "\"Spring\nroom;stream;note;from;until;class_size;record",
-        "room;stream;\"a\nnote\";from;until;class_size;record",
-        "\"house, room\";stream;note;from;until;class_size;record",
-        "house, room;stream;note;from;until;class_size;record"}) {
+       {"desk;stream;note;from;until;class size\u00a0;record\u00a0",
+        "desk;stream;note;from;until;\"class\r\nsize\";\u200brecord",
+        "desk;stream;note;from;until;ClassSize;record\xa0",
+        "All streams, from now until \"June\ndesk;stream;note;from;until;class_size;record",
+        "\"Spring\ndesk;stream;note;from;until;class_size;record",
+        "desk;stream;\"a\nnote\";from;until;class_size;record",
+        "\"house, desk\";stream;note;from;until;class_size;record",
+        "house, desk;stream;note;from;until;class_size;record"}) {
     std::vector<TimetableRow> rows;
     EXPECT_NO_THROW(rows = parse_timetable(names + row)) << names;
     EXPECT_THAT(rows, testing::ElementsAre(testing::Field(&TimetableRow::booking, wanted))) << names;
