@@ -65,13 +65,15 @@ struct WaitAck {
   bool starved = false;  // these three as in a notice
   bool cut_off = false;  // also if it is in another run than the viewer
   bool member = false;
+  bool crowd = false;  // so many watch that what each spends in a fault adds up
+  bool tight = false;  // and the fleet is too full for a relay's viewers to move at every hiccup
   ByteView padding;
 
   static void fields(auto& io, auto& self) {
     io.number(self.hello);
     io.fixed(self.site);
     Statement::fields(io, self.statement);
-    io.flags(self.ready, self.starved, self.cut_off, self.member);
+    io.flags(self.ready, self.starved, self.cut_off, self.member, self.crowd, self.tight);
     io.padding(self.padding);
   }
 };

@@ -14,8 +14,9 @@ Scenario quarter_of(const std::string& name) {
   return scenario;
 }
 
-TEST(AFullFleet, CountsALostRelaysViewersAgainInTime) {
+TEST(AFullFleet, FeedsALostRelaysViewersFirstAndCountsThemAgainInTime) {
   const SimulatedRun run(quarter_of("relay-turn"));
+  EXPECT_LT(run.report.all.failover_ms.max.value(), 400);
   const KnownIssue issue("late-rejoin", "kLeftOut", KnownIssue::kSometimes);
   EXPECT_EQ(run.report.violations(Rule::kLeftOut), 0);
 }

@@ -17,6 +17,7 @@ constexpr double kNewsWeight = 0.1;
 // A figure for the CPU that dips for less than this moves nobody, unless frames are already left out.
 constexpr Duration kToleratedDip = 1s;
 constexpr double kTooBusyToLend = 0.95;
+constexpr double kMostOverfilled = 1.15;
 constexpr std::uint32_t kKeptForKeys = 8;  // one seat in so many, at most
 constexpr Duration kJam = 60ms;
 constexpr std::ptrdiff_t kWitnessesOfAJam = 3;
@@ -59,10 +60,12 @@ std::optional<wire::Refusal> Admission::judge(Instant now, const wire::Hello& he
   const bool is_owed = is_watcher && !hello.by_choice && !is_owed_to_others;
   const std::uint32_t closed = is_watcher ? reservations_.closed_to(pass.holder) : 0;
   const bool has_lost_relay = is_watcher && hello.stalled && hello.has_seat && !hello.borrows;
+  const bool is_rescued = has_lost_relay && can_overfill(seated);
   if (has_lost_relay && std::exchange(rescued_at_, now) < now - wire::kLease)
     before_rescues_ = seated_on_host(seated);
+  if (is_rescued && seated >= capacity().seats) overfilled_at_ = now;
   if (has_lost_relay && leaves_keys_no_room(seated)) overfilled_at_ = now;
-  if (free_seats(seated) <= closed + (is_owed ? 0 : held_seats(seated)) &&
+  if (!is_rescued && free_seats(seated) <= closed + (is_owed ? 0 : held_seats(seated)) &&
       !may_try_link(now, hello, is_watcher, seated) && !is_last_resort(now, hello, is_watcher, seated))
     return hello.by_choice ? wire::Refusal{RefusalReason::kUnavailable} : turn_away(now, hello, is_watcher);
   if (!is_watcher && (must_newcomers_wait(now) || is_rush_ahead_of_gauge(seated)))
@@ -78,6 +81,18 @@ std::optional<wire::Refusal> Admission::judge(Instant now, const wire::Hello& he
   booked_.on_admitted(now);
   post(seated + 1);
   return std::nullopt;
+}
+
+// A seat reserves a quarter more than the cap. So one whose relay has gone is fed first, and moved later to a
+// seat that is free elsewhere.
+bool Admission::can_overfill(std::size_t seated) const {
+  const std::size_t all = seated_on_host(seated);
+  const Capacity host = host_capacity(seated);
+  return !closed_ && !account_.lending().has_dense_lecture() && host.limit == RefusalReason::kEgress &&
+         !slow_link_mbps() && deepest_level() == kDeepestLevel &&
+         all < std::min<std::size_t>(config_.max_viewers, cpu().seats) && seated < config_.most_seats &&
+         static_cast<double>(all) < kMostOverfilled * host.seats &&
+         seated < capacity().seats + seats_elsewhere(&wire::MapRow::free_seats);
 }
 
 // A dense lecture may use nearly all of each seat, so there the keys have little but the free ones.

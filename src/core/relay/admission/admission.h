@@ -44,7 +44,6 @@ class Admission {
   [[nodiscard]] Ledger::Leaving all_leaving() const { return account_.all_leaving(); }
   // What all who are leaving the host need elsewhere, in this lecture's seats.
   [[nodiscard]] std::uint32_t seats_for_all_leaving() const;
-  [[nodiscard]] std::size_t seated_on_host(std::size_t seated) const;
 
   void set_key_queue(KeyQueue queue) { key_queue_ = queue; }
   // These two are for the loans of a dense lecture.
@@ -67,6 +66,9 @@ class Admission {
   }
   // What it tells the map of its seats.
   [[nodiscard]] wire::MapRow row(std::size_t seated) const;
+  [[nodiscard]] std::size_t seated_on_host(std::size_t seated) const;
+  // It would seat one more viewer whose relay has gone, though it may have no free seat.
+  [[nodiscard]] bool can_overfill(std::size_t seated) const;
   [[nodiscard]] bool has_room_for_child(std::size_t seated) const;
   [[nodiscard]] std::size_t room_for_children(std::size_t seated) const;
   // What that many seats leave of the link, but no less than the children's own streams need.

@@ -24,6 +24,8 @@ struct Occupant {
 struct Vacancy {
   std::uint32_t free_seats = 0;
   std::size_t waiting_elsewhere = 0;  // the other sections' connections that have no seat
+  std::size_t seated_on_host = 0;     // in all its lectures
+  bool can_overfill = false;
 };
 
 // A section's way to its lecture's Admission, which may be on another thread.

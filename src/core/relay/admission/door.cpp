@@ -14,6 +14,18 @@ constexpr Duration kStaleHello = 1200ms;
 // A page that runs is heard more often than this, and one that reloads is away for longer.
 constexpr Duration kPageGone = 200ms;
 
+// Fewer cannot fill a link or a door by all reacting at once.
+constexpr std::uint64_t kCrowd = 100;
+constexpr std::uint64_t kCrowdOfARelay = 32;
+
+// A fleet is tight once three seats in four are taken.
+void tell_crowding(const Load& fleet, std::size_t seated_on_host, wire::WaitAck& ack) {
+  const std::uint64_t viewers = std::uint64_t{fleet.members} + fleet.guests;
+  ack.crowd = std::max<std::uint64_t>(viewers, seated_on_host) >= kCrowd;
+  ack.tight =
+      ack.crowd && viewers > 3 * std::uint64_t{fleet.free_seats} && viewers > kCrowdOfARelay * fleet.relays;
+}
+
 }  // namespace
 
 void Door::on_opened(Instant now, ConnectionId id, Carrier carrier) {
@@ -148,6 +160,7 @@ void Door::acknowledge_wait(Instant now, ViewerConnection& connection, const wir
   wire::WaitAck ack = attendance_.standing(now, hello);
   ack.site = context_.map.here().site;
   ack.ready = !admission_.is_closed() && !context_.stream.is_cut_off(now) && !is_overbooked();
+  tell_crowding(context_.stream.stream_status.fleet, admission_.room().seated_on_host, ack);
   static constexpr std::array<std::uint8_t, kMaxMessageBytes> kZeros{};
   if (hello.padded) ack.padding = ByteView(kZeros).subspan(wire::write(ack).view().size());
   send(connection, ack);
@@ -158,9 +171,11 @@ void Door::acknowledge_wait(Instant now, ViewerConnection& connection, const wir
 bool Door::is_overbooked() const {
   const Load& fleet = context_.stream.stream_status.fleet;
   const std::size_t others = std::max(fleet.relays, 2U) - 1;
-  const auto [free_seats, waiting_elsewhere] = admission_.room();
+  const Vacancy room = admission_.room();
+  if (room.can_overfill) return false;
+  const std::uint32_t free_seats = room.free_seats;
   // Each viewer waits at two relays.
-  const std::size_t waiting = waiting_elsewhere + table_.open.size() - table_.seats.size();
+  const std::size_t waiting = room.waiting_elsewhere + table_.open.size() - table_.seats.size();
   // A spare with no seat at all costs a new connection in the middle of a failover.
   if (free_seats == 0) return others <= fleet.free_seats;
   return free_seats * others <= waiting && (std::size_t{free_seats} + 2) * 3 / 2 * others <= fleet.free_seats;

@@ -54,6 +54,7 @@ class Lending {
     FrameId carried_{};
   };
 
+  [[nodiscard]] bool has_dense_lecture() const { return total_.lendable > 0; }
   // What the whole host can carry.
   void set_room(std::int64_t bytes_per_second) { room_ = bytes_per_second; }
   // Keys come before loans.

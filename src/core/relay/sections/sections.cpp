@@ -215,7 +215,8 @@ std::vector<ConnectionId> Sections::seats() const {
 }
 
 Vacancy Sections::room_beside(std::size_t own_waiting) const {
-  return {admission_.free_seats(seated()), waiting() - own_waiting};
+  return {admission_.free_seats(seated()), waiting() - own_waiting, admission_.seated_on_host(seated()),
+          admission_.can_overfill(seated())};
 }
 
 std::size_t Sections::crowded() const {
