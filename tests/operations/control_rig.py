@@ -76,12 +76,12 @@ class ControlTest(ProcessTest):
 
     agent_keeps = False  # its bulletins on a disk, as a switch of recording needs
 
-    def offer_encoders(self, count):
+    def offer_encoders(self, count, **more):
         """Reports as an agent does, and runs none."""
         host = own_loopback()
         for port in range(FIRST_PORT, FIRST_PORT + 8 * count):
             self.enterContext(socket.socket(type=socket.SOCK_DGRAM)).bind((host, port))
-        offer = {"id": "agent-1", "address": f"{host}:{FIRST_PORT}", "encoders": count, "ports": 8 * count}
+        offer = {"id": "agent-1", "address": f"{host}:{FIRST_PORT}", "encoders": count, "ports": 8 * count} | more
         headers = READER | {"X-Holdfast-Command": derive(SECRET, "host reports")}
         ended = threading.Event()
 

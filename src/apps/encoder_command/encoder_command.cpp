@@ -75,7 +75,7 @@ std::function<int()> declare_encoder(CLI::App& app, ReadScenario read_scenario) 
       ->group("Testing");
   app.add_option("--seed", synthetic->seed, "The synthetic stream's seed")->group("Testing");
   app.add_option("--guaranteed-mbps", lab->guaranteed_mbps,
-                 "The rate that a synthetic stream which shrinks is sure of")
+                 "The rate that the stream is sure of, whatever its class")
       ->check(CLI::NonNegativeNumber)
       ->group("Testing");
   app.add_option("--screen-started-us", lab->screen_started_us,
@@ -91,7 +91,7 @@ std::function<int()> declare_encoder(CLI::App& app, ReadScenario read_scenario) 
     keep_generation(settings);
     settings.server.records = lab->server.records;
     settings.screen_started_us = lab->screen_started_us;
-    settings.guaranteed_mbps = lab->guaranteed_mbps;
+    if (lab->guaranteed_mbps > 0) settings.guaranteed_mbps = lab->guaranteed_mbps;
     settings.save_stream = lab->save_stream;
     const auto clock = make_server_clock(settings.server);
     EncoderServer server(

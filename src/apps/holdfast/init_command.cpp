@@ -20,6 +20,8 @@ std::function<int()> declare_init(CLI::App& app) {
   app.add_option("--url", plan->url, "The one address that students open; by default, the first relay");
   app.add_option("--class-size", plan->class_size, "The most students that will watch at once")
       ->check(CLI::Range(1, 100'000'000));
+  app.add_option("--egress-mbps", plan->egress_mbps, "What each relay's link is sure to carry")
+      ->check(CLI::Range(0.1, 1e6));
   app.add_option("--stream", plan->stream, "The lecture's name")->capture_default_str();
   CLI::Option* control =
       app.add_option("--control", plan->controls,

@@ -52,6 +52,9 @@ struct HostOffer {
   std::string site;
   Address address;      // a relay's or a recorder's fleet port, or the first of an agent's ports
   std::string contact;  // how viewers reach a relay or a recorder, or presenters an ingest
+  // The lowest rate that a lecture of this host may be guaranteed. It is zero if the host takes no dense
+  // lecture: a relay whose link is only assumed, and any host of release 0.7.0.
+  std::uint32_t least_kbps = 0;
   // Of a relay:
   std::uint32_t max_viewers = 0;
   double egress_mbps = 0;

@@ -30,6 +30,7 @@ void fields(auto io, Is<HostOffer> auto& self) {
   io("site", self.site);
   io("address", self.address);
   io("contact", self.contact);
+  io("least_kbps", self.least_kbps);
   io("max_viewers", self.max_viewers);
   io("egress_mbps", self.egress_mbps);
   io("threads", self.threads);
@@ -299,7 +300,7 @@ void check(const HostOffer& offer) {
               std::max(offer.contact.size(), offer.machine.size()) <= kMaxContactBytes,
           "a host's site, machine or contact is too long");
   require(offer.egress_mbps >= 0 && offer.egress_mbps <= 1e6 && offer.threads <= 1024 &&
-              offer.ports <= 65'536U - offer.address.port,
+              offer.least_kbps <= 1e6 && offer.ports <= 65'536U - offer.address.port,
           "a host offers more than any has");
 }
 

@@ -1,1 +1,2 @@
-holdfast_library(holdfast_fleet PRIVATE holdfast_relay)
+find_package(fmt REQUIRED)
+holdfast_library(holdfast_fleet PRIVATE holdfast_relay fmt::fmt)

@@ -72,6 +72,9 @@ class Placer {
     std::vector<std::size_t> chosen;
     std::vector<std::size_t> left(relays_.size());
     std::iota(left.begin(), left.end(), 0);
+    std::erase_if(left, [&](std::size_t at) {
+      return booking.is_dense && !relays_[at].takes_dense && !booking.kept.contains(relays_[at].id);
+    });
     double seats = 0;
     double largest = 0;
     const auto lacks_site = [&] {

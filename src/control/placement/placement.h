@@ -19,6 +19,7 @@ struct RelayOffer {
   std::uint32_t max_viewers = 0;
   double egress_mbps = 0;
   bool is_draining = false;  // it is taken last
+  bool takes_dense = true;
 };
 
 struct Booking {
@@ -28,6 +29,7 @@ struct Booking {
   double max_mbps = 0;
   std::set<std::string> sites;  // of its class
   std::set<RelayId> kept;       // relays that it has already
+  bool is_dense = false;        // and `max_mbps` is what its seats are counted at
 };
 
 struct Placement {

@@ -15,6 +15,7 @@ constexpr double kLossyShare = 0.2;
 FleetSeats count_seats(std::span<const RelayLimits> relays, Rate rate) {
   FleetSeats seats;
   for (const RelayLimits& relay : relays) {
+    if (rate.is_dense() && !relay.is_link_stated) continue;
     const Capacity own =
         capacity_of({.max_viewers = relay.max_viewers,
                      .cpu_seats = cpu_seats(relay.threads, rate.counted_mbps()),

@@ -24,6 +24,7 @@ struct FleetSeats {
   Capacity largest;
 };
 
+// A dense lecture has no seat on a link that is only assumed.
 FleetSeats count_seats(std::span<const RelayLimits> relays, Rate rate);
 // With the largest relay lost, if there are several.
 std::uint64_t sure_seats(std::span<const RelayLimits> relays, Rate rate);

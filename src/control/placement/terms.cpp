@@ -1,5 +1,9 @@
 #include "control/placement/terms.h"
 
+#include <fmt/format.h>
+
+#include <ranges>
+
 namespace holdfast::inline control {
 namespace {
 
@@ -22,18 +26,37 @@ Terms usual_terms(std::uint32_t class_size, std::span<const RelayLimits> relays)
   return {{default_cap_mbps(fits)}, is_tight ? std::optional(kTightPlayout) : std::nullopt};
 }
 
+int hundredths_from(double mbps) {
+  return static_cast<int>(std::ceil(std::max(mbps, kLeastGuaranteedMbps) * 100 - 1e-6));
+}
+
 }  // namespace
+
+std::string in_words(Rate rate) {
+  return rate.is_dense() ? fmt::format("a guaranteed {:g} Mbit/s", rate.guaranteed_mbps)
+                         : fmt::format("{:g} Mbit/s", rate.max_mbps);
+}
+
+std::optional<double> least_mbps_allowed(std::optional<double> of_source, double by_operator,
+                                         std::optional<std::uint32_t> playout_ms) {
+  if (!of_source) return std::nullopt;
+  const double shortened = to_seconds(window_of(kMaxPlayoutMs * 1ms)) /
+                           to_seconds(window_of(playout_ms.value_or(kMaxPlayoutMs) * 1ms));
+  return hundredths_from(std::max(*of_source * shortened, by_operator)) / 100.0;
+}
 
 Terms terms_that_fit(const Terms& usual, std::optional<double> least_mbps, const Fill& fill) {
   if (!least_mbps || fill(usual.rate) <= 1) return usual;
   const auto at = [&](int hundredths) { return Rate{usual.rate.max_mbps, hundredths / 100.0}; };
-  const auto least = static_cast<int>(std::ceil(std::max(*least_mbps, kLeastGuaranteedMbps) * 100 - 1e-6));
+  const int least = hundredths_from(*least_mbps);
   // No lower rate helps where max_viewers is the limit.
   if (at(least).guaranteed_mbps >= usual.rate.max_mbps || fill(at(least)) >= fill(usual.rate)) return usual;
   const double fullest = std::max(1 / kSeatsPerDenseStudent, fill(at(least)));
-  int chosen = least;
-  while (at(chosen + 1).guaranteed_mbps < usual.rate.max_mbps && fill(at(chosen + 1)) <= fullest) ++chosen;
-  return {at(chosen), dense_playout(at(chosen).guaranteed_mbps)};
+  const auto higher = std::views::iota(least + 1, std::max(hundredths_from(usual.rate.max_mbps), least + 1));
+  const auto fits = [&](int hundredths) { return fill(at(hundredths)) <= fullest; };
+  const Rate chosen =
+      at(least + static_cast<int>(std::ranges::partition_point(higher, fits) - higher.begin()));
+  return {chosen, dense_playout(chosen.guaranteed_mbps)};
 }
 
 Terms choose_terms(const LoneLecture& lecture, std::span<const RelayLimits> relays) {

@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <optional>
+#include <string>
 
 #include "control/placement/seats.h"
 
@@ -14,6 +15,17 @@ struct Terms {
 
   friend bool operator==(const Terms&, const Terms&) = default;
 };
+
+inline constexpr std::string_view kPriceOfAGuarantee =
+    "at that rate pages take longer to sharpen, and film is coarser";
+
+// As "3.2 Mbit/s", or "a guaranteed 0.92 Mbit/s".
+std::string in_words(Rate rate);
+
+// What an encoder may be guaranteed at the least, if its source can keep to any rate. A shorter delay needs a
+// higher rate, or the window would hold no page.
+std::optional<double> least_mbps_allowed(std::optional<double> of_source, double by_operator,
+                                         std::optional<std::uint32_t> playout_ms);
 
 // How much of the relays' room the classes would take at a rate, with the largest relay lost if there are
 // several. They fit up to 1.

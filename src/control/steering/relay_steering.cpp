@@ -15,8 +15,8 @@ class RelaySteering {
       const HostOffer& offer = host.report.offer;
       if (id.kind != HostKind::kRelay || host.is_lost() || host.is_retired || host.takes_no_plan) continue;
       const bool is_taken_last = host.report.is_draining || !host.fault().empty();
-      working_.push_back(
-          {RelayId{id.number}, offer.site, offer.max_viewers, offer.egress_mbps, is_taken_last});
+      working_.push_back({RelayId{id.number}, offer.site, offer.max_viewers, offer.egress_mbps, is_taken_last,
+                          offer.least_kbps != 0});
     }
   }
 
@@ -38,7 +38,8 @@ class RelaySteering {
     Booking booking{.from = lecture.booking.from.time_since_epoch(),
                     .until = lecture.booking.until.time_since_epoch(),
                     .seats = lecture.booking.class_size,
-                    .max_mbps = lecture.plan.rate().counted_mbps()};
+                    .max_mbps = lecture.plan.rate().counted_mbps(),
+                    .is_dense = lecture.plan.rate().is_dense()};
     if (!lecture.booking.site.empty()) booking.sites = {lecture.booking.site};
     for (const PlannedRelay& relay : lecture.plan.relays) booking.kept.insert(relay.id);
     return booking;
@@ -64,6 +65,7 @@ class RelaySteering {
   void set_reserves(LecturePlan& plan) const {
     std::map<std::uint64_t, RelayId> others;
     for (const RelayOffer& relay : working_) {
+      if (plan.rate().is_dense() && !relay.takes_dense) continue;
       if (relay.max_viewers > 0 && std::ranges::count(plan.relays, relay.id, &PlannedRelay::id) == 0)
         others[Random(Random(raw(plan.id)).next() + raw(relay.id)).next()] = relay.id;
     }

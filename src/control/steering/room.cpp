@@ -19,6 +19,11 @@ int servers_seats(const BookedLecture& booking) {
   return kSeatsBetweenRelays + (booking.record ? kSeatsOfRecorders : 0);
 }
 
+BookedLecture rest_of(BookedLecture booking, sys_seconds now) {
+  booking.from = std::max(booking.from, now);
+  return booking;
+}
+
 constexpr Rate kLowestRate{kLeastDefaultMbps, kLeastGuaranteedMbps};
 
 }  // namespace
@@ -37,17 +42,37 @@ Room::Room(const HeardHosts& hosts, std::span<const BookedLecture> bookings, con
            LeastRates least)
     : least_(std::move(least)) {
   std::vector<PoolHost> pool;
+  std::vector<HostOffer> offers;
   for (const auto& [id, host] : hosts) {
     const HostOffer& offer = host.report.offer;
     if (host.is_retired || (bulletin.hosts.contains(id) && bulletin.hosts.at(id).is_retired)) continue;
+    if (id.kind != HostKind::kIngest) offers.push_back(offer);
     if (id.kind == HostKind::kAgent) pool.push_back({{offer}});
     if (id.kind != HostKind::kRelay) continue;
     sites_.insert(offer.site);
-    relays_.push_back({offer.max_viewers, offer.egress_mbps, offer.threads});
+    relays_.push_back({offer.max_viewers, offer.egress_mbps, offer.threads, offer.least_kbps != 0});
   }
+  note_least_rate(offers);
   most_lectures_ = std::min(lectures_that_fit(pool), kMaxLecturesAtOnce);
   for (const auto& [id, lecture] : bulletin.lectures) fixed_[id] = lecture.plan.rate();
   for (const BookedLecture& booking : bookings) add(booking);
+}
+
+// Any agent or recorder may come to have a lecture. A relay that takes no dense one is only left out of them.
+void Room::note_least_rate(const std::vector<HostOffer>& offers) {
+  const auto can_encode = [](const HostOffer& each) {
+    return each.id.kind == HostKind::kAgent && each.least_kbps != 0;
+  };
+  if (std::ranges::none_of(offers, can_encode)) return;
+  for (const HostOffer& offer : offers) {
+    if (offer.least_kbps != 0) continue;
+    const bool is_relay = offer.id.kind == HostKind::kRelay;
+    hindrance_ = fmt::format(", or {} {}, which allows a lower rate",
+                             is_relay ? "state relay.egress_mbps on" : "upgrade", format_host_id(offer.id));
+    if (!is_relay) return;
+  }
+  const double least = std::ranges::max_element(offers, {}, &HostOffer::least_kbps)->least_kbps / 1000.0;
+  if (seats_at({kDefaultMaxMbps, least}) > seats_at({kLeastDefaultMbps})) pools_least_mbps_ = least;
 }
 
 std::ranges::subrange<Room::Steps::iterator> Room::steps(sys_seconds from, sys_seconds until) {
@@ -67,7 +92,7 @@ Rate Room::Demand::at(Rate open) const {
 Room::Demand Room::demand_of(const BookedLecture& booking) const {
   if (const auto fixed = fixed_.find(booking.id); fixed != fixed_.end()) return {fixed->second};
   const auto least = least_.find(booking.id);
-  return {{booking.max_kbps / 1000.0}, least == least_.end() ? std::nullopt : std::optional(least->second)};
+  return {{booking.max_kbps / 1000.0}, least == least_.end() ? pools_least_mbps_ : least->second};
 }
 
 void Room::change(const BookedLecture& booking, std::int64_t count) {
@@ -109,10 +134,9 @@ std::string Room::refusal(sys_seconds now, const BookedLecture& booking, const B
     const double left =
         std::floor((1 - part_taken(use, kLowestRate)) * seats_at(rate) + 1e-6) - servers_seats(booking);
     if (left < booking.class_size) {
-      return fmt::format(
-          "at {} the relays have {} seats left at {:g} Mbit/s{}, and its class needs {}; add a relay",
-          format_time(at), std::max(left, 0.0), rate.is_dense() ? rate.guaranteed_mbps : rate.max_mbps,
-          relays_.size() > 1 ? " if the largest is lost" : "", booking.class_size);
+      return fmt::format("at {} the relays have {} seats left at {}{}, and its class needs {}; add a relay{}",
+                         format_time(at), std::max(left, 0.0), in_words(rate),
+                         relays_.size() > 1 ? " if the largest is lost" : "", booking.class_size, hindrance_);
     }
   }
   return "";
@@ -149,15 +173,18 @@ Terms Room::usual_terms(const BookedLecture& booking) {
   return {{default_cap_mbps(leaves_spare)}, is_tight ? std::optional(kTightPlayout) : std::nullopt};
 }
 
-Terms Room::fix_terms(sys_seconds now, const BookedLecture& booking) {
-  BookedLecture rest = booking;
-  rest.from = std::max(rest.from, now);
-  const Terms terms = terms_that_fit(usual_terms(rest), demand_of(booking).least_mbps, [&](Rate rate) {
+Terms Room::terms_for(sys_seconds now, const BookedLecture& booking) {
+  const BookedLecture rest = rest_of(booking, now);
+  return terms_that_fit(usual_terms(rest), demand_of(booking).least_mbps, [&](Rate rate) {
     return fullest_during(rest, {kLeastDefaultMbps, rate.guaranteed_mbps});
   });
+}
+
+Terms Room::fix_terms(sys_seconds now, const BookedLecture& booking) {
+  const Terms terms = terms_for(now, booking);
   remove(booking);
   fixed_[booking.id] = terms.rate;
-  add(rest);
+  add(rest_of(booking, now));
   return terms;
 }
 

@@ -9,7 +9,7 @@ namespace holdfast::inline control {
 
 inline constexpr std::size_t kMaxLecturesAtOnce = kMaxOpenLectures / 2;
 
-// Of the lectures whose source can keep to a guaranteed rate, the lowest that each may be given.
+// Of lectures whose source is not the pool's usual one, the lowest rate that each may be guaranteed.
 using LeastRates = std::map<LectureId, double>;
 
 std::vector<PoolHost> pool_of(const HeardHosts& hosts);
@@ -29,6 +29,7 @@ class Room {
                                     const BookedLecture& old = {});
   // For one that has been added, and counts with them from `now` on. Its cap is the highest that leaves seats
   // to spare at every moment of it, if all the others that have no rate yet take the same.
+  Terms terms_for(sys_seconds now, const BookedLecture& booking);
   Terms fix_terms(sys_seconds now, const BookedLecture& booking);
   // Of the relays' room, the most that is taken at any moment of that time. Bookings with no cap yet count
   // with the one that they will get.
@@ -53,6 +54,7 @@ class Room {
   };
   using Steps = std::map<sys_seconds, Use>;  // each lasts until the next
 
+  void note_least_rate(const std::vector<HostOffer>& offers);
   [[nodiscard]] Demand demand_of(const BookedLecture& booking) const;
   void change(const BookedLecture& booking, std::int64_t count);
   std::ranges::subrange<Steps::iterator> steps(sys_seconds from, sys_seconds until);
@@ -65,6 +67,8 @@ class Room {
   std::set<std::string> sites_{""};
   std::size_t most_lectures_ = 0;
   LeastRates least_;
+  std::optional<double> pools_least_mbps_;  // if every agent and recorder takes dense lectures
+  std::string hindrance_;                   // to those, as the end of a refusal
   std::map<LectureId, Rate> fixed_;
   std::map<Rate, double> seats_;  // as worked out so far
   Steps steps_{{sys_seconds::min(), {}}};

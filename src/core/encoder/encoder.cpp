@@ -121,6 +121,7 @@ class Encoder::Core {
     status.lacks_voters = standby_ && !fence_.hears_most_voters(now);
     status.ready =
         standby_ && standby_->was_ready_lately(now) && !status.lacks_relays && !status.lacks_voters;
+    status.rate = rate_of(config_, source_.format());
     status.keys_blocked = fence_.is_blocked(now);
     status.voters_differ = fence_.do_voters_differ();
     status.speaks_for_fleet = !standby_ && !fence_.lacks_quorum(now) && !inputs_.may_be_outdone() &&

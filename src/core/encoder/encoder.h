@@ -7,6 +7,7 @@
 
 #include "core/base/event.h"
 #include "core/base/load.h"
+#include "core/base/rate.h"
 #include "core/base/take.h"
 #include "core/base/terms.h"
 #include "core/fleet/server_port.h"
@@ -78,6 +79,7 @@ struct EncoderStatus {
   Term term{};
   Epoch epoch{};
   SourceState source{};
+  Rate rate;
   Duration common_age{};
   std::uint64_t frames = 0;
   std::uint64_t skipped_captures = 0;

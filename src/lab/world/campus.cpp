@@ -46,6 +46,7 @@ HeardHosts relays_of(const World& world, const CampusAddresses& addresses) {
                                              .site = site.name,
                                              .address = addresses.of_server(Party::relay(relay.id)),
                                              .contact = addresses.of_door(relay.id),
+                                             .least_kbps = to_kbps(kLeastGuaranteedMbps),
                                              .max_viewers = relay.max_viewers,
                                              .egress_mbps = relay.egress_mbps,
                                              .threads = site.threads.value_or(1)};

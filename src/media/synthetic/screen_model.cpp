@@ -17,6 +17,7 @@ ScreenModel lecture_screen() {
       .spread = 0.2,
       .phases = {steady(600), flip, still(100), typing, scroll, flip, steady(400), video, flip, still(20),
                  flip},
+      .shrinks = true,
   };
 }
 

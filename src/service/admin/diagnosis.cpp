@@ -283,6 +283,10 @@ Finding diagnose_capacity(const FleetWatch& watch, Verdicts relays) {
   Finding finding{"capacity", is_tight ? kWarning : kGood,
                   count_of(watch.latest().free_seats, "free seat") +
                       (watch.hosts().is_of_campus() ? ", which other lectures share." : ".")};
+  if (const Rate rate = watch.encoders().status().rate; rate.is_dense()) {
+    add(finding, kGood,
+        fmt::format("To seat its class, it is guaranteed {:g} Mbit/s.", rate.guaranteed_mbps));
+  }
   if (has_no_seat) add(finding, kBad, "No relay can seat anybody.");
   if (watch.encoders().are_keys_blocked())
     add(finding, kBad, "Nobody can take one until the encoder can make key frames.");

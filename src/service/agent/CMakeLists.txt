@@ -1,2 +1,2 @@
 find_package(nlohmann_json REQUIRED)
-holdfast_library(holdfast_control_link holdfast_pool holdfast_server PRIVATE nlohmann_json::nlohmann_json)
+holdfast_library(holdfast_control_link holdfast_pool holdfast_server PRIVATE holdfast_placement nlohmann_json::nlohmann_json)

@@ -5,6 +5,8 @@
 #include <csignal>
 #include <set>
 
+#include "control/placement/terms.h"
+#include "core/base/least_rate.h"
 #include "service/server/own_address.h"
 #include "transport/net/process_room.h"
 
@@ -26,9 +28,11 @@ std::uint32_t leaders_that_fit(const ProcessRoom& room) {
 }
 
 HostOffer offer_of(const AgentSettings& settings) {
+  const auto least_mbps = least_mbps_allowed(kAv1LeastMbps, settings.least_mbps, settings.playout_ms);
   return {.id = {HostKind::kAgent, settings.id.value()},
           .site = settings.site,
           .address = own_address("agent.address", settings.address, settings.server),
+          .least_kbps = to_kbps(least_mbps.value_or(0)),
           .encoders = settings.max_leaders.value_or(leaders_that_fit(measure_room())),
           .ports = settings.ports};
 }

@@ -9,6 +9,7 @@
 #include <charconv>
 #include <fstream>
 
+#include "core/base/least_rate.h"
 #include "service/config/dotted_keys.h"
 #include "service/config/neighbours.h"
 #include "service/config/sizing.h"
@@ -325,26 +326,43 @@ Settings merge(const ConfigFile& file, const Sources& sources, const Reader& rea
   return settings;
 }
 
-std::vector<RelaySettings> merge_relays(const ConfigFile& file, const Sources& sources) {
-  std::vector<RelaySettings> relays;
-  for (const auto& listed : file.relays())
-    relays.push_back(merge(file, sources, {.relay = listed.first}).relay);
-  return relays;
+std::vector<RecorderSettings> merge_recorders(const ConfigFile& file) {
+  std::vector<RecorderSettings> recorders;
+  for (const auto& [id, table] : file.recorders())
+    recorders.emplace_back(merge(file, {}, {.recorder = id}).recorder).id = id;
+  return recorders;
 }
 
-void list_recorders(const ConfigFile& file, Settings& settings) {
+void list_recorders(const std::vector<RecorderSettings>& recorders, RelaySettings& relay) {
   const auto host_in = [](const std::string& place) {
     return parse_advertised(place, 1).value_or(HostPort()).host;
   };
-  RelaySettings& relay = settings.relay;
   const std::string own = host_in(relay.advertise.empty() ? relay.listen : relay.advertise);
-  for (const auto& [id, table] : file.recorders()) {
-    const RecorderSettings recorder = merge(file, {}, {.recorder = id}).recorder;
-    relay.recorders.push_back({id, recorder.address, recorder.url});
+  for (const RecorderSettings& recorder : recorders) {
+    relay.recorders.push_back({recorder.id.value(), recorder.address, recorder.url});
     if (!own.empty() && (own == host_in(recorder.address) || own == host_in(recorder.advertise)))
       relay.recorders_mbps += recorder.egress_mbps;
   }
-  settings.recorder.listed = relay.recorders;
+}
+
+std::vector<RelaySettings> merge_relays(const ConfigFile& file, const Sources& sources) {
+  const std::vector<RecorderSettings> recorders = merge_recorders(file);
+  std::vector<RelaySettings> relays;
+  for (const auto& listed : file.relays())
+    list_recorders(recorders, relays.emplace_back(merge(file, sources, {.relay = listed.first}).relay));
+  return relays;
+}
+
+void settle_terms(std::uint32_t class_size, const std::vector<RelaySettings>& relays,
+                  EncoderSettings& encoder) {
+  const auto [rate, playout] =
+      default_terms({.class_size = class_size,
+                     .max_mbps = encoder.max_mbps == 0 ? std::nullopt : std::optional(encoder.max_mbps),
+                     .least_mbps = least_mbps_allowed(kAv1LeastMbps, encoder.least_mbps, encoder.playout_ms)},
+                    relays);
+  encoder.max_mbps = rate.max_mbps;
+  encoder.guaranteed_mbps = rate.guaranteed_mbps;
+  if (!encoder.playout_ms && playout) encoder.playout_ms = *playout / 1ms;
 }
 
 }  // namespace
@@ -370,7 +388,8 @@ Settings load_settings(const Sources& sources) {
   Settings settings = merge(file, sources,
                             {overrides.relay.id, overrides.encoder.id, overrides.agent.id,
                              overrides.ingest.id, overrides.recorder.id});
-  list_recorders(file, settings);
+  list_recorders(merge_recorders(file), settings.relay);
+  settings.recorder.listed = settings.relay.recorders;
   for (std::uint32_t id = 1; id <= settings.relay.encoders.size(); ++id) {
     const EncoderSettings encoder = merge(file, sources, {.encoder = id}).encoder;
     settings.relay.encoder_inputs.push_back({encoder.input, encoder.input_passphrase});
@@ -385,12 +404,7 @@ Settings load_settings(const Sources& sources) {
         parse_advertised(relay.advertise, parse_host_port(relay.listen).value().port).value();
     settings.relay.reachable.push_back({relay.id.value_or(0), relay.site, format_host_port(place)});
   }
-  if (settings.encoder.max_mbps == 0) {
-    const std::vector<RelaySettings> fleet = relays.empty() ? std::vector{settings.relay} : relays;
-    const auto [rate, playout] = default_terms(settings.class_size, fleet);
-    settings.encoder.max_mbps = rate.max_mbps;
-    if (!settings.encoder.playout_ms && playout) settings.encoder.playout_ms = *playout / 1ms;
-  }
+  settle_terms(settings.class_size, relays.empty() ? std::vector{settings.relay} : relays, settings.encoder);
   settings.relay.neighbours = neighbours_of(settings.relay, relays);
   settings.encoder.witnesses = neighbours_of({}, relays);
   // A twin comes of a name that is pointed elsewhere.

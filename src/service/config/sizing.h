@@ -17,10 +17,12 @@ struct Sizing {
   std::string text;  // with what to change, if need be
 };
 
-// For an encoder that is given no cap. No real source can keep to a guaranteed rate, so none is chosen.
-Terms default_terms(std::uint32_t class_size, const std::vector<RelaySettings>& relays);
+// What the class of a config file gets.
+Terms default_terms(const LoneLecture& lecture, const std::vector<RelaySettings>& relays);
 
-Sizing size_fleet(std::uint32_t class_size, double max_mbps, const std::vector<RelaySettings>& relays);
+// `least_mbps` is what its encoders could be guaranteed.
+Sizing size_fleet(std::uint32_t class_size, Rate rate, const std::vector<RelaySettings>& relays,
+                  std::optional<double> least_mbps = std::nullopt);
 Sizing size_fleet(const Sources& sources);
 
 }  // namespace holdfast::inline service

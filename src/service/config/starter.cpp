@@ -67,14 +67,15 @@ admin_listen = "127.0.0.1:7401"
 # input = "srt://127.0.0.1:9000?mode=listener"
 # The stream's cap. Without it, this is the highest from 3.2 to 8 at which fleet.class_size fits.
 # max_mbps = 8
+# A class that fits at no cap is guaranteed a lower rate, but no less than this, if relay.egress_mbps is set.
+# least_mbps = 0.85
 
 # What all relays have in common. Each key may be set again under [relays.ID].
 [relay]
 admin_listen = "127.0.0.1:7402"
 {transport}
 # A relay seats as many viewers as its link and its CPU can serve at encoder.max_mbps.
-# Its link is taken to carry 1000 Mbit/s, which is up to 250 viewers. Say so if it carries more.
-# egress_mbps = 10000
+{link}
 # max_viewers = 500
 )";
 
@@ -105,8 +106,7 @@ admin_token = "{admin_token}"
 [relay]
 admin_listen = "127.0.0.1:7402"
 {transport}
-# A relay's link is taken to carry 1000 Mbit/s, which is up to 250 viewers. Say so if it carries more.
-# egress_mbps = 10000
+{link}
 {hosts}
 [control]
 address = [{addresses}]
@@ -222,6 +222,12 @@ std::string relay_transport(const HostPort& relay, const HostPort& peer) {
                             : fmt::format(kWithCertificate, listen_everywhere(peer, 7403));
 }
 
+std::string link_lines(double egress_mbps) {
+  return "# What its link is sure to carry, in Mbit/s. Without it that is taken to be 1000, and to seat up "
+         "to 250.\n" +
+         (egress_mbps > 0 ? fmt::format("egress_mbps = {}", egress_mbps) : "# egress_mbps = 10000");
+}
+
 std::string_view certificate_for(const HostPort& host) {
   return is_loopback(host) ? "" : "certificate = \"fullchain.pem\"\nprivate_key = \"privkey.pem\"\n";
 }
@@ -294,7 +300,8 @@ std::pair<std::string, std::string> campus_texts(const FleetPlan& plan) {
       fmt::format(kCampusTemplate, fmt::arg("url", quote(url_of(plan, relays.front()))),
                   fmt::arg("secret", make_secret()), fmt::arg("admin_token", make_secret()),
                   fmt::arg("transport", relay_transport(relays.front(), agents.front())),
-                  fmt::arg("hosts", hosts), fmt::arg("addresses", fmt::to_string(fmt::join(addresses, ", "))),
+                  fmt::arg("link", link_lines(plan.egress_mbps)), fmt::arg("hosts", hosts),
+                  fmt::arg("addresses", fmt::to_string(fmt::join(addresses, ", "))),
                   fmt::arg("public_key", ControlKey(signing_key).public_key())),
       fmt::format(kControlKeys, fmt::arg("listen", listen_for(controls.front(), controls.front())),
                   fmt::arg("signing_key", signing_key), fmt::arg("token", make_secret()),
@@ -334,6 +341,7 @@ std::string starter_text(const FleetPlan& plan) {
                   fmt::arg("caption_token", make_secret()),
                   fmt::arg("class_size", plan.class_size > 0 ? fmt::format("class_size = {}", plan.class_size)
                                                              : "# class_size = 300"),
+                  fmt::arg("link", link_lines(plan.egress_mbps)),
                   fmt::arg("transport", relay_transport(relays.front(), widest)));
   if (standby) text += standby_section(encoder, *standby);
   return text + relay_sections(relays, widest) + recorder_sections(plan);

@@ -15,6 +15,7 @@ struct FleetPlan {
   std::vector<std::string> relays;  // HOST[:PORT] of each, numbered from 1
   std::string url;                  // by default, the first relay
   std::uint32_t class_size = 0;
+  double egress_mbps = 0;  // of each relay, if it is stated
   // With a control host it is a campus, which has these in place of encoders and a stream.
   std::vector<std::string> controls;  // HOST[:PORT] of each
   std::vector<std::string> agents;    // the same

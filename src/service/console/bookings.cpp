@@ -6,6 +6,7 @@
 #include <nlohmann/json.hpp>
 
 #include "control/bulletin/host_report.h"
+#include "control/placement/terms.h"
 #include "control/timetable/times.h"
 #include "control/timetable/timetable_file.h"
 #include "core/wire/lecture_id.h"
@@ -22,6 +23,15 @@ void print_lecture(const json& lecture, std::ostream& out) {
                      text("state"), text("stream"), text("title").empty() ? "" : "  ", text("title"),
                      text("room").empty() ? "" : "  in " + text("room"));
   if (lecture.contains("fault")) out << "  " << text("fault") << '\n';
+}
+
+// Only a lecture that has yet to open has `terms`.
+void print_terms(const json& lecture, std::ostream& out) {
+  if (!lecture.contains("terms")) return;
+  const json& terms = lecture.at("terms");
+  const Rate rate{terms.value("max_mbps", 0.0), terms.value("guaranteed_mbps", 0.0)};
+  out << fmt::format("  As the timetable stands, its class gets {}{}.\n", in_words(rate),
+                     rate.is_dense() ? fmt::format("; {}", kPriceOfAGuarantee) : "");
 }
 
 void print_host(const json& host, std::ostream& out) {
@@ -78,7 +88,9 @@ void add_booking(const Sources& sources, std::map<std::string, std::string> fiel
   fields["stream"] = settings.control.server.stream;
   const json stated = fields;
   read_booking([&](std::string_view name) { return stated.value(name, ""); });
-  print_lecture(ControlClient(settings).post("/lectures", stated.dump()), out);
+  const json lecture = ControlClient(settings).post("/lectures", stated.dump());
+  print_lecture(lecture, out);
+  print_terms(lecture, out);
 }
 
 bool add_timetable(const Sources& sources, const std::string& file, std::ostream& out, std::ostream& errors) {
@@ -95,6 +107,10 @@ bool add_timetable(const Sources& sources, const std::string& file, std::ostream
     if (name.empty() || std::ranges::count(kBookingFields, name) > 0) continue;
     out << "The column " << json(name).dump(-1, ' ', false, json::error_handler_t::replace)
         << " is no field of a booking, and was passed over.\n";
+  }
+  if (const auto dense = answer.find("dense"); dense != answer.end()) {
+    out << fmt::format("To seat their classes, {} will be guaranteed as little as {:g} Mbit/s; {}.\n",
+                       dense->value("lectures", 0), dense->value("lowest_mbps", 0.0), kPriceOfAGuarantee);
   }
   out << fmt::format("{} booked, {} unchanged, {} refused\n", answer.value("booked", 0),
                      answer.value("unchanged", 0), refused.size());

@@ -89,6 +89,7 @@ ordered_json Descriptions::lecture(const BookedLecture& booking) const {
   json["plan"] = {{"max_mbps", plan.max_kbps / 1000.0},  {"relays", relays},
                   {"reserves", plan.reserves},           {"voters", plan.voters},
                   {"former_voters", plan.former_voters}, {"agents", open->second.agents}};
+  if (plan.rate().is_dense()) json["plan"]["guaranteed_mbps"] = plan.rate().guaranteed_mbps;
   if (booking.record) json["plan"]["recorders"] = open->second.recorders;
   json["encoders"] = ordered_json::array();
   for (auto [each, end] = encoders_.equal_range(booking.id); each != end; ++each)

@@ -40,6 +40,12 @@ RefusedLines take_out_clashes(std::vector<TimetableRow>& rows) {
   return refusals;
 }
 
+ordered_json describe_terms(const Terms& terms) {
+  ordered_json json{{"max_mbps", terms.rate.max_mbps}};
+  if (terms.rate.is_dense()) json["guaranteed_mbps"] = terms.rate.guaranteed_mbps;
+  return json;
+}
+
 class Exchange {
  public:
   Exchange(const ControlSettings& settings, Catalogue& catalogue, const CampusView& view,
@@ -161,7 +167,24 @@ class Exchange {
     const BookingOutcome outcome =
         catalogue_.book(now_, view_.hosts, {&booking, 1}, fields_other_than(stated)).front();
     if (!outcome.refusal.empty()) throw ApiRefusal(409, outcome.refusal);
-    return describe_.lecture(outcome.booking);
+    ordered_json answer = describe_.lecture(outcome.booking);
+    if (const std::vector<Terms> terms = terms_of({outcome.booking}); !terms.empty())
+      answer["terms"] = describe_terms(terms.front());
+    return answer;
+  }
+
+  // What those that have yet to open would get, as the timetable stands.
+  std::vector<Terms> terms_of(std::vector<BookedLecture> bookings) {
+    std::erase_if(bookings, [&](const BookedLecture& each) {
+      return each.is_over(now_) || view_.bulletin->lectures.contains(each.id);
+    });
+    if (bookings.empty()) return {};
+    const sys_seconds from = std::ranges::min_element(bookings, {}, &BookedLecture::from)->from;
+    const sys_seconds until = std::ranges::max_element(bookings, {}, &BookedLecture::until)->until;
+    Room room(view_.hosts, catalogue_.during(from, until), *view_.bulletin);
+    std::vector<Terms> terms;
+    for (const BookedLecture& booking : bookings) terms.push_back(room.terms_for(now_, booking));
+    return terms;
   }
 
   HttpResponse start(Ordered order) {
@@ -202,12 +225,21 @@ class Exchange {
       }
       ordered_json refused = ordered_json::array();
       for (const auto& [line, reason] : refusals) refused.push_back({{"line", line}, {"reason", reason}});
-      const auto booked =
-          static_cast<std::size_t>(std::ranges::count_if(outcomes, &BookingOutcome::is_change));
-      return {{"booked", booked},
-              {"unchanged", count - booked - refused.size()},
-              {"refused", refused},
-              {"overruled", overruled}};
+      std::vector<BookedLecture> booked;
+      for (const BookingOutcome& outcome : outcomes) {
+        if (outcome.is_change) booked.push_back(outcome.booking);
+      }
+      ordered_json answer{{"booked", booked.size()},
+                          {"unchanged", count - booked.size() - refused.size()},
+                          {"refused", refused},
+                          {"overruled", overruled}};
+      std::vector<double> guaranteed;
+      for (const Terms& terms : terms_of(std::move(booked))) {
+        if (terms.rate.is_dense()) guaranteed.push_back(terms.rate.guaranteed_mbps);
+      }
+      if (!guaranteed.empty())
+        answer["dense"] = {{"lectures", guaranteed.size()}, {"lowest_mbps", std::ranges::min(guaranteed)}};
+      return answer;
     });
   }
 

@@ -26,6 +26,7 @@ struct EncoderSettings {
   std::optional<std::int64_t> screen_started_us;  // on the wall clock; by default, when the encoder starts
   double max_mbps = kDefaultMaxMbps;
   double guaranteed_mbps = 0;  // of a dense lecture
+  double least_mbps = 0;       // the operator's bound on that
   std::optional<std::uint32_t> playout_ms;
   std::uint32_t threads = 0;  // of each codec; with zero they follow from the cores
   double ends_after_s = 300;  // with no source; zero for never

@@ -17,6 +17,7 @@ struct AgentSettings {
   std::optional<std::uint32_t> max_leaders;  // by default it follows from the cores
   std::uint32_t threads = 4;                 // of each encoder
   std::optional<std::uint32_t> playout_ms;
+  double least_mbps = 0;  // as an encoder's
 };
 
 struct IngestSettings {

@@ -388,6 +388,7 @@ TEST_F(Campus, OnlyALectureThatCanShrinkAndMeetsTooManyOthersIsGuaranteedLess) {
   const LectureId large = add("large", 10min, 2h, 1200);
   const LectureId rigid = add("rigid", 10min, 2h, 100);
   const LectureId late = add("late", 1h, 2h, 600);
+  for (auto& [id, host] : hosts) host.report.offer.least_kbps = id.kind == HostKind::kRelay ? 850 : 0;
   bulletin = steer(now, bulletin, hosts, bookings, {{early, 0.85}, {large, 0.85}, {late, 0.85}}).bulletin;
   EXPECT_FALSE(bulletin.lectures.at(early).plan.rate().is_dense());
   EXPECT_EQ(bulletin.lectures.at(rigid).plan.rate(), Rate{3.2});
@@ -397,6 +398,65 @@ TEST_F(Campus, OnlyALectureThatCanShrinkAndMeetsTooManyOthersIsGuaranteedLess) {
   EXPECT_LE(mbps, 4000) << "four links carry the late class too";
   EXPECT_GE(mbps, 3600);
   EXPECT_EQ(read_bulletin(write_bulletin(bulletin)), bulletin);
+}
+
+class DenseCampus : public Campus {
+ protected:
+  DenseCampus() {
+    hosts[kRecorder] = {{{.id = kRecorder}}};
+    for (auto& [id, host] : hosts) host.report.offer.least_kbps = 850;
+  }
+
+  const LecturePlan& open(std::uint32_t class_size) {
+    const BookingOutcome outcome = book("large", 0min, 1h, class_size);
+    EXPECT_EQ(outcome.refusal, "");
+    turn();
+    return bulletin.lectures.at(outcome.booking.id).plan;
+  }
+
+  static constexpr HostId kRecorder{HostKind::kRecorder, 1};
+};
+
+TEST_F(DenseCampus, FiveGigabitsTakeThreeThousandAtTheRateThatWasForetold) {
+  const BookedLecture booking = book("large", 0min, 1h, 3000).booking;
+  const Terms foretold = Room(hosts, bookings).terms_for(now, booking);
+  EXPECT_EQ(foretold.rate, (Rate{3.2, 0.85}));
+  EXPECT_EQ(open(3000).rate(), foretold.rate);
+  EXPECT_THAT(book("more", 0min, 1h, 200).refusal, HasSubstr("seats left at a guaranteed 0.85 Mbit/s"));
+}
+
+TEST_F(DenseCampus, AClassThatFitsAtItsCapKeepsIt) {
+  EXPECT_EQ(open(900).rate(), Rate{3.2});
+}
+
+TEST_F(DenseCampus, NoLectureIsDenseWhileAnAgentOrARecorderCannotTakeIt) {
+  for (const HostId old : {HostId{HostKind::kAgent, 2}, kRecorder}) {
+    hosts[old].report.offer.least_kbps = 0;
+    EXPECT_THAT(book("large", 0min, 1h, 2000).refusal, HasSubstr("or upgrade " + format_host_id(old)));
+    hosts[old].is_retired = true;
+  }
+  EXPECT_TRUE(open(2000).rate().is_dense());
+}
+
+TEST_F(DenseCampus, ARelayWhoseLinkIsAssumedCarriesNoDenseLecture) {
+  hosts[{HostKind::kRelay, 2}].report.offer.least_kbps = 0;
+  EXPECT_THAT(book("large", 0min, 1h, 3000).refusal, HasSubstr("or state relay.egress_mbps on relay-2"));
+  const LecturePlan& plan = open(2000);
+  EXPECT_LT(plan.rate().guaranteed_mbps, 1) << "three links must carry it";
+  EXPECT_THAT(plan.relays, SizeIs(4));
+  EXPECT_EQ(std::ranges::count(plan.relays, RelayId{2}, &PlannedRelay::id), 0);
+  EXPECT_THAT(plan.reserves, IsEmpty());
+}
+
+TEST_F(DenseCampus, TooFewStatedLinksTakeNoSeatAway) {
+  for (const std::uint32_t number : {1, 2, 3}) hosts[{HostKind::kRelay, number}].report.offer.least_kbps = 0;
+  EXPECT_EQ(open(900).rate(), Rate{3.2});
+}
+
+TEST_F(DenseCampus, TheHighestLeastRateOfAnyAgentHolds) {
+  hosts[{HostKind::kAgent, 3}].report.offer.least_kbps = 1500;
+  EXPECT_THAT(book("large", 0min, 1h, 2000).refusal, HasSubstr("at a guaranteed 1.5 Mbit/s"));
+  EXPECT_EQ(open(1800).rate().guaranteed_mbps, 1.5);
 }
 
 TEST_F(Campus, ALectureThatDoesNotFitIsRefusedWithTheTimeAndTheReason) {
