@@ -1,14 +1,18 @@
 #include "control/store/database.h"
 
+#include <algorithm>
 #include <regex>
 #include <stdexcept>
 #include <utility>
 
 namespace holdfast::inline control {
 
-void Database::insert(const std::string& table, std::vector<Row> rows, const std::string& sequel) {
-  // Each statement is a round trip to PostgreSQL.
-  constexpr std::size_t kRowsInAStatement = 32;
+// Each statement is a round trip to PostgreSQL.
+constexpr std::size_t kRowsInAStatement = 32;
+
+std::vector<Database::Row> Database::insert(const std::string& table, std::vector<Row> rows,
+                                            const std::string& sequel) {
+  std::vector<Row> returned;
   std::string statement;
   Row values;
   for (std::size_t done = 1; done <= rows.size(); ++done) {
@@ -17,9 +21,27 @@ void Database::insert(const std::string& table, std::vector<Row> rows, const std
       values.push_back(std::move(value));
       statement += std::exchange(before, ", $") + std::to_string(values.size());
     }
-    if (done % kRowsInAStatement == 0 || done == rows.size())
-      run(std::exchange(statement, {}).append(") ").append(sequel), std::exchange(values, {}));
+    if (done % kRowsInAStatement != 0 && done != rows.size()) continue;
+    std::ranges::move(
+        run(std::exchange(statement, {}).append(") ").append(sequel), std::exchange(values, {})),
+        std::back_inserter(returned));
   }
+  return returned;
+}
+
+std::vector<Database::Row> Database::select_among(const std::string& opening, const Row& values,
+                                                  const Row& keys) {
+  std::vector<Row> found;
+  for (std::size_t first = 0; first < keys.size(); first += kRowsInAStatement) {
+    std::string statement = opening;
+    Row all = values;
+    for (std::size_t at = first; at < std::min(first + kRowsInAStatement, keys.size()); ++at) {
+      all.push_back(keys[at]);
+      statement += (at == first ? " IN ($" : ", $") + std::to_string(all.size());
+    }
+    std::ranges::move(run(statement + ')', all), std::back_inserter(found));
+  }
+  return found;
 }
 
 std::unique_ptr<Database> open_database(const std::string& place) {

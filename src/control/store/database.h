@@ -26,13 +26,17 @@ class Database {
   // The statements survive a power cut once it returns, and are undone if they throw. Within another
   // transaction they are only a part of that.
   virtual void transact(const std::function<void()>& statements) = 0;
+  // As transact(), for sign-ins, which need no order among the other changes. It may run beside one of those.
+  virtual void transact_apart(const std::function<void()>& statements) { transact(statements); }
   // Runs them in a transaction now, or if no server is up, before the first statement that finds one.
   virtual void set_up(std::function<void(Database&)> statements) = 0;
   // Returns once all that it has stored would outlast a failover, or if no standby is there to keep it.
   virtual void await_standby() {}
 
   // Runs "INSERT INTO `table` VALUES ... `sequel`" for rows of one length, which have no key twice.
-  void insert(const std::string& table, std::vector<Row> rows, const std::string& sequel);
+  std::vector<Row> insert(const std::string& table, std::vector<Row> rows, const std::string& sequel);
+  // Runs "`opening` IN (`keys`)", where `opening` has the places of `values`. A row may come twice.
+  std::vector<Row> select_among(const std::string& opening, const Row& values, const Row& keys);
 };
 
 std::unique_ptr<Database> open_sqlite(const std::string& path);

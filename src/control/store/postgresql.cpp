@@ -111,25 +111,12 @@ class Postgresql final : public Database {
     return rows;
   }
 
+  // As in SQLite, one transaction runs at a time. The numbers are "holdfast" and "sign-ins" in ASCII.
   void transact(const std::function<void()>& statements) override {
-    if (is_in_transaction_) return statements();
-    checked_at_ = {};
-    run("BEGIN ISOLATION LEVEL READ COMMITTED", {});
-    is_in_transaction_ = true;
-    try {
-      run(kSettings, {});
-      // As in SQLite, one transaction runs at a time. The number is "holdfast" in ASCII.
-      run("SELECT pg_advisory_xact_lock(7525352680829580148)", {});
-      with_pulse(statements);
-      // COMMIT would undo a failed transaction, and give no error.
-      if (PQtransactionStatus(connection_.get()) != PQTRANS_INTRANS) fail();
-      run("COMMIT", {});
-      is_in_transaction_ = false;
-    } catch (...) {
-      if (!is_success(execute("ROLLBACK", {}, kLongestChore))) connection_.reset();
-      is_in_transaction_ = false;
-      throw;
-    }
+    transact_under("SELECT pg_advisory_xact_lock(7525352680829580148)", statements);
+  }
+  void transact_apart(const std::function<void()>& statements) override {
+    transact_under("SELECT pg_advisory_xact_lock(8316291909822279283)", statements);
   }
 
   void set_up(std::function<void(Database&)> statements) override {
@@ -170,6 +157,26 @@ class Postgresql final : public Database {
 
  private:
   using Result = std::unique_ptr<PGresult, void (*)(PGresult*)>;
+
+  void transact_under(const char* lock, const std::function<void()>& statements) {
+    if (is_in_transaction_) return statements();
+    checked_at_ = {};
+    run("BEGIN ISOLATION LEVEL READ COMMITTED", {});
+    is_in_transaction_ = true;
+    try {
+      run(kSettings, {});
+      run(lock, {});
+      with_pulse(statements);
+      // COMMIT would undo a failed transaction, and give no error.
+      if (PQtransactionStatus(connection_.get()) != PQTRANS_INTRANS) fail();
+      run("COMMIT", {});
+      is_in_transaction_ = false;
+    } catch (...) {
+      if (!is_success(execute("ROLLBACK", {}, kLongestChore))) connection_.reset();
+      is_in_transaction_ = false;
+      throw;
+    }
+  }
 
   static bool is_success(const Result& result) {
     const ExecStatusType status = PQresultStatus(result.get());

@@ -39,6 +39,17 @@ sys_seconds time_of(const std::string& text) {
   return sys_seconds(std::chrono::seconds(std::strtoll(text.c_str(), nullptr, 10)));
 }
 
+// The second row of a nonce that has been used.
+std::string with_errand(const NonceUse& use) {
+  return use.nonce + ' ' + use.errand;
+}
+
+std::set<std::string> firsts_of(const std::vector<Database::Row>& rows) {
+  std::set<std::string> firsts;
+  for (const Database::Row& row : rows) firsts.insert(row[0]);
+  return firsts;
+}
+
 // Each database has its own idea of case, and SQLite's ends with ASCII.
 std::string folded(const std::string& text) {
   std::size_t size = 0;
@@ -79,47 +90,89 @@ void StudentTables::fold_the_rest() {
 }
 
 void StudentTables::note_sign_ins(sys_seconds now, const std::function<void()>& statements) {
-  database_.transact([&] {
-    database_.run("DELETE FROM nonces WHERE expires_at < $1", {text_of(now)});
+  database_.transact_apart([&] {
+    database_.run(
+        "DELETE FROM nonces WHERE nonce IN (SELECT nonce FROM nonces WHERE expires_at < $1 ORDER BY "
+        "expires_at "
+        "LIMIT $2)",
+        {text_of(now), std::to_string(kRowsInAStep)});
     statements();
   });
 }
 
-bool StudentTables::use_nonce(const std::string& nonce, sys_seconds expires, const std::string& errand) {
-  const auto add = [&](const std::string& text) {
-    return !database_
-                .run("INSERT INTO nonces VALUES ($1, $2) ON CONFLICT DO NOTHING RETURNING nonce",
-                     {text, text_of(expires)})
-                .empty();
+std::vector<bool> StudentTables::use_nonces(const std::vector<NonceUse>& uses, sys_seconds expires) {
+  const auto add = [&](const std::set<std::string>& texts) {
+    std::vector<Database::Row> rows;
+    for (const std::string& text : texts) rows.push_back({text, text_of(expires)});
+    return firsts_of(database_.insert("nonces", std::move(rows), "ON CONFLICT DO NOTHING RETURNING nonce"));
   };
-  if (errand.empty()) return add(nonce);
-  const std::string use = nonce + ' ' + errand;
-  return add(nonce) ? add(use) : !database_.run("SELECT nonce FROM nonces WHERE nonce = $1", {use}).empty();
+  std::set<std::string> nonces;
+  for (const NonceUse& use : uses) nonces.insert(use.nonce);
+  std::set<std::string> unused = add(nonces);
+  std::vector<bool> are_good;
+  std::set<std::string> errands;
+  std::vector<NonceUse> later_uses;
+  for (const NonceUse& use : uses) {
+    are_good.push_back(unused.erase(use.nonce) > 0);
+    if (!are_good.back()) later_uses.push_back(use);
+    if (are_good.back() && !use.errand.empty()) errands.insert(with_errand(use));
+  }
+  add(errands);
+  const std::vector<NonceState> states = states_of(later_uses);
+  for (std::size_t at = 0, later = 0; at < uses.size(); ++at)
+    are_good[at] = are_good[at] || states[later++] == NonceState::kUsedOnItsErrand;
+  return are_good;
 }
 
-std::vector<std::string> StudentTables::used_nonces() {
-  std::vector<std::string> nonces;
-  for (const Database::Row& row : database_.run("SELECT nonce FROM nonces", {})) nonces.push_back(row[0]);
-  return nonces;
+std::vector<NonceState> StudentTables::states_of(const std::vector<NonceUse>& uses) {
+  // The errands are read last, since a commit may come between two statements.
+  Database::Row texts;
+  std::ranges::transform(uses, std::back_inserter(texts), &NonceUse::nonce);
+  std::ranges::transform(uses, std::back_inserter(texts), with_errand);
+  const auto stored = firsts_of(database_.select_among("SELECT nonce FROM nonces WHERE nonce", {}, texts));
+  std::vector<NonceState> states;
+  for (const NonceUse& use : uses) {
+    states.push_back(stored.contains(use.nonce) ? NonceState::kUsed : NonceState::kUnused);
+    if (stored.contains(with_errand(use))) states.back() = NonceState::kUsedOnItsErrand;
+  }
+  return states;
 }
 
-void StudentTables::note_student(sys_seconds now, const KnownStudent& student) {
+void StudentTables::note_students(sys_seconds now, const std::vector<KnownStudent>& students) {
+  std::map<std::string, KnownStudent> by_id;
+  for (const auto& [id, name, email] : students) {
+    KnownStudent& last = by_id[id];
+    if (!name.empty()) last.name = name;
+    if (!email.empty()) last.email = email;
+  }
+  std::vector<Database::Row> rows;
+  for (const auto& [id, last] : by_id) rows.push_back({id, last.name, last.email, text_of(now)});
   database_.transact([&] {
-    fold(database_.run(
-        "INSERT INTO students VALUES ($1, $2, $3, $4) "
+    fold(database_.insert(
+        "students", std::move(rows),
         "ON CONFLICT (id) DO UPDATE SET name = COALESCE(NULLIF(excluded.name, ''), students.name), "
         "email = COALESCE(NULLIF(excluded.email, ''), students.email), "
-        "seen_at = excluded.seen_at RETURNING id, name, email, seen_at",
-        {student.id, student.name, student.email, text_of(now)}));
+        "seen_at = excluded.seen_at RETURNING id, name, email, seen_at"));
   });
 }
 
-std::string StudentTables::note_course(const std::string& id, const std::string& title) {
+void StudentTables::note_course(const std::string& id, const std::string& title) {
   database_.run(
       "INSERT INTO courses VALUES ($1, $2, '') ON CONFLICT (id) DO UPDATE SET title = $2 "
       "WHERE courses.title <> $2",
       {id, title});
-  return database_.run("SELECT stream FROM courses WHERE id = $1", {id}).at(0).at(0);
+}
+
+std::map<std::string, LaunchedCourse> StudentTables::launched_courses(const std::set<std::string>& ids) {
+  std::map<std::string, LaunchedCourse> found;
+  for (const Database::Row& row : database_.select_among(
+           "SELECT id, title, stream, (SELECT ends_at FROM bookings WHERE bookings.stream = courses.stream "
+           "AND "
+           "starts_at > $1 AND ends_at > $2 AND state = 0 ORDER BY starts_at, bookings.id LIMIT 1) "
+           "FROM courses WHERE id",
+           {text_of(now_ - kLongestLecture), text_of(now_)}, {ids.begin(), ids.end()}))
+    found[row[0]] = {{row[0], row[1], row[2]}, time_of(row[3])};
+  return found;
 }
 
 PlatformCourse StudentTables::link_course(const std::string& id, const std::string& stream) {

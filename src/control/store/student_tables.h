@@ -18,6 +18,17 @@ struct PlatformCourse {
   std::string stream;  // empty until the operator has linked it
 };
 
+struct LaunchedCourse : PlatformCourse {
+  sys_seconds next_end;  // of its stream's current or next lecture, if there is one
+};
+
+struct NonceUse {
+  std::string nonce;
+  std::string errand;  // a relay's repeats have the same; it may be empty
+};
+
+enum class NonceState : std::uint8_t { kUnused, kUsedOnItsErrand, kUsed };
+
 // What the catalogue knows of sign-ins and attendance.
 class StudentTables {
  public:
@@ -28,12 +39,14 @@ class StudentTables {
 
   // One sync of the disk serves all the sign-ins that `statements` note.
   void note_sign_ins(sys_seconds now, const std::function<void()>& statements);
-  // False if the nonce has been used, other than on the same `errand`. It is remembered until `expires`.
-  bool use_nonce(const std::string& nonce, sys_seconds expires, const std::string& errand = "");
-  [[nodiscard]] std::vector<std::string> used_nonces();
-  void note_student(sys_seconds now, const KnownStudent& student);
-  // Gives its stream.
-  std::string note_course(const std::string& id, const std::string& title);
+  // False for each whose nonce has been used, other than on its errand. They are remembered until `expires`.
+  std::vector<bool> use_nonces(const std::vector<NonceUse>& uses, sys_seconds expires);
+  [[nodiscard]] std::vector<NonceState> states_of(const std::vector<NonceUse>& uses);
+  void note_students(sys_seconds now, const std::vector<KnownStudent>& students);
+  void note_student(sys_seconds now, const KnownStudent& student) { note_students(now, {student}); }
+  void note_course(const std::string& id, const std::string& title);
+  // Those that are known, by their ids.
+  [[nodiscard]] std::map<std::string, LaunchedCourse> launched_courses(const std::set<std::string>& ids);
 
   // An empty stream unlinks it.
   PlatformCourse link_course(const std::string& id, const std::string& stream);

@@ -7,6 +7,7 @@
 #include <set>
 #include <sstream>
 
+#include "control/bulletin/bulletin_changes.h"
 #include "control/bulletin/control_key.h"
 #include "control/bulletin/merging.h"
 #include "control/plan/durable_file.h"
@@ -138,7 +139,7 @@ struct ControlLink::Shared {
     if (next.revision <= last->revision) return false;
     const bool loses_revocations = !last->revocations.news_to(next.revocations, next.made_at).empty();
     if (!loses_revocations && !forgets_lectures(next, *last)) return false;
-    const unsigned status = control.post("/bulletin", text()).status;
+    const unsigned status = control.post("/bulletin", *shared_text()).status;
     const std::scoped_lock lock(mutex);
     if (status == kUpToDate) handed_back_at = std::min(handed_back_at, monotonic_now());
     return status != kUnreadable &&
@@ -200,7 +201,7 @@ struct ControlLink::Shared {
     next->revoked = newest->revocations.newest_stamp();
     next->has_yet_to_revoke = next->revoked != revoked;
     next->made_at = newest->made_at;
-    next->signature = newest_text->substr(0, newest_text->find('\n'));
+    next->signature = signature_of(*newest_text);
     next->kept = std::min(stored, followed);
     if (next->fault.empty()) next->fault = disk_fault;
     if (next->fault.empty() && !unreadable.empty()) next->fault = kTakesNoPlan;
@@ -210,15 +211,30 @@ struct ControlLink::Shared {
     return next;
   }
 
+  // A bulletin in the answer is whole, though only its changes may have come.
+  Poster::Answer post_report(Poster& control, const std::string& said) {
+    const std::shared_ptr<const std::string> last = shared_text();
+    Poster::Answer reply = control.post("/reports?changes_to=" + std::string(signature_of(*last)), said);
+    if (reply.status != kChangesFollow) return reply;
+    std::optional<std::string> whole = apply_changes(*last, reply.body);
+    if (!whole) {
+      log_event(LogLevel::kWarn, "bulletin's changes not read", {{"effect", "it asks for the whole"}});
+      return control.post("/reports", said);
+    }
+    reply.status = 200;
+    reply.body = *std::move(whole);
+    return reply;
+  }
+
   // Whether it has brought a newer bulletin, or the word that the stored one still holds.
   bool call(const std::string& address, Poster& control) try {
     const std::optional<HostReport> said = next_report();
     if (!said) return false;
     const Instant asked_at = monotonic_now();
-    Poster::Answer reply = control.post("/reports", write_report(*said));
+    Poster::Answer reply = post_report(control, write_report(*said));
     if (keeper) keeper->set_wanted(reply.wants_a_keeper);
     if (reply.time_ms != 0) note_time(asked_at, said->clock_ms, reply.time_ms);
-    if (reply.status == kControlIsBehind) reply = control.post("/bulletin", text());
+    if (reply.status == kControlIsBehind) reply = control.post("/bulletin", *shared_text());
     if (reply.status != 200 && reply.status != kUpToDate)
       throw std::runtime_error(reply.body.substr(0, std::min(reply.body.find('\n'), kLongestCause)));
     const bool has_new_secret = borrow(reply.lent_secret);
@@ -243,9 +259,9 @@ struct ControlLink::Shared {
                                origin(told_ms, monotonic_now()), origin(told_ms, asked_at));
   }
 
-  std::string text() {
+  std::shared_ptr<const std::string> shared_text() {
     const std::scoped_lock lock(mutex);
-    return *newest_text;
+    return newest_text;
   }
 
   // An answer may be read long after it was given, so it is only as recent as its question.

@@ -34,9 +34,11 @@ void Board::post(CampusView view) {
   view.secret_lent_in = is_lent_anew ? view.bulletin->revision : view_.secret_lent_in;
   if (view.bulletin != view_.bulletin) {
     const bool seals = !is_secret_lent_ || view.bulletin->secret_lent_from != sys_seconds{};
-    posted = {view.bulletin->revision,
-              std::make_shared<std::string>(sign_bulletin(*view.bulletin, key_, seals ? input_secret_ : "")),
-              view.bulletin->revocations.newest_stamp()};
+    const auto text =
+        std::make_shared<std::string>(sign_bulletin(*view.bulletin, key_, seals ? input_secret_ : ""));
+    const auto changes = std::make_shared<BulletinChanges>(*posted.changes);
+    if (posted.signed_bulletin) changes->add(*posted.signed_bulletin, *text);
+    posted = {view.bulletin->revision, text, changes, view.bulletin->revocations.newest_stamp()};
   }
   if (view.database_fault.empty()) posted.read_at = monotonic_now();
   const std::scoped_lock lock(mutex_);
@@ -68,7 +70,20 @@ CampusView Board::view() const {
   view.hosts = roll_.hosts(monotonic_now(), *view.bulletin);
   view.now =
       campus_time(std::chrono::floor<Duration>(std::chrono::system_clock::now()), view.hosts, machine_);
+  last_time_ = {monotonic_now(), view.now};
   return view;
+}
+
+std::shared_ptr<const Bulletin> Board::bulletin() const {
+  const std::scoped_lock lock(mutex_);
+  return view_.bulletin;
+}
+
+sys_seconds Board::time() const {
+  constexpr Duration kTimeLasts = 100ms;
+  if (const std::scoped_lock lock(mutex_); last_time_.first > monotonic_now() - kTimeLasts)
+    return last_time_.second;
+  return view().now;
 }
 
 bool Board::is_time_agreed() const {

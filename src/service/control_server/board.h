@@ -4,6 +4,7 @@
 #include <memory>
 #include <mutex>
 
+#include "control/bulletin/bulletin_changes.h"
 #include "control/bulletin/control_key.h"
 #include "control/steering/host_roll.h"
 
@@ -31,6 +32,7 @@ class Board {
   struct Posted {
     std::uint64_t revision = 0;
     std::shared_ptr<const std::string> signed_bulletin;
+    std::shared_ptr<const BulletinChanges> changes = std::make_shared<BulletinChanges>();
     std::uint64_t revoked = 0;   // as in a HostReport
     Instant read_at = kLongAgo;  // when the database last had none newer
     // The campus's time when the monotonic clock began, once enough hosts have been heard to know it.
@@ -51,10 +53,13 @@ class Board {
   void post(CampusView view);
   void note_standbys(bool are_behind) { are_standbys_behind_ = are_behind; }
   void note_copy_fault(std::string fault);
-  // Between storing an operator's change and confirming it.
-  void count_change() { ++changes_; }
-  [[nodiscard]] std::uint64_t changes() const { return changes_; }
+  // When the oldest sign-in came that has been answered and is not stored yet, or kNever.
+  void note_unstored_since(Instant time) { unstored_since_ = time; }
+  [[nodiscard]] Instant unstored_since() const { return unstored_since_; }
   [[nodiscard]] CampusView view() const;
+  // These two are as in a view, and cost the same with any number of hosts.
+  [[nodiscard]] std::shared_ptr<const Bulletin> bulletin() const;
+  [[nodiscard]] sys_seconds time() const;
   // Most machines have been heard to have the time that `view` gives.
   [[nodiscard]] bool is_time_agreed() const;
   [[nodiscard]] const std::string& machine() const { return machine_; }
@@ -67,12 +72,13 @@ class Board {
   const bool is_secret_lent_;
   const std::string machine_;
   std::atomic<bool> are_standbys_behind_ = false;
-  std::atomic<std::uint64_t> changes_ = 0;
+  std::atomic<Instant> unstored_since_ = kNever;
   mutable std::mutex mutex_;
   HostRoll roll_;
   CampusView view_;
   std::string copy_fault_;
   Posted posted_;
+  mutable std::pair<Instant, sys_seconds> last_time_{kLongAgo, {}};
 };
 
 }  // namespace holdfast::inline service

@@ -56,6 +56,12 @@ bool has_uninformed_ingest(const CampusView& view) {
   });
 }
 
+HttpResponse news(const Board::Posted& posted, const std::string& signature) {
+  std::optional<std::string> changes = posted.changes->since(signature);
+  if (!changes) return {.body = *posted.signed_bulletin};
+  return {.status = kChangesFollow, .content_type = "application/zstd", .body = *std::move(changes)};
+}
+
 // An end outlasts the database only once a host keeps it. `revision` is of a bulletin that has it, or 0.
 HttpResponse confirm_end(const Board& board, LectureId id, HttpResponse stored, Instant deadline,
                          std::uint64_t revision = 0) {
@@ -135,8 +141,7 @@ HttpResponse ControlApi::hear(const HttpRequest& request) try {
   // After a change of keys, no host may be left with only the old signature.
   const bool has_it =
       posted->revision == theirs && (theirs == 0 || posted->signed_bulletin->starts_with(signature));
-  HttpResponse response =
-      has_it ? HttpResponse{.status = 204} : HttpResponse{.body = *posted->signed_bulletin};
+  HttpResponse response = has_it ? HttpResponse{.status = 204} : news(*posted, request.query("changes_to"));
   if (needs_secret && board_.lends_secret())
     response.headers.emplace("X-Holdfast-Inputs", input_secret_of(settings_));
   if (is_keeper) response.headers.emplace("X-Holdfast-Keeper", "1");
@@ -209,8 +214,11 @@ HttpResponse ControlApi::pass_to_clerk(HttpRequest request) {
       if (monotonic_now() >= hosts_deadline) return plain(503, "it is taking its catalogue back from a copy");
       std::this_thread::sleep_for(10ms);
     }
+    // Whoever has been let in can be found by name.
+    while (!is_from_host(asked) && is_about_students(asked) && board_.unstored_since() <= came_at &&
+           monotonic_now() < came_at + kLongestCatchingUp)
+      std::this_thread::sleep_for(10ms);
     HttpResponse response = route(settings_, clerk->catalogue, board_.view(), asked);
-    if (is_change(asked)) board_.count_change();
     if (asked.method == "POST") on_change_();
     response = confirm_changes(board_, clerk->catalogue, asked, std::move(response), hosts_deadline);
     // Hosts keep an end and a retirement in the bulletin.

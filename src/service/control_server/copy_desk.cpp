@@ -188,7 +188,6 @@ bool CopyDesk::take_back(const CopyCall& call) {
     log_event(LogLevel::kWarn, "catalogue taken back from a copy",
               {{"host", format_host_id(call.host)}, {"file", piece.file}});
   }
-  board_.count_change();
   return !opened.is_damaged;
 }
 

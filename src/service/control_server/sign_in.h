@@ -7,9 +7,10 @@
 
 namespace holdfast::inline service {
 
-// Answers the LTI requests that relays pass on to /launches. It has a connection to the database and a thread
-// of its own, so that a class and the operator never wait for each other.
+// Answers the LTI requests that relays pass on to /launches. A relay posts one, or with `step=batch` a
+// JSON list of [step, errand, call]. Each of a batch gets the browser's response, or else "again" if the
+// database has failed, or "alone" if it would hold the others up.
 HttpHandler sign_in_handler(EventLoop& loop, const ControlSettings& settings, const std::string& database,
-                            const std::shared_ptr<const Board>& board);
+                            const std::shared_ptr<Board>& board);
 
 }  // namespace holdfast::inline service

@@ -38,7 +38,7 @@ class QueryCost : public testing::Test, protected SteeredCatalogue {
     };
     const std::string start = ten + " + (i - 9000 + iif(i < 9000, -50, 50)) * 3600";
     insert("bookings", "printf('%016x', i), 'c' || (i % 2000), '', " + start + ", " + start +
-                           " + 60, i < 9000, 1, 0, '', '', 0");
+                           " + 60, i < 9000, 1, 0, '', '', 0, ''");
     insert("students", "'s' || i, 'Zoë ' || i, i || '@example.edu', " + ten + " - i");
     insert("stays", "printf('%016x', i / 100), 's' || i, " + ten + " - i, " + ten);
     catalogue = Catalogue(path);
@@ -61,9 +61,11 @@ class QueryCost : public testing::Test, protected SteeredCatalogue {
 
 TEST_F(QueryCost, DoesNotGrowWithTheCatalogue) {
   StudentTables tables = catalogue.students(now);
+  tables.link_course("7", "c7");
   const BookedLecture lecture{.id = LectureId{7}, .from = now - 1h, .until = now};
   const std::map<std::string, std::function<void()>> queries{
       {"a sign-in", [&] { EXPECT_EQ(catalogue.list({.stream = "c7", .ends_after = now}).size(), 10U); }},
+      {"its course", [&] { EXPECT_GT(tables.launched_courses({"7"}).at("7").next_end, now); }},
       {"its name", [&] { tables.note_sign_ins(now, [&] { tables.note_student(now, {"s1", "Ada", ""}); }); }},
       {"a page", [&] { EXPECT_EQ(catalogue.list({.ends_after = now, .most = 9}).size(), 9U); }},
       {"steering", [&] { turn(); }},

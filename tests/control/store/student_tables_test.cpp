@@ -57,5 +57,18 @@ TEST_F(StudentsData, ANameExpiresThoughNobodySignsIn) {
   EXPECT_EQ(tables.find_students("king", 1).size(), 0);
 }
 
+TEST_F(StudentsData, ANonceServesOneErrandThoughItsUsesComeTogether) {
+  EXPECT_THAT(tables.use_nonces({{"a", "1"}, {"a", "2"}, {"a", "1"}, {"b", ""}, {"b", ""}}, kMonday),
+              testing::ElementsAre(true, false, true, true, false));
+  EXPECT_THAT(tables.use_nonces({{"a", "2"}, {"a", ""}, {"a", "1"}, {"b", "1"}, {"c", "1"}}, kMonday),
+              testing::ElementsAre(false, false, true, false, true));
+}
+
+TEST_F(StudentsData, TwoSignInsOfOneStudentKeepWhatEachGave) {
+  tables.note_students(kMonday, {{"ada", "Ada", "ak@example.edu"}, {"ada", "Ada King", ""}, {"ada", "", ""}});
+  EXPECT_THAT(tables.ids_behind({"Ada King"}), testing::ElementsAre("ada"));
+  EXPECT_THAT(tables.ids_behind({"ak@example.edu"}), testing::ElementsAre("ada"));
+}
+
 }  // namespace
 }  // namespace holdfast
