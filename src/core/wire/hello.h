@@ -36,6 +36,7 @@ struct Hello {
   bool is_queued_elsewhere = false;  // another relay tells the fleet if it is owed a seat
   bool was_refused = false;          // it holds a refusal, and asks again
   std::uint8_t longest_batch = 0;    // the pieces that it takes at once, padded or not
+  bool is_patient = false;           // it has stalled though it heeds its notices' `patience`
   Audience audience;                 // as a relay last told it
   ViewerReport report;
 
@@ -55,6 +56,7 @@ struct Hello {
     io.tagged(1, self.older_versions);
     io.tagged(2, self.audience);
     io.tagged(40, self.longest_batch);
+    io.tagged(70, self.is_patient);
   }
 };
 

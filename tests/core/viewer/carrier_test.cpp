@@ -122,6 +122,16 @@ TEST_F(Carriers, RaceAJoinsSlowWebTransportHandshake) {
   EXPECT_EQ(status().carrier, kWebTransport);
 }
 
+TEST_F(Carriers, TryWebTransportAgainAtOnceWhenAJoinsWebSocketOvertakesIt) {
+  fleet.answers = [this](const MiniFleet::Dial& dial) { return dial.at > fleet.dials.front().at; };
+  fleet.add_relay();
+  fleet.run(2s);
+  fleet.add_viewer(1);
+  fleet.run(600ms);
+  EXPECT_EQ(status().carrier, kWebTransport);
+  EXPECT_EQ(dials(kWebTransport), 2U);
+}
+
 TEST_F(Carriers, AreWebSocketWhileLargeDatagramsVanish) {
   start(2);
   // Handshakes still finish, so only the probe keeps the viewer from going back.

@@ -221,7 +221,11 @@ bool Door::is_of_use(Instant now, const wire::Hello& hello) const {
   // Frames that follow a pause are old when they come, and the viewer's own relay has only just got them too.
   const Duration overdue =
       std::min(stream.cache.trail(confirmed.newest, source_now), now - stream.resumed_at);
-  return !is_stale && !stream.may_lack_lecture(now) && overdue > hello.round_trip + kOverdue;
+  // A page of 0.7.0 asks at each page turn of a dense lecture, while it still has that much in hand.
+  const Duration in_hand = stream.stream_status.rate().is_dense() && !hello.is_patient
+                               ? std::max(stream.stream_status.playout - kDefaultPlayout, Duration{})
+                               : Duration{};
+  return !is_stale && !stream.may_lack_lecture(now) && overdue > hello.round_trip + kOverdue + in_hand;
 }
 
 void Door::refuse(Instant now, ViewerConnection& connection, const wire::Hello& hello,

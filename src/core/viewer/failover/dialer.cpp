@@ -1,6 +1,7 @@
 #include "core/viewer/failover/dialer.h"
 
 #include <ranges>
+#include <utility>
 
 namespace holdfast::inline core {
 namespace {
@@ -52,6 +53,24 @@ void Dialer::add_contact(const std::string& contact) {
   } else {
     contacts_.put_first(kLongAgo, contact);
     links_.effort().on_network_proven();
+  }
+}
+
+void Dialer::on_opened(Instant now, const Link& link) {
+  links_.effort().on_opened(link.id);
+  const bool is_first = !std::exchange(has_opened_any_, true);
+  if (link.carrier == kWebTransport) {
+    has_udp_ever_opened_ = true;
+    return;
+  }
+  blind_sockets_.clear();
+  unopened_sockets_ = 0;
+  if (!is_first) return;
+  // A join's handshake that a later WebSocket has overtaken waits in no queue. It has lost packets, and backs
+  // off for seconds, while TCP is slow with the key on such a link.
+  for (Link& other : links_.all()) {
+    if (!is_open(other) && other.carrier == kWebTransport && is_same_relay(other.contact, link.contact))
+      other.awaited_until = now;
   }
 }
 

@@ -14,16 +14,7 @@ class Dialer {
       : config_(config), links_(links), alarm_(alarm), contacts_(config.contacts) {}
 
   [[nodiscard]] ContactBook& contacts() { return contacts_; }
-  void on_opened(const Link& link) {
-    links_.effort().on_opened(link.id);
-    has_opened_any_ = true;
-    if (link.carrier == Carrier::kWebTransport) {
-      has_udp_ever_opened_ = true;
-      return;
-    }
-    blind_sockets_.clear();
-    unopened_sockets_ = 0;
-  }
+  void on_opened(Instant now, const Link& link);
   // It was dialed only so that it would open.
   [[nodiscard]] bool is_spent(const Link& link) const { return link.id == sure_socket_; }
   // From the join endpoint.

@@ -28,7 +28,7 @@ Links::Links(const ViewerConfig& config, const Playout& playout, ViewerHost& hos
 
 void Links::on_opened(Instant now, Link& link) {
   if (link.state != State::kDialing) return;
-  dialer_.on_opened(link);
+  dialer_.on_opened(now, link);
   alarm_.set(now);
   const auto has_won_the_race = [&](const Link& other) {
     return is_same_relay(other.contact, link.contact) && other.carrier == link.carrier &&
@@ -501,6 +501,7 @@ void Links::say_hello(Instant now, Link& link) {
           link.id != queue_ && set_.any([&](const Link& each) { return is_queued_at(now, each); }),
       .was_refused = refusals_.answer().has_value(),
       .longest_batch = static_cast<std::uint8_t>(config_.takes_long_batches ? kLongBurst : kShortBurst),
+      .is_patient = need_ == Need::kFrames && feeder != nullptr && feeder->seat.notice.patience > Duration{},
       .audience = hears_feeder && !feeder->seat.notice.starved ? wire::Audience{} : audience_,
       .report = next_report(now, link)};
   host_.send(link.id, wire::write(hello).view());
