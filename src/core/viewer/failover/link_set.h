@@ -8,6 +8,10 @@
 
 namespace holdfast::inline core {
 
+// Among few, second seats and dials cost nobody, and may hide the next fault. A crowd's would fill the links
+// that it shares, and a tight fleet's seats too.
+enum class Crowding : std::uint8_t { kFew, kCrowd, kTight };
+
 // A viewer's connections, and their changes of state. One of those that are seated is the feeder. Any other
 // sends frames beside it for a moment, on trial.
 class LinkSet {
@@ -34,6 +38,13 @@ class LinkSet {
   [[nodiscard]] Duration quickest() const { return quickest_; }
   // Zero, unless all that were noted are so long that no lost packet or queue is likely to explain them.
   [[nodiscard]] Duration long_round_trip() const;
+
+  // A crowd that has shared an outage is not counted at its end, so it is never forgotten.
+  void note_crowding(const wire::WaitAck& ack) {
+    crowding_ = ack.tight ? Crowding::kTight : ack.crowd || is_in_crowd() ? Crowding::kCrowd : Crowding::kFew;
+  }
+  [[nodiscard]] Crowding crowding() const { return crowding_; }
+  [[nodiscard]] bool is_in_crowd() const { return crowding_ != Crowding::kFew; }
 
   [[nodiscard]] Carrier best_carrier() const { return best_carrier_; }
   void prefer(Carrier carrier) { best_carrier_ = carrier; }
@@ -78,6 +89,7 @@ class LinkSet {
   std::list<Link> links_;
   Link* feeder_ = nullptr;
   Carrier best_carrier_ = Carrier::kWebTransport;
+  Crowding crowding_ = Crowding::kFew;
   std::uint64_t dialed_ = 0;
   Duration quickest_ = Link::kLongestRoundTrip;
 };

@@ -90,6 +90,7 @@ void Links::on_wait_ack(Instant now, Link& link, const wire::WaitAck& ack) {
   link.on_answer(now);
   link.site = ack.site;
   link.is_ready = ack.ready;
+  set_.note_crowding(ack);
   // A source that had ended may be back, which a relay that is cut off does not hear.
   for (Link& each : set_.all()) {
     if (!ack.starved && each.seat.starved_since < now - link.answer_took - Link::kPatience)
@@ -446,7 +447,10 @@ void Links::ask_next(Instant now) {
       if (set_.feeder() != nullptr && other.heard_at > other.since) return false;
       // Its own seat is worth the risk of two, until it has been frozen so long that both might send a key.
       if (set_.is_at_feeder(link) && now - playout_.last_displayed_at() < Link::kPatience) return false;
-      return !alarm_.reached(now, other.since + other.round_trip + Link::kStall);
+      // This one has answered since. The one that was asked has not, and may have gone with the feeder.
+      const bool is_outdone = is_sounding_spares(other.since) && link.replied_at > other.since;
+      return !alarm_.reached(now,
+                             other.since + other.round_trip + (is_outdone ? Link::kStall / 3 : Link::kStall));
     };
     if (set_.any(is_in_the_way) || !restraint_.may_ask(now, link)) continue;
     set_.ask(now, link);
@@ -454,6 +458,11 @@ void Links::ask_next(Instant now) {
     // answers.
     if (need_ == Need::kMove) link.round_trip = std::max(link.round_trip, set_.long_round_trip());
   }
+}
+
+// Its feeder has fallen silent, and it must learn at once which of its spares are still there.
+bool Links::is_sounding_spares(Instant at) const {
+  return set_.is_in_crowd() && set_.feeder() != nullptr && set_.feeder()->heard_at <= at - Link::kStall;
 }
 
 // A relay judges each repeat of a request afresh, and would grant one that the viewer no longer needs.
@@ -512,7 +521,9 @@ void Links::say_hello(Instant now, Link& link) {
   const Duration ping = counter_.needs(link) ? wire::kIdleReport : link.round_trip + Link::kStall;
   const Duration least = refusals_.answer() ? Link::kSilence : waits ? ping : 30ms;
   const Duration longest = unanswered > Link::kPatience ? Link::kSilence : Link::kSilence / 2;
-  const bool is_first = !waits && !refusals_.answer() && unanswered == Duration{};
+  const bool is_urgent =
+      !waits || (is_sounding_spares(now) && link.replied_at < feeder->heard_at + Link::kStall);
+  const bool is_first = is_urgent && !refusals_.answer() && unanswered == Duration{};
   link.next_hello_at = now + (is_first ? 8ms : std::max(least, std::min(unanswered / 4, longest)));
   link.hello = hello.report.number;
   link.hello_at = now;

@@ -65,6 +65,7 @@ class Links {
   void ask_next(Instant now);
   void keep_one_place();
   [[nodiscard]] bool is_queued_at(Instant now, const Link& link) const;
+  [[nodiscard]] bool is_sounding_spares(Instant at) const;
   bool speaks(Instant now, const Link& link);
   void say_hello(Instant now, Link& link);
 

@@ -1,0 +1,36 @@
+#include "spare_fixture.h"
+
+namespace holdfast {
+namespace {
+
+// Every relay tells the one viewer that it is one of many.
+class InACrowd : public Watching {
+ protected:
+  InACrowd() {
+    edit = [this](Packet& packet) {
+      if (packet.hop != Hop::kToViewer) return true;
+      rewrite<wire::WaitAck>(packet.bytes, [this](wire::WaitAck& ack) {
+        ack.crowd = true;
+        ack.tight = is_tight;
+      });
+      return true;
+    };
+  }
+
+  bool is_tight = false;
+};
+
+TEST_F(InACrowd, ASpareThatAnswersIsAskedWithoutWaitingForOneThatDiedWithTheFeeder) {
+  start(3);
+  // The two spares look alike, so each takes its turn to die.
+  for (const std::size_t spare : {2, 3}) {
+    settled_at = fleet.now();
+    suffer(unreachable, {1, spare}, 190ms);
+    EXPECT_EQ(count(EventKind::kAdmitted), 1U) << spare;
+    fleet.run(10s);
+    ASSERT_EQ(relay(), 1U);
+  }
+}
+
+}  // namespace
+}  // namespace holdfast
