@@ -32,5 +32,12 @@ TEST_F(InACrowd, ASpareThatAnswersIsAskedWithoutWaitingForOneThatDiedWithTheFeed
   }
 }
 
+TEST_F(InACrowd, ASilentFeederGivesWayToTheFirstSpareThatBringsAFrame) {
+  start(3);
+  suffer(unreachable, {1}, 300ms);
+  EXPECT_NE(relay(), 1U);
+  EXPECT_EQ(count(EventKind::kParted), 1U);
+}
+
 }  // namespace
 }  // namespace holdfast

@@ -13,6 +13,11 @@ constexpr Duration kTrial = 1500ms;
 constexpr Duration kMuchNearer = 50ms;
 constexpr Duration kSteady = 1900ms;
 
+// It has not been heard since well before the other gave its seat.
+bool is_silent_beside(Instant now, const Link& link, const Link& other) {
+  return link.heard_at < std::min(other.since - Link::kStall / 2, now - Link::kStall);
+}
+
 }  // namespace
 
 bool FeederChoice::is_preferred(const Link& link) {
@@ -67,6 +72,10 @@ void FeederChoice::poll(Instant now) {
 bool FeederChoice::is_better(Instant now, const Link& link, const Link& feeder) {
   // A welcome may have waited long in a jammed uplink, so only an echo shows that the relay hears the viewer.
   if (link.seat.arrivals.answered_at() < link.since - wire::kEchoTick) return false;
+  // A whole frame has come this way, and nothing from the feeder, so the viewer's own link works.
+  if (set_.is_in_crowd() && is_silent_beside(now, feeder, link) && link.seat.led_at >= link.since &&
+      has_picture_of(link) && !link.is_giving_up() && !link.seat.notice.starved)
+    return true;
   // A relay that has the stream may be waiting for a key, and is better than one that has long been silent.
   if (alarm_.reached(now, feeder.heard_at + Link::kPatience + Link::kSilence) && link.answers(now) &&
       !link.seat.notice.starved && !link.is_giving_up())
@@ -88,13 +97,15 @@ bool FeederChoice::is_better(Instant now, const Link& link, const Link& feeder) 
 bool FeederChoice::is_worth_its_seat(Instant now, const Link& link) {
   const Link& feeder = *set_.feeder();
   if (is_stalled(now, feeder)) return true;
-  // A relay soon takes back a silent seat that is only on trial, so the new feeder must first hear that it is
-  // one.
-  if (feeder.seat.arrivals.answered_at() <= changed_at_ && !is_silent(now, link)) return true;
   // The next counter would have to send another key.
   if (counter_.is_at(link) && !counter_.is_keyed() && !link.seat.is_left_for_home &&
       !alarm_.reached(now, link.seat.key_piece_at + Link::kPatience))
     return true;
+  // One relay sends at a time. This one would send everything again when it woke.
+  if (set_.is_in_crowd() && link.since < feeder.since && is_silent_beside(now, link, feeder)) return false;
+  // A relay soon takes back a silent seat that is only on trial, so the new feeder must first hear that it is
+  // one.
+  if (feeder.seat.arrivals.answered_at() <= changed_at_ && !is_silent(now, link)) return true;
   // A feeder that trickles ends each stall, and yet the frames stay late.
   const Instant useful_at = std::max(
       link.seat.led_at, playout_.overdue(now) > Link::kStall ? std::max(link.since, feeder.since) : kLongAgo);
