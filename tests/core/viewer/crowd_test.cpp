@@ -39,5 +39,18 @@ TEST_F(InACrowd, ASilentFeederGivesWayToTheFirstSpareThatBringsAFrame) {
   EXPECT_EQ(count(EventKind::kParted), 1U);
 }
 
+TEST_F(InACrowd, AHiccupIsOutwaitedOnlyInATightFleet) {
+  start(3);
+  suffer(unreachable, {1}, 150ms);
+  fleet.run(10s);
+  EXPECT_GE(count(EventKind::kAdmitted), 1U);
+  is_tight = true;
+  fleet.run(2s);
+  settled_at = fleet.now();
+  suffer(unreachable, {1}, 150ms);
+  fleet.run(2s);
+  EXPECT_EQ(count(EventKind::kAdmitted), 0U);
+}
+
 }  // namespace
 }  // namespace holdfast

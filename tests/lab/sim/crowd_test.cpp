@@ -14,6 +14,17 @@ Scenario quarter_of(const std::string& name) {
   return scenario;
 }
 
+std::ptrdiff_t count_from(const SimulatedRun& run, EventKind kind, TrueTime from) {
+  return std::ranges::count_if(run.events(kind), [&](const StampedEvent& each) { return each.at >= from; });
+}
+
+TEST(AFullFleet, OutwaitsItsRelaysHiccupsAndHuntsForNoSpares) {
+  const SimulatedRun run(quarter_of("hiccup"));
+  run.expect_all_checks();
+  EXPECT_LT(count_from(run, EventKind::kAdmitted, 15s), 4 * 0.02 * 179);
+  EXPECT_LT(count_from(run, EventKind::kOpened, 12s), 10);
+}
+
 TEST(AFullFleet, FeedsALostRelaysViewersFirstAndCountsThemAgainInTime) {
   const SimulatedRun run(quarter_of("relay-turn"));
   EXPECT_LT(run.report.all.failover_ms.max.value(), 400);

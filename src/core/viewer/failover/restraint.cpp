@@ -7,13 +7,22 @@ using State = Link::State;
 
 constexpr Duration kCatchingUp = 1s;
 
+// In a tight fleet a relay's viewers outwait its hiccup, for as long as the spare could still end the gap
+// before it is a freeze.
+Duration patience_for(const Link& spare) {
+  return std::min<Duration>(150ms, 270ms - 2 * spare.round_trip);
+}
+
 }  // namespace
 
-// Nothing delays the request that follows a feeder's sudden silence.
+// Only a tight fleet delays the request that follows a feeder's sudden silence.
 bool Restraint::may_ask(Instant now, const Link& link) {
   if (!has_feeder_with_stream() || set_.is_at_feeder(link)) return true;
   if (is_own_link_late(now)) return false;
   const bool is_for_speed = !set_.feeder()->is_giving_up();
+  if (set_.crowding() == Crowding::kTight && is_for_speed && playout_.counts().displayed > 0 &&
+      !alarm_.reached(now, set_.feeder()->stalls_at(true) + patience_for(link)))
+    return false;
   // Until it has answered a later hello than a sluggish one did, the queue may be before it too.
   const auto casts_doubt = [&](const Link& other) {
     return other.state == State::kWaiting && other.is_sluggish(now) &&
