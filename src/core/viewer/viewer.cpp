@@ -119,8 +119,9 @@ class Viewer::Core {
     quiet_until_ = links_.deadline();
     for (Link& link : links_.all()) {
       if (link.state != Link::State::kSeated) continue;
-      if (feedback_due(link) <= now) send_feedback(now, link);
-      quiet_until_ = std::min(quiet_until_, feedback_due(link));
+      const auto due = [&] { return std::max(feedback_due(link), links_.next_word_at(link.seat.told_at)); };
+      if (due() <= now) send_feedback(now, link);
+      quiet_until_ = std::min(quiet_until_, due());
     }
     expected_at_ = std::min(playout_.deadline(now), quiet_until_);
     return expected_at_;

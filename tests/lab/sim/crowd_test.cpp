@@ -32,6 +32,12 @@ TEST(AFullFleet, FeedsALostRelaysViewersFirstAndCountsThemAgainInTime) {
   EXPECT_EQ(run.report.violations(Rule::kLeftOut), 0);
 }
 
+TEST(AFullFleet, ThatBlinksShakesFewHands) {
+  const SimulatedRun run(quarter_of("blink"));
+  run.expect_all_checks();
+  EXPECT_LT(count_from(run, EventKind::kOpened, 15s), 179);
+}
+
 SimulationFigures run_on_hosts(const std::string& hosts) {
   const Scenario scenario = small_scenario(R"({"duration_s": 12, "hosts": )" + hosts + R"(,
       "cohorts": [{"name": "class", "link": "plain", "count": 8, "relays": [0, 0],

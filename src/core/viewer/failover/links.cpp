@@ -321,6 +321,7 @@ void Links::poll(Instant now) {
   if (now < alarm_.at() && need_ == Need::kNothing) return;
   alarm_.clear();
   if (left_) return;
+  blackout_.poll(now);
   dialer_.redial_counter(now);
   dialer_.end_blind_probes(now);
   choice_.poll(now);
@@ -373,7 +374,8 @@ void Links::poll(Instant now) {
   }
   choice_.keep_best_carrier(now);
   for (Link& link : set_.all()) {
-    if (speaks(now, link) && alarm_.reached(now, link.next_hello_at)) say_hello(now, link);
+    if (speaks(now, link) && alarm_.reached(now, std::max(link.next_hello_at, next_word_at(link.hello_at))))
+      say_hello(now, link);
   }
 }
 
@@ -452,6 +454,7 @@ void Links::ask_next(Instant now) {
       return !alarm_.reached(now,
                              other.since + other.round_trip + (is_outdone ? Link::kStall / 3 : Link::kStall));
     };
+    if (blackout_.is_long(now) && !set_.is_at_feeder(link)) continue;
     if (set_.any(is_in_the_way) || !restraint_.may_ask(now, link)) continue;
     set_.ask(now, link);
     // From very far a spare is of no help in a stall, but a viewer that must move has to wait for its

@@ -3,6 +3,7 @@
 #include <optional>
 
 #include "core/repair/assembler.h"
+#include "core/viewer/failover/blackout.h"
 #include "core/viewer/failover/carrier_choice.h"
 #include "core/viewer/failover/feeder_choice.h"
 #include "core/viewer/failover/refusals.h"
@@ -40,6 +41,7 @@ class Links {
 
   [[nodiscard]] std::list<Link>& all() { return set_.all(); }
   [[nodiscard]] const Link* feeder() const { return set_.feeder(); }
+  [[nodiscard]] Instant next_word_at(Instant spoke_at) const { return blackout_.next_word_at(spoke_at); }
   [[nodiscard]] bool is_member() const { return counter_.is_member(); }
   [[nodiscard]] Instant key_pays_from(const Link& link) const { return counter_.held_until(link); }
   [[nodiscard]] bool has_spare() const { return spares_.count() > 0; }
@@ -74,6 +76,7 @@ class Links {
   ViewerHost& host_;
   Alarm alarm_;
   LinkSet set_;
+  Blackout blackout_{set_};
   Dialer dialer_;
   Counter counter_{set_, alarm_};
   Spares spares_{set_, dialer_, counter_};

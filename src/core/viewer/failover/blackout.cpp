@@ -1,0 +1,69 @@
+#include "core/viewer/failover/blackout.h"
+
+#include <utility>
+
+namespace holdfast::inline core {
+namespace {
+
+constexpr Duration kLongestQuiet = 1s;
+
+}  // namespace
+
+Instant Blackout::heard_at() const {
+  Instant at = kLongAgo;
+  for (const Link& link : links_.all()) {
+    if (link.state != Link::State::kDialing) at = std::max({at, link.heard_at, link.seat.woken_at});
+  }
+  return at;
+}
+
+bool Blackout::is_on(Instant at) const {
+  const Link* feeder = links_.feeder();
+  if (feeder == nullptr || !links_.is_in_crowd()) return false;
+  const Instant silent_from = at - feeder->round_trip - Link::kSilence;
+  return feeder->heard_at < silent_from && heard_at() < silent_from;
+}
+
+// Some 22 unanswered messages shut a browser's congestion window until long after an outage has ended, and
+// the viewer would have to dial every relay again. A feeder speaks unasked, so it need not be asked often.
+Instant Blackout::next_word_at(Instant spoke_at) const {
+  return is_on(spoke_at) ? spoke_at + std::min((spoke_at - heard_at()) / 2, kLongestQuiet) : kLongAgo;
+}
+
+void Blackout::poll(Instant now) {
+  if (is_on(now)) {
+    since_ = heard_at();
+    ended_at_ = kNever;
+    for (Link& link : links_.all()) {
+      if (is_long(now) && link.state == Link::State::kAsking && !links_.is_at_seat(link) &&
+          now > link.since + link.round_trip + Link::kSilence)
+        links_.wait(now, link);
+    }
+    return;
+  }
+  if (since_ == kNever) return;
+  ended_at_ = std::min(ended_at_, now);
+  Link* feeder = links_.feeder();
+  // A spare may be heard a moment sooner.
+  if (feeder == nullptr || feeder->since > since_ || now > ended_at_ + Link::kStall) {
+    since_ = kNever;
+  } else if (feeder->heard_at > since_) {
+    if (!feeder->is_giving_up() && !feeder->seat.notice.starved) undo(now, *feeder);
+    since_ = kNever;
+  }
+}
+
+void Blackout::undo(Instant now, Link& feeder) {
+  feeder.seat.woken_at = now + feeder.round_trip;
+  links_.close_if(
+      [&](const Link& link) { return link.state == Link::State::kDialing && link.since > since_; });
+  for (Link& link : links_.all()) {
+    if (link.state == Link::State::kAsking && !links_.is_at_seat(link)) links_.wait(now, link);
+    if (link.state != Link::State::kWaiting) continue;
+    link.unanswered_since = kNever;
+    link.timed = {};
+    link.next_hello_at = now;
+  }
+}
+
+}  // namespace holdfast::inline core
