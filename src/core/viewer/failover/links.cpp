@@ -397,7 +397,9 @@ void Links::begin_search(Instant now) {
   const bool has_other = set_.any(
       [&](const Link& link) { return !set_.is_at_feeder(link) && link.answers(now) && link.is_ready; });
   // If a second relay does no better, the fault is likely the viewer's own link or the encoder, and brief.
-  const bool has_key_to_save = need_ != Need::kSeat && playout_.counts().displayed > 0;
+  // A crowd that is asked to leave must be gone before its keys begin.
+  const bool has_key_to_save = need_ != Need::kSeat && playout_.counts().displayed > 0 &&
+                               !(need_ == Need::kMove && set_.is_in_crowd());
   const Instant patient_until = now + (has_key_to_save ? Link::kPatience - Link::kStall : Link::kSilence);
   const Instant unaided_at = now + (need_ == Need::kFrames ? Link::kSilence - Link::kStall : Duration{});
   dialer_.begin_search(has_other ? patient_until + (refusals_.answer() ? Link::kSilence : Duration{})
