@@ -13,6 +13,12 @@ constexpr Duration kLongestSilence = 400ms;
 constexpr Duration kLongestBundle = 30ms;
 // The silence after which a viewer turns to its spare, which a bundle must leave time for.
 constexpr Duration kReserve = 120ms;
+// On a link with no queue that seldom loses any, sound waits for the next batch. Sent by itself it would be
+// half of a relay's batches.
+constexpr Duration kReserveForBatch = 80ms;
+// The receiver answers a batch at its last frame, and so tells of its sound only with the next.
+constexpr Duration kPatienceForBatch = 45ms;
+constexpr double kSeldomLoss = 0.03;
 constexpr double kAcceptedLoss = 1e-5;
 constexpr int kMostCopies = 6;
 // From here no word of a loss comes in time, so the last copies are the only ones.
@@ -48,32 +54,44 @@ void SoundSender::hear(Instant now, const wire::SoundHeld& held) {
   heard_at_ = now;
 }
 
-SoundSender::Need SoundSender::need(Instant now, const SoundTrack::Entry& entry, bool is_newest,
-                                    const Path& path, Batch batch) const {
+// A packet that leaves any later comes too late.
+Instant SoundSender::last_chance(SourceTime captured, const Path& path) const {
+  return heard_at_ + (captured - held_.from) - path.least_round_trip();
+}
+
+Instant SoundSender::end_of_wait(SourceTime captured, const Path& path, Duration reserve) const {
+  return last_chance(captured, path) - path.round_trip() - reserve - last_call(path);
+}
+
+bool SoundSender::rides(const Path& path, Batch batch) const {
+  return profile_.bundles && batch != Batch::kNone && path.whole_loss() < kSeldomLoss &&
+         path.queue() < kTellingQueue;
+}
+
+Instant SoundSender::due_at(Instant now, const SoundTrack::Entry& entry, bool is_newest, const Path& path,
+                            Batch batch) const {
   const bool is_new = entry.serial > sent_serial_;
   const std::uint32_t first = sound_number(held_.from);
   // The newest goes even if it seems too late, so that the receiver learns how late sound is.
-  if (held_.from == SourceTime{} || entry.number < first)
-    return is_new && is_newest ? Need::kNow : Need::kNone;
+  if (held_.from == SourceTime{} || entry.number < first) return is_new && is_newest ? now : kNever;
   const std::uint32_t place = entry.number - first;
   const std::uint32_t held_from_here = place < wire::SoundHeld::kSpan ? held_.bits >> place : 0;
-  if ((held_from_here & 1U) != 0) return Need::kNone;
+  if ((held_from_here & 1U) != 0) return kNever;
 
-  const Duration time_left =
-      (entry.packet.captured - held_.from) - (now - heard_at_) - path.least_round_trip();
-  const Duration age = now - entry.arrived_at;
+  const SourceTime captured = entry.packet.captured;
   if (is_new) {
-    const bool expects_company = batch == Batch::kNone ? age < kLongestBundle : batch == Batch::kAwaited;
-    const bool may_wait =
-        profile_.bundles && expects_company && time_left > path.round_trip() + kReserve + last_call(path);
-    return may_wait ? Need::kSoon : Need::kNow;
+    if (!profile_.bundles || batch == Batch::kLeaving) return now;
+    return std::min(end_of_wait(captured, path, rides(path, batch) ? kReserveForBatch : kReserve),
+                    batch == Batch::kNone ? entry.arrived_at + kLongestBundle : kNever);
   }
-  if (profile_.reliable || time_left < 0ms || now - sent_at_ < kRepeatSpacing ||
-      now - heard_at_ > kLongestSilence)
-    return Need::kNone;
+  if (profile_.reliable || now > last_chance(captured, path) || now - heard_at_ > kLongestSilence)
+    return kNever;
+  const Duration patience = profile_.patience + (rides(path, batch) ? kPatienceForBatch : Duration{});
+  const Instant missed_after =
+      held_from_here != 0 ? kLongAgo : entry.arrived_at + path.round_trip() + patience;
   const Duration queue = path.round_trip() - path.least_round_trip();
-  const bool is_missed = held_from_here != 0 || age > path.round_trip() + profile_.patience;
-  return is_missed || time_left - queue < last_call(path) ? Need::kNow : Need::kNone;
+  return std::max(sent_at_ + kRepeatSpacing,
+                  std::min(missed_after, last_chance(captured, path) - queue - last_call(path)) + 1us);
 }
 
 std::optional<wire::Writer> SoundSender::take(Instant now, std::uint32_t epoch, const SoundTrack& track,
@@ -85,18 +103,26 @@ std::optional<wire::Writer> SoundSender::take(Instant now, std::uint32_t epoch, 
   std::array<Bundle::Packet, wire::Sound::kMaxPackets> packets{};
   std::size_t count = 0;
   std::uint64_t serial = sent_serial_;
-  bool is_due = false;
+  Instant first_due = kNever;
   const std::uint32_t first = sound_number(held_.from);
   for (const SoundTrack::Entry& entry : entries) {
     if (entry.number < first && &entry != &entries.back()) continue;
-    const Need its = need(now, entry, &entry == &entries.back(), path, batch);
-    if (its == Need::kNone) continue;
-    if (count == packets.size()) break;
+    const Instant due = due_at(now, entry, &entry == &entries.back(), path, batch);
+    const bool goes = due <= now || (due != kNever && entry.serial > sent_serial_);
+    if (goes && count == packets.size()) break;
+    first_due = std::min(first_due, due);
+    if (!goes) continue;
     packets[count++] = {entry.packet.captured, entry.packet.opus};
     serial = std::max(serial, entry.serial);
-    is_due = is_due || its == Need::kNow;
   }
-  if (!is_due) return std::nullopt;
+  if (first_due > now) {
+    // The packets that follow in order can wait longer than the newest.
+    rests_until_ =
+        rides(path, batch) && held_.from != SourceTime{}
+            ? std::min(first_due, end_of_wait(entries.back().packet.captured, path, kReserveForBatch))
+            : kLongAgo;
+    return std::nullopt;
+  }
   sent_serial_ = serial;
   sent_at_ = now;
   return wire::write(Bundle{epoch, std::span(packets).first(count)});

@@ -26,18 +26,25 @@ class SoundSender {
   // The next message that is due. Take all there are whenever the track has news, and after hear().
   std::optional<wire::Writer> take(Instant now, std::uint32_t epoch, const SoundTrack& track,
                                    const Path& path, Batch batch = Batch::kNone);
+  // The track's news cannot have made a message due, so there is no need to take any.
+  [[nodiscard]] bool rests(Instant now, const SoundTrack& track) const {
+    return now < rests_until_ && track.last_out_of_order() <= sent_serial_;
+  }
 
  private:
-  enum class Need : std::uint8_t { kNone, kSoon, kNow };
+  [[nodiscard]] Instant last_chance(SourceTime captured, const Path& path) const;
+  [[nodiscard]] Instant end_of_wait(SourceTime captured, const Path& path, Duration reserve) const;
+  [[nodiscard]] bool rides(const Path& path, Batch batch) const;
+  // When it must leave, or leave again. A new one also goes with any other that is due.
+  [[nodiscard]] Instant due_at(Instant now, const SoundTrack::Entry& entry, bool is_newest, const Path& path,
+                               Batch batch) const;
 
-  [[nodiscard]] Need need(Instant now, const SoundTrack::Entry& entry, bool is_newest, const Path& path,
-                          Batch batch) const;
-
+  Instant rests_until_ = kLongAgo;
+  std::uint64_t sent_serial_ = 0;
   Profile profile_;
   wire::SoundHeld held_;
   Instant heard_at_ = kLongAgo;
   Instant sent_at_ = kLongAgo;
-  std::uint64_t sent_serial_ = 0;
 };
 
 }  // namespace holdfast::inline core

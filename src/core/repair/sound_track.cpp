@@ -15,6 +15,7 @@ SoundTrack::News SoundTrack::add(Instant now, const wire::Sound& sound, SourceTi
 }
 
 void SoundTrack::append(Entry entry) {
+  if (!entries_.empty() && entry.number < entries_.back().number) last_out_of_order_ = entry.serial;
   if (entries_.size() == wire::SoundHeld::kSpan) entries_.erase(entries_.begin());
   entries_.push_back(std::move(entry));
 }

@@ -32,12 +32,15 @@ class SoundTrack {
   [[nodiscard]] const Entry* first_from(std::uint32_t number) const;
   [[nodiscard]] wire::SoundHeld describe(SourceTime from) const;
   [[nodiscard]] const std::vector<Entry>& by_arrival() const { return entries_; }
+  // The serial of the newest packet that was captured before the one that came before it.
+  [[nodiscard]] std::uint64_t last_out_of_order() const { return last_out_of_order_; }
 
  private:
   [[nodiscard]] bool has(std::uint32_t number) const;
 
   std::vector<Entry> entries_;
   std::uint64_t arrivals_ = 0;
+  std::uint64_t last_out_of_order_ = 0;
 };
 
 }  // namespace holdfast::inline core
