@@ -1,5 +1,6 @@
 #include "service/ingest/lecture_feed.h"
 #include "transport/srt/copy_name.h"
+#include "transport/ts/ts_watch.h"
 #include "transport/whip/rtp_remuxer.h"
 #include "transport/whip/stun.h"
 
@@ -26,7 +27,7 @@ void play_rtp(ByteView bytes, bool is_h265) {
 }  // namespace
 }  // namespace holdfast
 
-// What a caller chooses: SRT's stream id, and WHIP's offer, checks and packets.
+// What a caller chooses: SRT's stream id, a room's stream, and WHIP's offer, checks and packets.
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
   const std::string_view text(reinterpret_cast<const char*>(data), size);
   holdfast::parse_called_name(text);
@@ -34,5 +35,7 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   if (const auto offer = holdfast::read_offer(text)) holdfast::write_answer(*offer, {});
   if (const auto check = holdfast::IceCheck::read({data, size})) std::ignore = check->answer("password", {});
   for (const bool is_h265 : {false, true}) holdfast::play_rtp({data, size}, is_h265);
+  holdfast::TsWatch watch;
+  for (const int second : {1, 2}) watch.put(holdfast::Instant(std::chrono::seconds(second)), {data, size});
   return 0;
 }

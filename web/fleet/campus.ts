@@ -1,8 +1,8 @@
-// A campus's page: its lectures and its hosts.
+// A campus's page: its lectures, rooms and hosts.
 import { keepFresh } from "./board";
-import { drawHost, drawLecture, isOpen } from "./campus_rows";
+import { drawHost, drawLecture, drawRoom, isOpen } from "./campus_rows";
 import { byId, element, figure, refill } from "./elements";
-import type { Campus, Host, Lecture } from "./status";
+import type { Campus, Host, Lecture, Room } from "./status";
 
 const FIRST_ROWS = 12;
 
@@ -29,7 +29,7 @@ function isHostWanted({ name, site, address, state, version }: Host): boolean {
   return isWanted([name], [name, site, address, state, version ?? ""]);
 }
 
-function drawList<Item extends Host | Lecture>(
+function drawList<Item extends Host | Lecture | Room>(
   id: string,
   items: Item[],
   drawRow: (item: Item) => HTMLElement,
@@ -53,6 +53,12 @@ function redraw(): void {
   if (!shown) return;
   const lectures = shown.lectures.filter(isLectureWanted);
   drawList("now", lectures.filter(isOpen), drawLecture);
+  byId("rooms-list").hidden = shown.rooms.length === 0;
+  drawList(
+    "rooms",
+    shown.rooms.filter(({ name, state, text, hosts }) => isWanted(hosts, [name, state, text])),
+    drawRoom,
+  );
   drawList("hosts", shown.hosts.filter(isHostWanted), drawHost);
   drawList(
     "next",

@@ -1,5 +1,5 @@
 import { drawBar, drawCell, drawState, element, figure } from "./elements";
-import type { Host, Lecture } from "./status";
+import type { Host, Lecture, Room } from "./status";
 
 const MOST_NUMBERS = 5;
 const CLOCK = new Intl.DateTimeFormat("en-GB", { hour: "2-digit", minute: "2-digit" });
@@ -55,6 +55,18 @@ export function drawLecture(lecture: Lecture): HTMLElement {
   );
   row.id = `lecture-${lecture.lecture}`;
   return row;
+}
+
+export function drawRoom({ name, state, level, text, picture, sound, hosts }: Room): HTMLElement {
+  return element(
+    "tr",
+    level === "good" && state !== "good" ? "neutral" : level,
+    element("td", "name", element("strong", "", element("bdi", "", name))),
+    drawState(state, text),
+    drawCell("", "Picture", picture ? "yes" : "no"),
+    drawCell("", "Sound", sound ? "yes" : "no"),
+    drawCell("", "Calls", hosts.join(", ")),
+  );
 }
 
 export function drawHost(host: Host): HTMLElement {

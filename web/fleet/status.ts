@@ -15,6 +15,19 @@ export interface Campus extends Board {
   lectures: Lecture[];
   /** The worst first. */
   hosts: Host[];
+  /** Likewise. */
+  rooms: Room[];
+}
+
+export interface Room {
+  name: string;
+  state: "good" | "no call" | "no picture" | "no sound" | "late" | "double";
+  level: Finding["level"];
+  text: string;
+  picture: boolean;
+  sound: boolean;
+  /** The ingest host of each of its calls. */
+  hosts: string[];
 }
 
 export interface Lecture {

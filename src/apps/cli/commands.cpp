@@ -48,6 +48,7 @@ constexpr auto kCommands = std::to_array<Command>({
     {"relay", "holdfast-relay", "Serve the stream and the page to viewers"},
     {"replay", "holdfast-encoder", "Make the copy of a recorded lecture in which players seek, as HLS"},
     {"revoke", "holdfast", "Shut a student or a link out, or let them in again"},
+    {"room", "holdfast", "List a campus's rooms, or show or change a room's lasting address"},
     {"search", "holdfast-lab", "Simulate small random fleets under random faults, and judge each"},
     {"secret", "holdfast", "Print a new random key, to rotate one"},
     {"sim", "holdfast-lab", "Run a scenario in seeded simulated time, and judge it"},

@@ -10,6 +10,8 @@
 #include <stdexcept>
 #include <utility>
 
+#include "core/wire/lecture_id.h"
+
 namespace holdfast::inline control {
 namespace {
 
@@ -54,6 +56,10 @@ RoomId room_id(std::string_view name) {
   return RoomId{hash};
 }
 
+std::string format_room_id(RoomId id) {
+  return std::string(kRoomPrefix) + format_lecture_id(LectureId{raw(id)});
+}
+
 std::string read_room_name(std::string_view text) {
   if (u8_check(bytes_at(text), text.size()) != nullptr)
     throw std::invalid_argument("room: is not UTF-8 text; save a file as CSV in UTF-8");
@@ -63,6 +69,13 @@ std::string read_room_name(std::string_view text) {
     throw std::invalid_argument("room: has a control character");
   // A sheet may have a dash for none.
   return room_id(name) == room_id("") ? "" : name;
+}
+
+bool has_place_for(const CampusRooms& rooms, RoomId id) {
+  const auto is_in_service = [](const auto& each) { return !each.second.is_removed; };
+  const auto own = rooms.find(id);
+  return (own != rooms.end() && is_in_service(*own)) ||
+         std::cmp_less(std::ranges::count_if(rooms, is_in_service), kMaxRooms);
 }
 
 CampusRoom reconciled(const CampusRoom& own, const CampusRoom& other) {

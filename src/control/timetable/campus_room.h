@@ -14,6 +14,9 @@ inline constexpr std::chrono::seconds kLongestRoomDelay{300};
 // A hash of a room's name, whatever its case and whatever parts its words.
 enum class RoomId : std::uint64_t {};
 RoomId room_id(std::string_view name);
+// As in its address: the prefix, and 16 hexadecimal digits.
+inline constexpr std::string_view kRoomPrefix = "room-";
+std::string format_room_id(RoomId id);
 
 // With one space between its words. It may be empty. Throws std::invalid_argument with the cause.
 std::string read_room_name(std::string_view text);
@@ -29,6 +32,10 @@ struct CampusRoom {
   friend bool operator==(const CampusRoom&, const CampusRoom&) = default;
 };
 using CampusRooms = std::map<RoomId, CampusRoom>;
+
+// It is in service, or fewer than kMaxRooms are.
+bool has_place_for(const CampusRooms& rooms, RoomId id);
+inline constexpr const char* kTooManyRooms = "room: the campus has 2000 rooms already";
 
 // Two copies of one room as one: the later, with the newer key.
 CampusRoom reconciled(const CampusRoom& own, const CampusRoom& other);

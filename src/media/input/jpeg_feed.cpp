@@ -8,7 +8,7 @@
 #include <string_view>
 #include <utility>
 
-#include "media/input/ts_packet.h"
+#include "transport/ts/ts_packet.h"
 
 namespace holdfast::inline media {
 namespace {

@@ -5,8 +5,8 @@
 #include <optional>
 #include <utility>
 
-#include "media/input/ts_packet.h"
 #include "transport/net/clock.h"
+#include "transport/ts/ts_packet.h"
 
 namespace holdfast::inline media {
 namespace {

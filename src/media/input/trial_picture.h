@@ -3,7 +3,7 @@
 #include <optional>
 
 #include "core/base/bytes.h"
-#include "media/input/ts_packet.h"
+#include "transport/ts/ts_packet.h"
 
 namespace holdfast::inline media {
 

@@ -8,7 +8,7 @@
 #include "core/base/bytes.h"
 #include "core/base/time.h"
 #include "media/input/trial_picture.h"
-#include "media/input/ts_packet.h"
+#include "transport/ts/ts_packet.h"
 
 namespace holdfast::inline media {
 

@@ -73,6 +73,12 @@ std::string presenter_key(std::string_view secret, LectureId lecture) {
   return page_key(secret, lecture, {});
 }
 
+std::string room_key(std::string_view secret, RoomId room, std::chrono::sys_seconds keyed_at) {
+  const std::string purpose =
+      "room " + std::to_string(raw(room)) + ' ' + std::to_string(keyed_at.time_since_epoch().count());
+  return prove(secret, purpose).substr(0, kKeyDigits);
+}
+
 std::string presenter_link(std::string_view url, std::string_view secret, LectureId lecture,
                            const std::vector<RevocationId>& ids) {
   return std::string(url) + (url.ends_with('/') ? "" : "/") + "present#" + format_lecture_id(lecture) + '.' +

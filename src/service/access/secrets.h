@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "control/bulletin/revocations.h"
+#include "control/timetable/campus_room.h"
 #include "core/base/ids.h"
 
 namespace holdfast::inline service {
@@ -35,6 +36,8 @@ std::string archive_proof(std::string_view fleet_secret);
 // ServerSettings::presenters_secret().
 std::string presenter_key(std::string_view secret, LectureId lecture);
 std::string caption_key(std::string_view fleet_secret, LectureId lecture);
+// A room's SRT passphrase. `keyed_at` is as in CampusRoom.
+std::string room_key(std::string_view secret, RoomId room, std::chrono::sys_seconds keyed_at);
 // The presenter's page for that lecture. `url` is fleet.url. With the `ids` by which an instructor can be
 // revoked, its key is one that holds those, and from which the lecture's own does not follow.
 std::string presenter_link(std::string_view url, std::string_view secret, LectureId lecture,

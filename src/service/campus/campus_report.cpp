@@ -66,6 +66,19 @@ json describe(const HostVerdict& verdict) {
       {"viewers", verdict.is_present && host.role == RosterHost::Role::kRelay ? json(host.viewers) : json()}};
 }
 
+json describe(const RoomVerdict& verdict) {
+  json hosts = json::array();
+  for (const RosterRoom::Call& call : verdict.room->calls)
+    hosts.push_back("ingest-" + std::to_string(call.ingest));
+  return {{"name", verdict.room->name},
+          {"state", verdict.state},
+          {"level", kLevelNames.at(raw(verdict.level))},
+          {"text", verdict.text},
+          {"picture", verdict.has_picture},
+          {"sound", verdict.has_sound},
+          {"hosts", hosts}};
+}
+
 // Only two are labelled by lecture, and only while it is open, so a term leaves few series behind.
 void add_lecture(MetricSheet& sheet, const LectureVerdict& verdict) {
   const MetricSheet::Label stream{"stream", verdict.lecture->stream};
@@ -124,10 +137,12 @@ std::string campus_status_json(const CampusWatch& watch, Instant now) {
            {"findings", json::array()},
            {"lectures", json::array()},
            {"hosts", json::array()},
+           {"rooms", json::array()},
            {"controls", json::array()}};
   for (const Finding& finding : campus.findings) all["findings"].push_back(describe(finding));
   for (const LectureVerdict& lecture : campus.lectures) all["lectures"].push_back(describe(lecture));
   for (const HostVerdict& host : campus.hosts) all["hosts"].push_back(describe(host));
+  for (const RoomVerdict& room : campus.rooms) all["rooms"].push_back(describe(room));
   return all.dump(-1, ' ', false, json::error_handler_t::replace);
 }
 
@@ -150,6 +165,8 @@ std::string campus_metrics(const CampusWatch& watch) {
     if (lecture.lecture->state == RosterLecture::State::kOpen) add_lecture(sheet, lecture);
   }
   for (const HostVerdict& host : campus.hosts) add_host(sheet, host);
+  for (const RoomVerdict& room : campus.rooms)
+    sheet.add("room_trouble", "The verdict on the room", room.level, {{"room", room.room->name}});
   return sheet.text();
 }
 

@@ -62,7 +62,7 @@ Finding judge_students(const CampusVerdict& campus) {
 }
 
 // On a campus some presenter is always in trouble, so only what the servers fail at is red.
-Finding judge_lectures(Lectures lectures) {
+Finding judge_lectures(Lectures lectures, std::span<const RoomVerdict> rooms) {
   const auto cannot_begin = [](const LectureVerdict& each) {
     return each.state == State::kWaiting && (each.level("encoder") == kBad || each.level("source") == kBad);
   };
@@ -82,6 +82,12 @@ Finding judge_lectures(Lectures lectures) {
   name_lectures(finding, lectures, kWarning, "The source needs a look in", is_at("source", kWarning));
   name_lectures(finding, lectures, kUnknown, "Not heard",
                 [&](const LectureVerdict& each) { return each.is_unheard() && !cannot_begin(each); });
+  std::vector<std::string> troubled;
+  for (const RoomVerdict& each : rooms) {
+    if (each.level != kGood) troubled.push_back(fmt::format("{} ({})", each.room->name, each.state));
+  }
+  if (!troubled.empty())
+    add(finding, rooms.front().level, "Rooms that need a look: " + name_some(troubled) + '.');
   return finding;
 }
 
@@ -228,9 +234,10 @@ CampusVerdict judge_campus(const CampusWatch& watch) {
     if (each.is_present)
       campus.oldest_news = std::max(campus.oldest_news, each.host->silence.value_or(Duration{}));
   }
+  campus.rooms = judge_rooms(watch, campus.lectures);
   campus.students = judge_students(campus);
-  campus.findings = {judge_lectures(campus.lectures), judge_encoders(campus), judge_relays(campus),
-                     judge_control(watch, campus.hosts), judge_capacity(campus)};
+  campus.findings = {judge_lectures(campus.lectures, campus.rooms), judge_encoders(campus),
+                     judge_relays(campus), judge_control(watch, campus.hosts), judge_capacity(campus)};
   const auto has_any = [&](Role role) {
     return std::ranges::any_of(
         campus.hosts, [&](const HostVerdict& each) { return each.host->role == role && each.serves(); });

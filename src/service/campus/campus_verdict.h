@@ -34,11 +34,21 @@ struct HostVerdict {
   [[nodiscard]] bool serves() const { return is_present && !host->is_draining && !host->is_retired; }
 };
 
+struct RoomVerdict {
+  const RosterRoom* room = nullptr;
+  std::string_view state = "good";
+  Level level{};
+  std::string text;
+  bool has_picture = false;
+  bool has_sound = false;
+};
+
 struct CampusVerdict {
   Finding students;
   std::array<Finding, 5> findings;       // lectures, encoders, relays, control, capacity
   std::vector<LectureVerdict> lectures;  // open, planned and ended, and of each the worst first
   std::vector<HostVerdict> hosts;        // the worst first
+  std::vector<RoomVerdict> rooms;        // likewise
   std::uint32_t viewers = 0;             // of the lectures whose count is known
   Duration oldest_news{};
   bool is_well = false;  // of the campus's own servers. A presenter's absence is not their fault.
@@ -51,6 +61,7 @@ std::string name_of(const RosterHost& host);
 
 LectureVerdict judge_lecture(const CampusWatch& watch, const RosterLecture& lecture);
 std::vector<HostVerdict> judge_hosts(const CampusWatch& watch, const std::vector<LectureVerdict>& lectures);
+std::vector<RoomVerdict> judge_rooms(const CampusWatch& watch, const std::vector<LectureVerdict>& lectures);
 CampusVerdict judge_campus(const CampusWatch& watch);
 
 }  // namespace holdfast::inline service

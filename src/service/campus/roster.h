@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "control/timetable/campus_room.h"
 #include "core/base/ids.h"
 #include "core/base/time.h"
 
@@ -67,6 +68,20 @@ struct RosterLecture {
   bool is_unrecorded = false;                           // none of those keeps it
   std::optional<std::uint32_t> called_ingest;           // that has its presenter's call
   std::optional<std::uint32_t> lost_ingest;             // that had its presenter's call when it fell silent
+  std::optional<RoomId> room;                           // unless it has an input of its own
+};
+
+struct RosterRoom {
+  struct Call {
+    std::uint32_t ingest = 0;
+    bool has_picture = false;
+    bool has_sound = false;
+    std::uint32_t late_s = 0;
+  };
+
+  RoomId id{};
+  std::string name;
+  std::vector<Call> calls;
 };
 
 struct Roster {
@@ -75,6 +90,7 @@ struct Roster {
   std::string fault;                    // a sentence, if the database fails
   std::vector<RosterHost> hosts;        // a control host's `silence` is left empty, if it is to be asked
   std::vector<RosterLecture> lectures;  // from those that ended an hour ago to those that start within a day
+  std::vector<RosterRoom> rooms;
 };
 
 }  // namespace holdfast::inline service

@@ -25,7 +25,7 @@ class CaptionDesk {
     std::uint64_t awaited = 0;
   };
   // A relay that hears no encoder cannot tell whether the next lecture has begun.
-  enum class Hour : std::uint8_t { kInLecture, kBetweenLectures, kInDoubt, kBeforeItsStart };
+  enum class Hour : std::uint8_t { kInLecture, kBetweenLectures, kInDoubt, kBeforeItsStart, kAfterItsEnd };
   using IsOvertaken = std::function<bool(std::uint64_t line, Duration age)>;
 
   // `wake` is called when there are lines to take.

@@ -168,10 +168,7 @@ LectureId find_booking(const Sources& sources, const std::string& which) {
   throw std::invalid_argument(stream + " has no such lecture booked");
 }
 
-void show_lecture_keys(const Sources& sources, const std::string& id, std::ostream& out) {
-  ControlClient control(load_settings(sources));
-  const json keys = control.post(lecture_path(control, id) + "/keys");
-  out << "page       " << keys.value("presenter_page", "") << '\n';
+void print_ways_in(const json& keys, std::ostream& out) {
   for (const auto& [list, label] :
        {std::pair{"presenter_urls", "presenter  "}, {"backup_urls", "backup     "}}) {
     for (const std::string& url : keys.value(list, std::vector<std::string>{})) {
@@ -182,6 +179,13 @@ void show_lecture_keys(const Sources& sources, const std::string& id, std::ostre
   }
   if (keys.at("presenter_urls").empty())
     out << "presenter  has no address until a host runs `holdfast ingest`\n";
+}
+
+void show_lecture_keys(const Sources& sources, const std::string& id, std::ostream& out) {
+  ControlClient control(load_settings(sources));
+  const json keys = control.post(lecture_path(control, id) + "/keys");
+  out << "page       " << keys.value("presenter_page", "") << '\n';
+  print_ways_in(keys, out);
   out << "captions   " << keys.value("caption_token", "") << '\n';
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <nlohmann/json_fwd.hpp>
 #include <ostream>
 
 #include "service/config/load.h"
@@ -20,6 +21,8 @@ void list_bookings(const Sources& sources, std::ostream& out);
 bool close_booking(const Sources& sources, const std::string& verb, const std::string& id, std::ostream& out);
 // `which` is an id, or of the stream "current" or "next".
 LectureId find_booking(const Sources& sources, const std::string& which);
+// Of a lecture's keys, or a room's.
+void print_ways_in(const nlohmann::json& keys, std::ostream& out);
 void show_lecture_keys(const Sources& sources, const std::string& id, std::ostream& out);
 
 void list_hosts(const Sources& sources, std::ostream& out);

@@ -44,7 +44,8 @@ void print_list(std::string_view heads, const std::vector<json>& rows,
   if (!rows.empty()) out << '\n' << heads << '\n';
   std::size_t shown = 0;
   for (const json& row : rows) {
-    if (!is_whole && shown >= kFirstRows && row.at("level") == "good" && row.value("text", "").empty())
+    if (!is_whole && shown >= kFirstRows && row.at("level") == "good" &&
+        (row.contains("picture") || row.value("text", "").empty()))
       continue;
     out << line(row);
     ++shown;
@@ -67,6 +68,9 @@ void print_campus(const json& status, bool is_whole, std::ostream& out) {
              is_whole, out);
   print_list("next                     state    time, UTC    viewers  booked  title", planned, lecture_line,
              is_whole, out);
+  const auto room_line = [](const json& room) { return fill("{name:<24} {state:<11} {text}\n", room); };
+  print_list("room                     state", status.value("rooms", json::array()), room_line, is_whole,
+             out);
   print_list(
       "host        state       site         lectures                  booked  viewers  version  address",
       status.at("hosts"), host_line, is_whole, out);

@@ -2,6 +2,7 @@
 
 #include "control/placement/seats.h"
 #include "control/pool/pool_ledger.h"
+#include "service/control_server/room_routes.h"
 #include "transport/net/addresses.h"
 #include "transport/net/host_limits.h"
 
@@ -103,6 +104,21 @@ void add_plan(RosterLecture& lecture, const OpenLecture& open, const CampusView&
   for (const PlannedRelay& relay : open.plan.relays) lecture.relays.push_back(raw(relay.id));
   if (open.booking.record) lecture.recorders = open.recorders;
   lecture.is_unrecorded = open.is_unrecorded;
+  if (!open.booking.room.empty() && open.booking.input.empty()) lecture.room = room_id(open.booking.room);
+}
+
+std::vector<RosterRoom> rooms_of(const CampusView& view) {
+  const auto calls = calls_of_rooms(view);
+  std::vector<RosterRoom> rooms;
+  for (const auto& [id, room] : view.bulletin->rooms) {
+    if (room.is_removed) continue;
+    RosterRoom& listed = rooms.emplace_back(RosterRoom{id, room.name});
+    for (auto [each, end] = calls.equal_range(id); each != end; ++each) {
+      const auto& [ingest, call] = each->second;
+      listed.calls.push_back({ingest, call.has_picture, call.has_sound, call.late_s});
+    }
+  }
+  return rooms;
 }
 
 void add_calls(std::map<LectureId, RosterLecture>& lectures, const CampusView& view) {
@@ -171,6 +187,7 @@ Roster roster_of(sys_seconds now, const ControlSettings& settings, const CampusV
   add_encoders(lectures, view);
   add_calls(lectures, view);
   for (auto& [id, lecture] : lectures) roster.lectures.push_back(std::move(lecture));
+  roster.rooms = rooms_of(view);
   return roster;
 }
 

@@ -28,24 +28,26 @@ ordered_json describe_encoder(std::uint32_t agent, const EncoderReport& encoder)
   return json;
 }
 
-// What a hall's program may call, at each ingest host.
-ordered_json ways_in(const CampusView& view, const std::string& name, const std::string& key) {
-  const std::string srt = "?streamid=" + name + "&passphrase=" + key;
-  const std::string rtmp = '/' + name + "?key=" + key;
-  const std::string whip = '/' + name + "/whip";
-  ordered_json urls = ordered_json::array();
+std::vector<std::string> ways_in(const CampusView& view, const std::string& name, const std::string& key) {
+  std::vector<std::string> urls;
   for (const auto& [id, host] : view.hosts) {
-    if (id.kind != HostKind::kIngest || host.is_retired) continue;
-    const Entrances& entrances = host.report.offer.entrances;
-    urls.push_back("srt://" + host.report.offer.contact + srt);
-    if (!entrances.rtmps.empty()) urls.push_back(entrances.rtmps + rtmp);
-    if (!entrances.rtmp.empty()) urls.push_back(entrances.rtmp + rtmp);
-    if (!entrances.whip.empty()) urls.push_back(entrances.whip + whip);
+    if (id.kind == HostKind::kIngest && !host.is_retired)
+      std::ranges::move(service::ways_in(host.report.offer, name, key), std::back_inserter(urls));
   }
   return urls;
 }
 
 }  // namespace
+
+std::vector<std::string> ways_in(const HostOffer& ingest, const std::string& name, const std::string& key) {
+  const Entrances& entrances = ingest.entrances;
+  const std::string rtmp = '/' + name + "?key=" + key;
+  std::vector<std::string> urls{"srt://" + ingest.contact + "?streamid=" + name + "&passphrase=" + key};
+  if (!entrances.rtmps.empty()) urls.push_back(entrances.rtmps + rtmp);
+  if (!entrances.rtmp.empty()) urls.push_back(entrances.rtmp + rtmp);
+  if (!entrances.whip.empty()) urls.push_back(entrances.whip + '/' + name + "/whip");
+  return urls;
+}
 
 Descriptions::Descriptions(sys_seconds now, const CampusView& view) : now_(now), view_(view) {
   for (const auto& [id, host] : view.hosts) {

@@ -28,4 +28,7 @@ class Descriptions {
   std::multimap<LectureId, std::pair<std::uint32_t, const EncoderReport*>> encoders_;  // with their agents
 };
 
+// What a sender may call at that host, for a lecture or a room.
+std::vector<std::string> ways_in(const HostOffer& ingest, const std::string& name, const std::string& key);
+
 }  // namespace holdfast::inline service

@@ -4,6 +4,7 @@
 
 #include "control/steering/record_switches.h"
 #include "core/wire/lecture_id.h"
+#include "service/control_server/room_routes.h"
 #include "service/control_server/routes.h"
 #include "transport/net/clock.h"
 
@@ -54,6 +55,13 @@ bool may_end_too_soon(const CampusView& view, const BookedLecture& booking) {
   // An encoder shows nothing after the end that it knows.
   if (!who_lacks(view, booking.id, open->second.made_longer_at).empty()) return true;
   bool do_all_go_on = true;
+  // Nor does a room's ingest host pass anything on.
+  for (const auto& [id, host] : view.hosts) {
+    const auto is_its_room = [&](const RoomCall& call) { return booking.is_in(call.room); };
+    if (!host.is_lost() && host.report.revision < open->second.made_longer_at &&
+        std::ranges::any_of(host.report.room_calls, is_its_room))
+      return true;
+  }
   for (const auto& [id, host] : view.hosts) {
     if (id.kind != HostKind::kRelay || host.is_retired) continue;
     const bool goes_on =
@@ -101,6 +109,8 @@ HttpResponse await_hosts(const Board& board, const std::vector<BookedLecture>& b
 
 HttpResponse confirm_changes(const Board& board, Catalogue& catalogue, const HttpRequest& request,
                              HttpResponse stored, Instant deadline) try {
+  if (is_about_rooms(request) && is_change(request) && stored.status == 200)
+    return confirm_room(board, catalogue, std::move(stored), deadline);
   const bool is_timetable = request.path() == "/timetable";
   const bool is_order = request.path() == "/lectures" || request.path().ends_with("record");
   if (request.method != "POST" || stored.status != 200 || !(is_timetable || is_order)) return stored;

@@ -11,6 +11,7 @@
 #include "service/control_server/descriptions.h"
 #include "service/control_server/lent_secret.h"
 #include "service/control_server/requests.h"
+#include "service/control_server/room_routes.h"
 #include "service/control_server/student_routes.h"
 #include "service/server/log.h"
 
@@ -56,6 +57,10 @@ class Exchange {
     if (is_about_students(request_)) {
       if (!is_change(request_)) return route_students(catalogue_, view_, request_);
       return change_to([this] { return route_students(catalogue_, view_, request_).body; });
+    }
+    if (is_about_rooms(request_)) {
+      const auto answer = [this] { return route_rooms(settings_, catalogue_, view_, request_); };
+      return is_change(request_) ? change_to([&] { return answer().body; }) : answer();
     }
     std::string route = request_.method + ' ' + std::string(request_.path());
     if (const std::size_t slash = route.find('/', route.find('/') + 1); slash != std::string::npos) {
@@ -194,7 +199,11 @@ class Exchange {
         throw ApiRefusal(409, "that lecture is not open");
       if (order == Ordered::kEarlyStartOfPage && !booking.input.empty())
         throw ApiRefusal(409, "that lecture is booked with an input of its own");
-      return describe_.lecture(catalogue_.start_early(now_, booking, order));
+      try {
+        return describe_.lecture(catalogue_.start_early(now_, booking, order));
+      } catch (const RoomIsTaken& taken) {
+        throw ApiRefusal(409, taken.what());
+      }
     });
   }
 

@@ -70,6 +70,7 @@ IngestServer::IngestServer(const IngestSettings& settings, ServerClock& clock)
                }),
       calls_(basics_.loop(), settings.server.state_dir + '/' + format_host_id(offer_.id)),
       srt_(parse_host_port(settings.listen).value(), informed_reception(), calls_.kept()) {
+  set_clock(monotonic_now());
   reception_.places().read(calls_.kept_places());
   revocations_.keep_on_disk(basics_.loop(), settings.server.state_dir, control_.bulletin());
   route_srt_log(log_input);
@@ -121,6 +122,11 @@ Reception& IngestServer::informed_reception() {
   return reception_;
 }
 
+void IngestServer::set_clock(Instant now) {
+  const auto own = std::chrono::floor<Duration>(std::chrono::system_clock::now());
+  reception_.set_origin(control_.campus_time(now).value_or(own) - now.time_since_epoch());
+}
+
 void IngestServer::on_datagram(const Address& from, ByteView datagram) {
   const std::optional<LectureDatagram> opened = LectureDatagram::open(datagram);
   if (opened && opened->lecture == LectureId{}) revocations_.on_message(monotonic_now(), from, opened->rest);
@@ -142,11 +148,12 @@ void IngestServer::run() {
       house_at = now + kHousekeepingPeriod;
     }
     fleet_.flush();
-    reception_.set_time(control_.best_time(now));
+    set_clock(now);
     control_.report({.offer = offer_,
                      .carried = reception_.lectures_with_a_call(),
                      .certificate_starts = reported_time(certificate_.starts),
-                     .certificate_expires = reported_time(certificate_.expires)});
+                     .certificate_expires = reported_time(certificate_.expires),
+                     .room_calls = reception_.room_calls()});
     calls_.keep(srt_.served(), reception_.places().write(wall_us_now()));
     return house_at;
   });

@@ -25,6 +25,7 @@ class IngestServer {
 
  private:
   Reception& informed_reception();
+  void set_clock(Instant now);
   void on_datagram(const Address& from, ByteView datagram);
   void shut_out_revoked(Instant now);
   // Null if it has no certificate.

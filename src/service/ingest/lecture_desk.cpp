@@ -6,6 +6,7 @@
 #include "control/timetable/times.h"
 #include "core/wire/lecture_id.h"
 #include "service/access/secrets.h"
+#include "transport/net/addresses.h"
 #include "transport/net/clock.h"
 
 namespace holdfast::inline service {

@@ -4,7 +4,7 @@
 
 #include "service/campus/lecture_summary.h"
 #include "service/fetch/admin_call.h"
-#include "service/ingest/lecture_feed.h"
+#include "service/ingest/reception.h"
 #include "service/settings/server_settings.h"
 #include "transport/net/clock.h"
 

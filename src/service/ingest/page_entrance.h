@@ -1,6 +1,7 @@
 #pragma once
 
 #include "service/ingest/lecture_desk.h"
+#include "service/ingest/lecture_feed.h"
 #include "service/server/snapshot.h"
 #include "transport/http/server.h"
 

@@ -69,7 +69,7 @@ class RtmpCall {
     connection_.write(session_.take_replies());
   }
 
-  void pass_on_all(const std::stop_token& stop, LectureFeed& feed) try {
+  void pass_on_all(const std::stop_token& stop, CallFeed& feed) try {
     session_.accept();
     while (!stop.stop_requested() && connection_.write(session_.take_replies())) {
       if (std::optional<pollfd> awaited = connection_.awaited()) poll(&*awaited, 1, kWaitMs);
@@ -78,18 +78,15 @@ class RtmpCall {
       if (const auto refusal = feed.pass_on_packets(remuxer_.take(now)))
         throw CallError(std::string(Reception::explain(*refusal)));
     }
-    if (!session_.has_said_goodbye()) feed.note_break();
+    if (!session_.has_said_goodbye()) feed.note_end(/*has_hung_up=*/false);
   } catch (const CallError& error) {
     refuse(error);
     feed.end_for(error.what());
   }
 
   void serve(const std::stop_token& stop, const CalledName& called) {
-    log_call(called.lecture, "comes from " + format_ip(host()) + ", by RTMP");
-    {
-      LectureFeed feed(reception_, called.lecture, connection_.peer(), called.kind);
-      pass_on_all(stop, feed);
-    }
+    log_call(called, "comes from " + format_ip(host()) + ", by RTMP");
+    pass_on_all(stop, *open_feed(reception_, called, connection_.peer()));
     is_over_ = true;
   }
 

@@ -3,7 +3,7 @@
 #include <atomic>
 #include <thread>
 
-#include "service/ingest/lecture_feed.h"
+#include "service/ingest/call_feed.h"
 #include "service/ingest/tcp_port.h"
 #include "service/server/snapshot.h"
 

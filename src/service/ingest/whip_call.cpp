@@ -20,11 +20,11 @@ bool is_report(ByteView datagram) {
 
 }  // namespace
 
-WhipCall::WhipCall(Instant now, Reception& reception, UdpSocket& socket, const CalledName& called,
+WhipCall::WhipCall(Instant now, Reception& reception, UdpSocket& socket, CalledName called,
                    const WhipOffer& offer, WhipEndpoint own, ssl_ctx_st* identity)
     : reception_(reception),
       socket_(socket),
-      called_(called),
+      called_(std::move(called)),
       own_(std::move(own)),
       keys_(identity, offer.fingerprint, offer.awaits_handshake),
       remuxer_(now, offer),
@@ -61,8 +61,8 @@ void WhipCall::put(Instant now, const Address& from, ByteView datagram) {
   heard_at_ = now;
   if (!feed_) {
     has_sent_ = true;
-    log_call(called_.lecture, "comes from " + format_ip(from) + ", by WHIP");
-    feed_ = std::make_unique<LectureFeed>(reception_, called_.lecture, from, called_.kind);
+    log_call(called_, "comes from " + format_ip(from) + ", by WHIP");
+    feed_ = open_feed(reception_, called_, from);
   }
   is_report(datagram) ? remuxer_.put_report(now, *packet) : remuxer_.put(now, *packet);
   pass_on(now);
@@ -72,7 +72,7 @@ void WhipCall::pass_on(Instant now) {
   if (feed_->pass_on_packets(remuxer_.take(now))) hang_up();
 }
 
-std::unique_ptr<LectureFeed> WhipCall::tend(Instant now) {
+std::unique_ptr<CallFeed> WhipCall::tend(Instant now) {
   if (feed_) {
     pass_on(now);
     if (feed_->take_need_of_key()) remuxer_.want_key();
@@ -80,7 +80,7 @@ std::unique_ptr<LectureFeed> WhipCall::tend(Instant now) {
   }
   if (now - heard_at_ > kLongestOutage || (!keys_.has_keys() && now > handshake_due_)) {
     if (!has_sent_) {
-      log_call(called_.lecture,
+      log_call(called_,
                "was offered by WHIP, but no stream came by UDP to " + format_host_port(own_.places.at(0)));
     }
     hang_up();

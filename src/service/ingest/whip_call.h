@@ -2,7 +2,7 @@
 
 #include <deque>
 
-#include "service/ingest/lecture_feed.h"
+#include "service/ingest/call_feed.h"
 #include "transport/net/udp_socket.h"
 #include "transport/whip/dtls_srtp.h"
 #include "transport/whip/rtp_remuxer.h"
@@ -13,10 +13,10 @@ namespace holdfast::inline service {
 // One session of WHIP, from its offer on. It outlasts a silence that ends its feed.
 class WhipCall {
  public:
-  WhipCall(Instant now, Reception& reception, UdpSocket& socket, const CalledName& called,
-           const WhipOffer& offer, WhipEndpoint own, ssl_ctx_st* identity);
+  WhipCall(Instant now, Reception& reception, UdpSocket& socket, CalledName called, const WhipOffer& offer,
+           WhipEndpoint own, ssl_ctx_st* identity);
 
-  [[nodiscard]] LectureId lecture() const { return called_.lecture; }
+  [[nodiscard]] bool is_for(const CalledName& called) const { return called_.is_for_the_same_as(called); }
   [[nodiscard]] const WhipEndpoint& own() const { return own_; }
   [[nodiscard]] Instant heard_at() const { return heard_at_; }
   [[nodiscard]] bool is_at(const Address& address) const;
@@ -28,7 +28,7 @@ class WhipCall {
   void forget(const Address& address) { std::erase(addresses_, address); }
   void put(Instant now, const Address& from, ByteView datagram);
   // Call it also while nothing is put. Gives a feed that it is done with, which takes a while to end.
-  std::unique_ptr<LectureFeed> tend(Instant now);
+  std::unique_ptr<CallFeed> tend(Instant now);
   void hang_up() { keys_.close(); }
 
  private:
@@ -46,7 +46,7 @@ class WhipCall {
   Instant heard_at_;
   Instant handshake_due_ = kNever;
   bool has_sent_ = false;
-  std::unique_ptr<LectureFeed> feed_;
+  std::unique_ptr<CallFeed> feed_;
 };
 
 }  // namespace holdfast::inline service

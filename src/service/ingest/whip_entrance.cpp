@@ -97,7 +97,7 @@ HttpResponse WhipEntrance::take_offer(const HttpRequest& request, const std::str
   const HttpsIdentity identity = make_https_identity(certificate);
 
   const std::scoped_lock lock(mutex_);
-  if (!make_room(called.lecture))
+  if (!make_room(called))
     return refuse(503, std::string(Reception::explain(Reception::Refusal::kTooManyCalls)));
   calls_.emplace_back(monotonic_now(), reception_, socket_, called, *offer, own, identity.get());
   return {.status = 201,
@@ -120,10 +120,11 @@ std::vector<HostPort> WhipEntrance::places_for(const Address& caller) const {
   return places;
 }
 
-bool WhipEntrance::make_room(LectureId lecture) {
-  if (std::ranges::count(calls_, lecture, &WhipCall::lecture) >= kMostSessionsOfALecture) {
+bool WhipEntrance::make_room(const CalledName& called) {
+  if (std::ranges::count_if(calls_, [&](const WhipCall& each) { return each.is_for(called); }) >=
+      kMostSessionsOfALecture) {
     std::ranges::min_element(calls_, {}, [&](const WhipCall& each) {
-      return std::tuple(each.lecture() != lecture, each.is_sending(), each.is_over(), each.heard_at());
+      return std::tuple(!each.is_for(called), each.is_sending(), each.is_over(), each.heard_at());
     })->hang_up();
   }
   return calls_.size() < kMostSessions;

@@ -21,7 +21,7 @@ class WhipEntrance {
   HttpResponse take_offer(const HttpRequest& request, const std::string& name, const CalledName& called);
   [[nodiscard]] std::vector<HostPort> places_for(const Address& caller) const;
   // False if there is none.
-  bool make_room(LectureId lecture);
+  bool make_room(const CalledName& called);
   void on_datagram(const Address& from, ByteView datagram);
   void say_goodbye();
   void run(const std::stop_token& stop);

@@ -38,10 +38,8 @@ class ServedStream {
   void start(const std::string& contact, const Address& fleet_address);
   // On a campus, in place of what the config says of encoders and relays.
   void follow(const OpenLecture& lecture, const Bulletin& bulletin);
-  // On a campus. It takes no captions before its start.
-  void set_begun(bool has_begun) {
-    router_->desk().set_hour(has_begun ? CaptionDesk::Hour::kInLecture : CaptionDesk::Hour::kBeforeItsStart);
-  }
+  // On a campus, by the timetable.
+  void set_hour(CaptionDesk::Hour hour) { router_->desk().set_hour(hour); }
   // A reserve relay then carries the lecture, until it has had no viewer for a while.
   void on_viewer_opened(Instant now);
   void on_attached(Relay& relay);

@@ -2,6 +2,7 @@
 
 #include <sstream>
 
+#include "control/timetable/room_turns.h"
 #include "core/wire/lecture_id.h"
 #include "service/access/secrets.h"
 #include "service/relay_server/launch_door.h"
@@ -10,6 +11,16 @@
 #include "transport/net/places.h"
 
 namespace holdfast::inline service {
+namespace {
+
+// A captioner in a room hears the lectures before and after too.
+CaptionDesk::Hour hour_of(const BookedLecture& booking, sys_seconds now) {
+  const bool has_room = !booking.room.empty();
+  if (now < booking.shown_from() + (has_room ? kRunUpOfARoom : 0s)) return CaptionDesk::Hour::kBeforeItsStart;
+  return has_room && now >= booking.until ? CaptionDesk::Hour::kAfterItsEnd : CaptionDesk::Hour::kInLecture;
+}
+
+}  // namespace
 ServedStreams::ServedStreams(const RelaySettings& settings, const ServedStream::Server& server)
     : settings_(settings), server_(server) {
   revocations_.take(settings.access);
@@ -108,7 +119,7 @@ void ServedStreams::follow_bulletin() {
 void ServedStreams::note_starts() {
   const sys_seconds now = control_->best_time(monotonic_now());
   for (const auto& [id, lecture] : control_->bulletin().lectures) {
-    if (ServedStream* stream = find(id)) stream->set_begun(now >= lecture.booking.shown_from());
+    if (ServedStream* stream = find(id)) stream->set_hour(hour_of(lecture.booking, now));
   }
 }
 

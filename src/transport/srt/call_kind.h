@@ -18,6 +18,7 @@ struct CallKind {
   std::uint64_t claim = 0;     // when that page began, in ms; odd if it was told to take over
   bool is_backup = false;
   std::optional<Address> backs;  // where the first output of a backup's hall comes from, if it says so
+  bool is_room = false;          // it has shown a room's key, and not its lecture's
 
   friend bool operator==(const CallKind&, const CallKind&) = default;
 

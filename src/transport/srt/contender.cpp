@@ -29,6 +29,8 @@ Contender::Contender(const Address& peer, std::string_view stream_id, Instant no
 }
 
 bool Contender::goes_before(const Contender& other) const {
+  // Whoever has the lecture's own key was given it to present with.
+  if (kind.is_room != other.kind.is_room) return other.kind.is_room;
   if (takes_over_from(other)) return true;
   if (other.takes_over_from(*this) || place_.wall_us == 0) return false;
   // The ages keep a copier whose clock is behind from putting its newcomers first.
@@ -42,6 +44,7 @@ bool Contender::takes_over_from(const Contender& other) const {
 }
 
 bool Contender::is_of_one_hall_with(const Contender& other) const {
+  if (kind.is_room || other.kind.is_room) return kind.is_room == other.kind.is_room;
   return presenter_ == other.presenter_ && !kind.is_page() && !other.kind.is_page();
 }
 

@@ -16,6 +16,12 @@
 namespace holdfast::inline transport {
 
 inline constexpr std::string_view kCopyPrefix = "holdfast-copy/";
+inline constexpr std::string_view kRoomMark = "/room/";
+
+// For the copy of a room's call. An encoder of release 0.7.0 refuses it, since that would show it too soon.
+inline std::string passphrase_of_a_room(const std::string& lectures_own) {
+  return lectures_own + "room";
+}
 
 // No two processes that run at once have one `copier`, unless it is empty.
 inline std::string draw_copy_name(const Address& presenter, std::string_view copier = "",
@@ -24,8 +30,8 @@ inline std::string draw_copy_name(const Address& presenter, std::string_view cop
   const std::string mark = kind.is_page()   ? fmt::format("{:016x}{:016x}/", kind.page_run, kind.claim)
                            : kind.is_backup ? std::string(kBackupMark) + '/'
                                             : "";
-  return fmt::format("{}{}@{:08x}.{:08x}/{}{}", kCopyPrefix, copier, life, std::random_device()(), mark,
-                     format_address(kind.backs.value_or(presenter)));
+  return fmt::format("{}{}@{:08x}.{:08x}{}{}{}", kCopyPrefix, copier, life, std::random_device()(),
+                     kind.is_room ? kRoomMark : "/", mark, format_address(kind.backs.value_or(presenter)));
 }
 
 // Each dial adds "+WALL+AGE+AGE_OF_CALL+LATENCY" to the name's second part.
@@ -60,7 +66,8 @@ inline CallKind kind_of_call(std::string_view stream_id) {
   std::string_view mark = stream_id.substr(0, stream_id.rfind('/'));
   mark.remove_prefix(mark.rfind('/') + 1);
   return {parse_hex_id(mark.substr(0, mark.size() / 2)).value_or(0),
-          parse_hex_id(mark.substr(mark.size() / 2)).value_or(0), mark == kBackupMark};
+          parse_hex_id(mark.substr(mark.size() / 2)).value_or(0), mark == kBackupMark, std::nullopt,
+          stream_id.find(kRoomMark) != std::string_view::npos};
 }
 
 // Whether the two calls come from different lives of one copier, so that the earlier one is dead.

@@ -192,7 +192,7 @@ tl::expected<std::unique_ptr<SrtListener>, std::string> SrtListener::open(
       [self = shared.get(), passphrase = url.option("passphrase").value_or("")](
           std::string_view stream_id) -> tl::expected<std::string, SrtPort::Refusal> {
         if (const auto refusal = self->screen(stream_id)) return tl::unexpected(*refusal);
-        return passphrase;
+        return kind_of_call(stream_id).is_room ? passphrase_of_a_room(passphrase) : passphrase;
       },
       former);
   if (!port) return tl::unexpected(port.error());

@@ -7,7 +7,7 @@
 #include "core/base/bytes.h"
 
 // The layouts are those of ISO/IEC 13818-1, sections 2.4.3 and 2.4.4.
-namespace holdfast::inline media {
+namespace holdfast::inline transport {
 
 inline constexpr std::size_t kTsPacketBytes = 188;
 inline constexpr std::uint8_t kTsSync = 0x47;
@@ -46,4 +46,4 @@ struct TsTable {
   ByteView body;  // as much of it as the packet holds
 };
 
-}  // namespace holdfast::inline media
+}  // namespace holdfast::inline transport

@@ -1,9 +1,9 @@
-#include "media/input/ts_packet.h"
+#include "transport/ts/ts_packet.h"
 
 #include <algorithm>
 #include <array>
 
-namespace holdfast::inline media {
+namespace holdfast::inline transport {
 namespace {
 
 constexpr std::size_t kHeaderBytes = 4;
@@ -65,4 +65,4 @@ std::vector<TsTable::Stream> TsTable::streams() const {
   return streams;
 }
 
-}  // namespace holdfast::inline media
+}  // namespace holdfast::inline transport

@@ -1,0 +1,48 @@
+#pragma once
+
+#include <deque>
+#include <optional>
+
+#include "core/base/time.h"
+#include "transport/ts/ts_packet.h"
+
+namespace holdfast::inline transport {
+
+// What can be told of a live sender's MPEG-TS with no decoder.
+class TsWatch {
+ public:
+  // A queue that has stood for longer cannot be told from a clock that is slow, or that once stood still.
+  static constexpr Duration kMemory = 10min;
+
+  // The bytes need not begin or end with a packet.
+  void put(Instant now, ByteView bytes);
+
+  [[nodiscard]] Instant picture_at() const { return picture_at_; }
+  [[nodiscard]] Instant sound_at() const { return sound_at_; }
+  // By how much the newest stamp took longer to come than the quickest within kMemory.
+  [[nodiscard]] Duration lateness() const { return lateness_; }
+  // The longest that there has been between keys. Nothing until two have come.
+  [[nodiscard]] std::optional<Duration> key_interval(Instant now) const;
+
+ private:
+  struct Origin {
+    Instant seen_at;
+    Instant origin;  // when stamp 0 would have come
+  };
+
+  void read(Instant now, const TsPacket& packet);
+  void note_stamp(Instant now, std::int64_t ticks);
+
+  Bytes rest_;
+  Instant picture_at_ = kLongAgo;
+  Instant sound_at_ = kLongAgo;
+  Instant key_at_ = kNever;
+  std::optional<Duration> longest_key_interval_;
+  std::int64_t newest_ticks_ = 0;
+  Duration newest_stamp_{};  // the same, with no wrap and no leap
+  Instant stamped_at_;
+  std::deque<Origin> origins_;  // which rise
+  Duration lateness_{};
+};
+
+}  // namespace holdfast::inline transport
