@@ -130,14 +130,11 @@ bool SwarmDirectory::would_expose_ticket(const WebTarget& target) const {
 }
 
 void SwarmDirectory::ask_some() {
-  for (std::size_t turn = 0; turn < kAskedAtOnce; ++turn) {
-    Entry& entry = entries_[next_asked_++ % entries_.size()];
-    if (!entry.is_settled) ask(entry);
-  }
+  for (std::size_t turn = 0; turn < kAskedAtOnce; ++turn) ask(entries_[next_asked_++ % entries_.size()]);
 }
 
 void SwarmDirectory::ask(Entry& entry) {
-  if (std::exchange(entry.asking, true)) return;
+  if (entry.is_settled || std::exchange(entry.asking, true)) return;
   client_.get(entry.join, kAnswerTime, [this, &entry](int status, const std::string& body) {
     entry.asking = false;
     // A relay with no certificate tells its own contact to one who shows no ticket.

@@ -36,7 +36,7 @@ struct Destination {
 class SwarmDirectory {
  public:
   // Throws std::runtime_error, naming the relay, unless all of them answer within a few seconds.
-  // `homes` are asked every second, and the others in turn.
+  // Of those whose contact can change, `homes` are asked every second, and the others in turn.
   SwarmDirectory(const World& world, const FleetAccess& access, std::set<RelayId> homes = {});
 
   [[nodiscard]] std::vector<std::string> contacts(const std::vector<RelayId>& relays) const;

@@ -184,6 +184,8 @@ struct WebClient::State {
 };
 
 WebClient::WebClient(const std::string& ca_file) : state_(std::make_unique<State>()) {
+  // A browser's order. A host's own may put P-384 first, which costs a relay ten times as much.
+  SSL_CTX_set1_groups_list(state_->tls.native_handle(), "X25519:P-256:P-384");
   Error error;
   if (ca_file.empty()) {
     error = state_->tls.set_default_verify_paths(error);
