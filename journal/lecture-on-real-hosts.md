@@ -13,3 +13,8 @@ Each of the 40 relays needs its own host, or the answer to the second question i
 ## The rule for hosts that fell behind
 
 It was fixed before any run, and is `bench/fleet/excuses.py`. A lateness of under 100 ms cannot alone make a gap of 250, so it excuses nothing.
+
+## The campus
+
+A campus of 100 lectures collapsed twice on 26 hosts, with no fault. Since then the standbys take turns at their link trials, which could not be tried in `sim`. Does it still collapse, and what do 200 encoders' links to their relays cost?
+The hosts' tunnels carry about 250 Mbit/s, so 10,000 viewers at a real lecture's size need 39 relays (`bench/fleet/small_relays.py`), and as many hosts for viewers.
