@@ -9,6 +9,8 @@ namespace holdfast::inline core {
 // The earliest instant that any rule is waiting for.
 class Alarm {
  public:
+  explicit Alarm(Instant at = kLongAgo) : at_(at) {}
+
   void set(Instant at) { at_ = std::min(at_, at); }
   void clear() { at_ = kNever; }
   [[nodiscard]] Instant at() const { return at_; }
@@ -20,7 +22,7 @@ class Alarm {
   }
 
  private:
-  Instant at_ = kLongAgo;
+  Instant at_;
 };
 
 }  // namespace holdfast::inline core

@@ -9,36 +9,23 @@ constexpr Duration kLongestQuiet = 1s;
 
 }  // namespace
 
-Instant Blackout::heard_at() const {
-  Instant at = kLongAgo;
-  for (const Link& link : links_.all()) {
-    if (link.state != Link::State::kDialing) at = std::max({at, link.heard_at, link.seat.woken_at});
-  }
-  return at;
-}
-
 bool Blackout::is_on(Instant at) const {
   const Link* feeder = links_.feeder();
   if (feeder == nullptr || !links_.is_in_crowd()) return false;
-  const Instant silent_from = at - feeder->round_trip - Link::kSilence;
-  return feeder->heard_at < silent_from && heard_at() < silent_from;
+  return is_blackout(at, feeder->heard_at, feeder->round_trip) &&
+         is_blackout(at, links_.heard_at(), feeder->round_trip);
 }
 
 // Some 22 unanswered messages shut a browser's congestion window until long after an outage has ended, and
 // the viewer would have to dial every relay again. A feeder speaks unasked, so it need not be asked often.
 Instant Blackout::next_word_at(Instant spoke_at) const {
-  return is_on(spoke_at) ? spoke_at + std::min((spoke_at - heard_at()) / 2, kLongestQuiet) : kLongAgo;
+  return is_on(spoke_at) ? spoke_at + std::min((spoke_at - links_.heard_at()) / 2, kLongestQuiet) : kLongAgo;
 }
 
 void Blackout::poll(Instant now) {
   if (is_on(now)) {
-    since_ = heard_at();
+    since_ = links_.heard_at();
     ended_at_ = kNever;
-    for (Link& link : links_.all()) {
-      if (is_long(now) && link.state == Link::State::kAsking && !links_.is_at_seat(link) &&
-          now > link.since + link.round_trip + Link::kSilence)
-        links_.wait(now, link);
-    }
     return;
   }
   if (since_ == kNever) return;

@@ -12,12 +12,9 @@ class Blackout {
 
   // The earliest time for the next message on a connection whose last one left at `spoke_at`.
   [[nodiscard]] Instant next_word_at(Instant spoke_at) const;
-  // A request would now only be granted as it ends, beside the feeder's own frames.
-  [[nodiscard]] bool is_long(Instant at) const { return is_on(at) && at - heard_at() > 1s; }
   void poll(Instant now);
 
  private:
-  [[nodiscard]] Instant heard_at() const;
   [[nodiscard]] bool is_on(Instant at) const;
   void undo(Instant now, Link& feeder);
 

@@ -33,6 +33,14 @@ bool LinkSet::is_stale_welcome(Instant now, const Link& link, const wire::Notice
          });
 }
 
+Instant LinkSet::heard_at() const {
+  Instant at = kLongAgo;
+  for (const Link& link : links_) {
+    if (link.state != State::kDialing) at = std::max({at, link.heard_at, link.seat.woken_at});
+  }
+  return at;
+}
+
 Link* LinkSet::find(ConnectionId id) {
   const auto found = std::ranges::find(links_, id, &Link::id);
   return found == links_.end() ? nullptr : &*found;

@@ -2,15 +2,12 @@
 
 #include <list>
 
+#include "core/viewer/failover/diagnosis.h"
 #include "core/viewer/failover/effort.h"
 #include "core/viewer/failover/link.h"
 #include "core/viewer/viewer_host.h"
 
 namespace holdfast::inline core {
-
-// Among few, second seats and dials cost nobody, and may hide the next fault. A crowd's would fill the links
-// that it shares, and a tight fleet's seats too.
-enum class Crowding : std::uint8_t { kFew, kCrowd, kTight };
 
 // A viewer's connections, and their changes of state. One of those that are seated is the feeder. Any other
 // sends frames beside it for a moment, on trial.
@@ -31,6 +28,8 @@ class LinkSet {
   }
   // It was held up on its way, and another connection has had that seat since.
   [[nodiscard]] bool is_stale_welcome(Instant now, const Link& link, const wire::Notice& notice) const;
+  // From any relay.
+  [[nodiscard]] Instant heard_at() const;
   Link* find(ConnectionId id);
 
   // No round trip of this viewer's can be shorter than the least of these.

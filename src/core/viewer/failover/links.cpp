@@ -349,22 +349,10 @@ void Links::poll(Instant now) {
     choice_.ask_preferred(now);
     spares_.close_others(now, home_site_);
     dialer_.regain_probes(now);
-  } else if (alarm_.reached(now, refusals_.retry_at())) {
-    if (before == Need::kNothing || refusals_.is_asking_anew() || (need_ == Need::kSeat && before != need_))
-      begin_search(now);
-    if (!refusals_.makes_do(now)) {
-      ask_next(now);
-      // The request that brought the offer has paid for this dial, or requests would use up every turn.
-      const bool is_sent_on = need_ == Need::kMove && dialer_.has_offer_to_follow(now);
-      if (is_sent_on || restraint_.may_search(now)) dialer_.search(now);
-    }
-    if (need_ == Need::kFrames) dialer_.probe_silence(now);
   } else {
-    // A dial to a seat that it was told of may open after the answer was due.
-    if (refusals_.answer() == RefusalReason::kUnavailable) ask_next(now);
-    // A connection that answers is its place in the queue.
-    if (pass_ != SeatPass{} && !set_.any([&](const Link& link) { return link.answers(now); }))
-      dialer_.search(now);
+    const bool is_new = before == Need::kNothing || (need_ == Need::kSeat && before != need_);
+    if (now >= refusals_.retry_at() && (is_new || refusals_.is_asking_anew())) begin_search(now);
+    take_step(now);
   }
   if (set_.feeder() != nullptr && set_.feeder()->answers(now)) {
     spares_.fill(now, home_site_);
@@ -379,7 +367,7 @@ void Links::poll(Instant now) {
   }
 }
 
-Links::Need Links::find_need(Instant now) {
+Need Links::find_need(Instant now) {
   Need need = set_.feeder() == nullptr ? Need::kSeat : Need::kFrames;
   for (const Link& link : set_.all()) {
     if (link.state != State::kSeated || choice_.is_stalled(now, link)) continue;
@@ -407,8 +395,33 @@ void Links::begin_search(Instant now) {
   dialer_.spare_feeder_until(patient_until);
 }
 
-// It asks one relay at a time, unless that one is slow to answer, so as not to take two seats.
-void Links::ask_next(Instant now) {
+// Each request changes the symptoms, so it is examined anew.
+void Links::take_step(Instant now) {
+  Finding finding = examine(now);
+  if (finding.diagnosis == Diagnosis::kBlackout) {
+    for (Link& link : set_.all()) {
+      if (link.state == State::kAsking && !set_.is_at_seat(link) &&
+          is_blackout(now, link.since, link.round_trip))
+        set_.wait(now, link);
+    }
+  }
+  for (Link* next : finding.step.ask == Ask::kNobody ? std::vector<Link*>{} : candidates(now)) {
+    Link& link = *next;
+    if (set_.any([&](const Link& other) { return is_in_the_way(now, other, link); }) ||
+        triage_.rank(now, link) > finding.step.ask)
+      continue;
+    set_.ask(now, link);
+    // From very far a spare is of no help in a stall, but a viewer that must move has to wait for its
+    // answers.
+    if (need_ == Need::kMove) link.round_trip = std::max(link.round_trip, set_.long_round_trip());
+    finding = examine(now);
+  }
+  if (finding.step.may_dial) dialer_.search(now);
+  if (need_ == Need::kFrames) dialer_.probe_silence(now);
+}
+
+// The links that wait and could be asked for a seat, the best first.
+std::vector<Link*> Links::candidates(Instant now) {
   std::vector<Link*> waiting;
   for (Link& link : set_.all()) {
     if (link.state != State::kWaiting) continue;
@@ -436,33 +449,27 @@ void Links::ask_next(Instant now) {
   } else {
     std::ranges::stable_sort(waiting, {}, &Link::refused_at);
   }
-  for (Link* next : waiting) {
-    Link& link = *next;
-    const auto is_in_the_way = [&](const Link& other) {
-      const bool is_there = is_same_relay(other.contact, link.contact);
-      // By TCP too, a second relay would only send the same key beside the first.
-      if (other.state == State::kSeated && !is_there && link.carrier == Carrier::kWebSocket)
-        return !alarm_.reached(now, other.mends_key_until());
-      if (other.state == State::kSeated)
-        return is_there && !choice_.is_silent(now, other) && !other.drops_large_packets();
-      if (other.state != State::kAsking) return false;
-      if (is_there) return !choice_.is_silent(now, other);
-      // It has said that it has nothing.
-      if (set_.feeder() != nullptr && other.heard_at > other.since) return false;
-      // Its own seat is worth the risk of two, until it has been frozen so long that both might send a key.
-      if (set_.is_at_feeder(link) && now - playout_.last_displayed_at() < Link::kPatience) return false;
-      // This one has answered since. The one that was asked has not, and may have gone with the feeder.
-      const bool is_outdone = is_sounding_spares(other.since) && link.replied_at > other.since;
-      return !alarm_.reached(now,
-                             other.since + other.round_trip + (is_outdone ? Link::kStall / 3 : Link::kStall));
-    };
-    if (blackout_.is_long(now) && !set_.is_at_feeder(link)) continue;
-    if (set_.any(is_in_the_way) || !restraint_.may_ask(now, link)) continue;
-    set_.ask(now, link);
-    // From very far a spare is of no help in a stall, but a viewer that must move has to wait for its
-    // answers.
-    if (need_ == Need::kMove) link.round_trip = std::max(link.round_trip, set_.long_round_trip());
-  }
+  return waiting;
+}
+
+// It asks one relay at a time, unless that one is slow to answer, so as not to take two seats.
+bool Links::is_in_the_way(Instant now, const Link& other, const Link& link) {
+  const bool is_there = is_same_relay(other.contact, link.contact);
+  // By TCP too, a second relay would only send the same key beside the first.
+  if (other.state == State::kSeated && !is_there && link.carrier == Carrier::kWebSocket)
+    return !alarm_.reached(now, other.mends_key_until());
+  if (other.state == State::kSeated)
+    return is_there && !choice_.is_silent(now, other) && !other.drops_large_packets();
+  if (other.state != State::kAsking) return false;
+  if (is_there) return !choice_.is_silent(now, other);
+  // It has said that it has nothing.
+  if (set_.feeder() != nullptr && other.heard_at > other.since) return false;
+  // Its own seat is worth the risk of two, until it has been frozen so long that both might send a key.
+  if (set_.is_at_feeder(link) && now - playout_.last_displayed_at() < Link::kPatience) return false;
+  // This one has answered since. The one that was asked has not, and may have gone with the feeder.
+  const bool is_outdone = is_sounding_spares(other.since) && link.replied_at > other.since;
+  return !alarm_.reached(now,
+                         other.since + other.round_trip + (is_outdone ? Link::kStall / 3 : Link::kStall));
 }
 
 // Its feeder has fallen silent, and it must learn at once which of its spares are still there.

@@ -7,8 +7,8 @@
 #include "core/viewer/failover/carrier_choice.h"
 #include "core/viewer/failover/feeder_choice.h"
 #include "core/viewer/failover/refusals.h"
-#include "core/viewer/failover/restraint.h"
 #include "core/viewer/failover/spares.h"
+#include "core/viewer/failover/triage.h"
 #include "core/viewer/playout/playout.h"
 
 namespace holdfast::inline core {
@@ -52,19 +52,15 @@ class Links {
   [[nodiscard]] Instant retry_at() const { return refusals_.retry_at(); }
 
  private:
-  enum class Need : std::uint8_t {
-    kNothing,
-    kSeat,    // it has none
-    kFrames,  // every seat that it has is stalled
-    kMove,    // its feeder is giving up
-  };
-
   void on_sent_elsewhere(Instant now, Link& link, const wire::Refusal& refusal);
   void weigh_going_home(Instant now, Link& link);
   void on_no_key(Instant now, Link& link);
   Need find_need(Instant now);
   void begin_search(Instant now);
-  void ask_next(Instant now);
+  void take_step(Instant now);
+  Finding examine(Instant now) { return triage_.examine(now, need_, pass_ != SeatPass{}); }
+  std::vector<Link*> candidates(Instant now);
+  bool is_in_the_way(Instant now, const Link& other, const Link& link);
   void keep_one_place();
   [[nodiscard]] bool is_queued_at(Instant now, const Link& link) const;
   [[nodiscard]] bool is_sounding_spares(Instant at) const;
@@ -83,7 +79,7 @@ class Links {
   FeederChoice choice_{playout_, set_, dialer_, counter_, alarm_};
   CarrierChoice carriers_{set_};
   Refusals refusals_;
-  Restraint restraint_{playout_, set_, refusals_, alarm_};
+  Triage triage_{playout_, set_, dialer_, refusals_, alarm_};
 
   Need need_ = Need::kNothing;
   std::uint64_t reports_ = 0;

@@ -189,12 +189,6 @@ void Refusals::watch_feeder(Instant now) {
     served_at_ = std::min(now, set_.feeder()->heard_at);
 }
 
-bool Refusals::makes_do(Instant now) {
-  return has_sound_feeder() && !set_.feeder()->drops_large_packets() && !alarm_.reached(now, full_until_) &&
-         !alarm_.reached(now,
-                         std::min(set_.feeder()->heard_at + Link::kSilence, served_at_ + Link::kPatience));
-}
-
 void Refusals::record_asking(Instant now) {
   if (!std::exchange(must_record_asking_, false)) return;
   asked_at_ = now;

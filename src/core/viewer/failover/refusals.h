@@ -34,8 +34,8 @@ class Refusals {
   void expect_room() { full_until_ = kLongAgo; }
   // At each poll.
   void watch_feeder(Instant now);
-  // The fleet is full, and its own relay still serves it, so it asks no other for a while.
-  bool makes_do(Instant now);
+  // The fleet is full, and its own relay still serves it, so it asks no other until then.
+  [[nodiscard]] Instant full_until() const { return has_sound_feeder() ? full_until_ : kLongAgo; }
   // When its feeder last showed that it hears the viewer.
   [[nodiscard]] Instant served_at() const { return served_at_; }
   [[nodiscard]] Instant refused_at() const { return refused_at_; }
