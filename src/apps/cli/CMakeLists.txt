@@ -1,5 +1,5 @@
 find_package(CLI11 REQUIRED)
-holdfast_library(holdfast_config CLI11::CLI11)
+holdfast_library(holdfast_config CLI11::CLI11 PRIVATE holdfast_timetable)
 target_compile_definitions(holdfast_cli PRIVATE HOLDFAST_VERSION="${PROJECT_VERSION}")
 # With glibc's allocator a simulation takes half as long again. The sanitizers bring their own.
 if(NOT HOLDFAST_SANITIZE AND NOT HOLDFAST_FUZZ)

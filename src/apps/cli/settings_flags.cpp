@@ -2,6 +2,7 @@
 
 #include <memory>
 
+#include "control/timetable/booking.h"
 #include "service/config/fitness.h"
 
 namespace holdfast::inline apps {
@@ -54,8 +55,13 @@ std::function<RelaySettings()> add_relay_settings(CLI::App& app) {
 }
 
 std::function<Sources()> add_operator_settings(CLI::App& app, std::initializer_list<std::string_view> keys) {
-  return add_flags(app, kInstalledConfig,
-                   [&](const Key& key) { return std::ranges::count(keys, key.dotted()) > 0; });
+  const auto is_wanted = [&](const Key& key) { return std::ranges::count(keys, key.dotted()) > 0; };
+  return [given = add_flags(app, kInstalledConfig, is_wanted)] {
+    Sources sources = given();
+    if (const auto stream = sources.flags.find("fleet.stream"); stream != sources.flags.end())
+      stream->second = stream_named(stream->second);
+    return sources;
+  };
 }
 
 }  // namespace holdfast::inline apps

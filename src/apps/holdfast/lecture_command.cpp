@@ -4,6 +4,7 @@
 #include "apps/cli/commands.h"
 #include "apps/cli/settings_flags.h"
 #include "service/console/bookings.h"
+#include "service/console/calendars.h"
 #include "service/console/lectures.h"
 
 namespace holdfast::inline apps {
@@ -12,11 +13,15 @@ namespace {
 struct BookingOrder {
   std::map<std::string, std::string> fields;
   std::string file;  // a timetable, in place of those
+  std::string calendar;
 };
 
 CLI::App* declare_add(CLI::App& app, BookingOrder& order) {
-  CLI::App* add = app.add_subcommand("add", "Book or change a lecture, or all those of a CSV file");
+  CLI::App* add =
+      app.add_subcommand("add", "Book or change a lecture, or all those of a CSV file or a calendar");
   CLI::Option* file = add->add_option("--csv", order.file, "A file with the columns stream, from and until");
+  CLI::Option* calendar =
+      add->add_option("--calendar", order.calendar, "An iCalendar file, or a feed's URL")->excludes(file);
   const auto setter = [&order](const std::string& name) {
     return [&order, name](const std::string& value) { order.fields[name] = value; };
   };
@@ -33,6 +38,9 @@ CLI::App* declare_add(CLI::App& app, BookingOrder& order) {
   add_field("site", "Where most of its class is");
   add_field("room", "The room whose encoder it gets for its hours");
   add_field("input", "What FFmpeg opens, such as a camera, or test; else a presenter calls by SRT");
+  for (const char* flag : {"--from", "--until", "--title", "--room"}) calendar->excludes(flag);
+  add->add_option_function<std::string>("--zone", setter("zone"), "For a calendar's times that name none")
+      ->needs(calendar);
   add->add_flag("--record{yes},--no-record{no}")
       ->description("Record it, so that students can rewind and replay it")
       ->each(setter("record"))
@@ -68,6 +76,8 @@ std::function<int()> declare_lecture(CLI::App& app) {
   const auto run = [=] {
     const bool asks_control = admin->empty() && has_control(sources());
     if (!order->file.empty()) return add_timetable(sources(), order->file, std::cout, std::cerr);
+    if (!order->calendar.empty())
+      return add_calendar(sources(), order->calendar, order->fields, std::cout, std::cerr);
     if (remove->parsed()) return close_booking(sources(), "remove", *id, std::cout);
     if (add->parsed()) {
       add_booking(sources(), order->fields, std::cout);

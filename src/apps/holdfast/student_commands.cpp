@@ -3,6 +3,7 @@
 
 #include "apps/cli/commands.h"
 #include "apps/cli/settings_flags.h"
+#include "control/timetable/booking.h"
 #include "service/console/students.h"
 
 namespace holdfast::inline apps {
@@ -19,6 +20,7 @@ std::function<int()> declare_revoke(CLI::App& app) {
   app.add_option("--id", order->ids, "As the list shows them")->excludes(list);
   app.add_flag("--undo", order->undoes, "Let them in again")->excludes(list);
   return [=] {
+    order->stream = stream_if_any(order->stream);
     if (list->count() == 0) return revoke(sources(), *order, std::cout) ? 0 : kExitFailed;
     list_revocations(sources(), std::cout);
     return 0;
@@ -48,7 +50,8 @@ std::function<int()> declare_course(CLI::App& app) {
   link->add_option("--stream", *stream, "As in the timetable")->required();
   app.fallthrough(false);
   return [=] {
-    list->parsed() ? list_courses(sources(), std::cout) : link_course(sources(), *course, *stream, std::cout);
+    list->parsed() ? list_courses(sources(), std::cout)
+                   : link_course(sources(), *course, stream_if_any(*stream), std::cout);
     return 0;
   };
 }
@@ -60,7 +63,7 @@ std::function<int()> declare_attendance(CLI::App& app) {
   CLI::Option* one = app.add_option("--lecture", *lecture, "Of the lecture with this id");
   app.add_option("--stream", *stream, "Of every lecture that this stream has had")->excludes(one);
   return [=] {
-    print_attendance(sources(), *lecture, *stream, std::cout);
+    print_attendance(sources(), *lecture, stream_if_any(*stream), std::cout);
     return 0;
   };
 }

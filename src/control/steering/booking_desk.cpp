@@ -173,8 +173,10 @@ BookingOutcome BookingDesk::book(BookedLecture booking, const OmittedFields& omi
     if (each->second.state != kRemoved && (same == last || each->second.id > same->second.id)) same = each;
   }
   const bool is_new = same == last;
-  if (is_new && first != last && asker == Asker::kFile)
-    return {.booking = first->second, .overruled = "the lecture stays removed"};
+  const auto removed = std::find_if(
+      first, last, [](const auto& each) { return !each.second.orders.contains(Ordered::kWithdrawal); });
+  if (is_new && removed != last && asker == Asker::kFile)
+    return {.booking = removed->second, .overruled = "the lecture stays removed"};
   std::string overruled;
   booking.id = is_new ? LectureId{} : same->second.id;
   // After a restore, some host may have it open as it was booked before.

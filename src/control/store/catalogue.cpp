@@ -120,6 +120,7 @@ Catalogue::Catalogue(const std::string& place) : database_(open_database(place))
       throw std::runtime_error("control.database was written by a later release of Holdfast");
     presume_orders(database);
     RoomTable(database).create();
+    CalendarTable(database).create();
     RevocationTable(database).create();
     StudentTables(database).create();
     CopiedTables(database).create();
@@ -240,6 +241,14 @@ void Catalogue::raise_state(LectureId id, BookedLecture::State state) {
 std::optional<BookedLecture> Catalogue::advance(LectureId id, BookedLecture::State state) {
   change_bookings([&] { raise_state(id, state); });
   return find(id);
+}
+
+void Catalogue::withdraw(sys_seconds now, BookedLecture booking) {
+  booking.orders[Ordered::kWithdrawal] = booking.changed_at = stamp_of_change(now, booking);
+  change_bookings([&] {
+    store({&booking, 1});
+    raise_state(booking.id, BookedLecture::State::kRemoved);
+  });
 }
 
 BookedLecture Catalogue::start_early(sys_seconds now, BookedLecture booking, Ordered order) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "control/steering/booking_desk.h"
+#include "control/store/calendar_table.h"
 #include "control/store/copied_tables.h"
 #include "control/store/revocation_table.h"
 #include "control/store/room_table.h"
@@ -45,6 +46,8 @@ class Catalogue {
                                    Asker asker = Asker::kOrder);
   // Nothing if there is no such booking. No state is ever taken back.
   std::optional<BookedLecture> advance(LectureId id, BookedLecture::State state);
+  // Removes it for its calendar.
+  void withdraw(sys_seconds now, BookedLecture booking);
   // `order` is one of the two early starts. Throws RoomIsTaken.
   BookedLecture start_early(sys_seconds now, BookedLecture booking, Ordered order);
   [[nodiscard]] std::optional<BookedLecture> find(LectureId id);
@@ -80,6 +83,7 @@ class Catalogue {
   // A time that follows `now`, but by at most `step` with each call. It begins at the bulletin's.
   sys_seconds creep_toward(sys_seconds now, std::chrono::seconds step);
 
+  [[nodiscard]] CalendarTable calendars() { return CalendarTable(*database_); }
   [[nodiscard]] CopiedTables copied() { return CopiedTables(*database_); }
   [[nodiscard]] RevocationTable revocations() { return RevocationTable(*database_); }
   [[nodiscard]] StudentTables students(sys_seconds now = {}) { return StudentTables(*database_, now); }

@@ -1,10 +1,14 @@
 #include "control/timetable/booking.h"
 
+#include <fmt/format.h>
+#include <unictype.h>
+#include <uninorm.h>
 #include <unistr.h>
 
 #include <algorithm>
 #include <charconv>
 #include <cmath>
+#include <memory>
 #include <sstream>
 #include <stdexcept>
 #include <utility>
@@ -34,6 +38,24 @@ std::string read_text(const Cell& cell, const std::string& name, std::size_t mos
   if (u8_check(reinterpret_cast<const std::uint8_t*>(text.data()), text.size()) != nullptr)
     throw std::invalid_argument(name + ": is not UTF-8 text; save a file as CSV in UTF-8");
   return text;
+}
+
+bool is_of_stream_name(char letter) {
+  return isalnum(static_cast<unsigned char>(letter)) != 0 || letter == '-' || letter == '_' || letter == '.';
+}
+
+bool is_stream_name(std::string_view name) {
+  return !name.empty() && name.size() <= kMaxNameBytes && std::ranges::all_of(name, is_of_stream_name);
+}
+
+// With each accent apart from its letter.
+std::u32string decomposed(const std::string& text) {
+  std::size_t size = 0;
+  const std::unique_ptr<std::uint32_t, decltype(&free)> wide(
+      u8_to_u32(reinterpret_cast<const std::uint8_t*>(text.data()), text.size(), nullptr, &size), &free);
+  const std::unique_ptr<std::uint32_t, decltype(&free)> apart(
+      u32_normalize(UNINORM_NFKD, wide.get(), size, nullptr, &size), &free);
+  return {apart.get(), apart.get() + size};
 }
 
 // Not a number if it is none.
@@ -115,13 +137,38 @@ Orders parse_orders(const std::string& text) {
 }
 
 void require_stream_name(std::string_view name) {
-  const auto is_of_name = [](unsigned char c) { return isalnum(c) != 0 || c == '-' || c == '_' || c == '.'; };
-  require(!name.empty() && name.size() <= kMaxNameBytes && std::ranges::all_of(name, is_of_name),
-          "stream: must be 1 to 32 ASCII letters, digits, dots, dashes or underscores");
+  require(is_stream_name(name), "stream: must be 1 to 32 ASCII letters, digits, dots, dashes or underscores");
+}
+
+std::string stream_named(std::string_view course) {
+  if (is_stream_name(course)) return std::string(course);
+  const std::string text =
+      read_text([&](auto /*name*/) { return std::string(course); }, "stream", kMaxTitleBytes);
+  const std::u32string letters = decomposed(text);
+  require(std::ranges::any_of(letters, uc_is_alnum), "stream: must have a letter or a digit");
+  std::string name;
+  bool is_parted = false;
+  bool is_whole = true;
+  for (const char32_t letter : letters) {
+    if (uc_is_property_default_ignorable_code_point(letter)) continue;
+    if (letter < 0x80 && is_of_stream_name(static_cast<char>(letter))) {
+      name.append(std::exchange(is_parted, false) ? "-" : "") += static_cast<char>(letter);
+      continue;
+    }
+    is_whole = is_whole && uc_is_property_white_space(letter);
+    is_parted = is_parted || (!name.empty() && uc_combining_class(letter) == 0);
+  }
+  if (is_whole && is_stream_name(name)) return name;
+  // What was left out may be all that tells two courses apart.
+  const std::string hash =
+      fmt::format("-{:08x}", static_cast<std::uint64_t>(room_id(text)) >> 8 & UINT32_MAX);
+  name.resize(std::min(name.size(), kMaxNameBytes - hash.size()));
+  name.erase(name.find_last_not_of('-') + 1);
+  return (name.empty() ? "course" : name) + hash;
 }
 
 BookedLecture read_booking(const Cell& cell) {
-  BookedLecture booking{.stream = cell("stream"),
+  BookedLecture booking{.stream = stream_named(cell("stream")),
                         .title = read_text(cell, "title", kMaxTitleBytes),
                         .from = parse_time("from", cell("from")),
                         .until = parse_time("until", cell("until")),
@@ -129,7 +176,6 @@ BookedLecture read_booking(const Cell& cell) {
                         .input = read_text(cell, "input", kMaxInputBytes),
                         .record = read_record(cell("record")),
                         .room = read_room_name(cell("room"))};
-  require_stream_name(booking.stream);
   require(booking.from > kFirstStart && booking.from < kLastEnd, "from: must be in the years 2026 to 2099");
   require(booking.until >= booking.from + 1min && booking.until <= booking.from + kLongestLecture,
           "until: must be 1 minute to 24 hours after from");

@@ -35,6 +35,7 @@ enum class Ordered : std::uint8_t {
   kEarlyStart,
   kEarlyStartOfPage,  // which shows nothing but what a presenter's page sends
   kRoom,
+  kWithdrawal,  // no order: its calendar has removed it, and so may book it again
 };
 
 // When each was last ordered. No file changes those, and of two copies the later order holds.
@@ -67,7 +68,7 @@ struct BookedLecture {
   [[nodiscard]] sys_seconds shown_from() const;
   // The same, for any sender but a presenter's page. Its room is taken from then on.
   [[nodiscard]] sys_seconds has_room_from() const;
-  [[nodiscard]] bool is_in(RoomId id) const { return !room.empty() && room_id(room) == id; }
+  [[nodiscard]] bool is_in(RoomId place) const { return !room.empty() && room_id(room) == place; }
   // Its presenter has begun early on the page, and the hall may still have the last class.
   [[nodiscard]] bool takes_only_a_page(sys_seconds now) const {
     return now < from && orders.contains(Ordered::kEarlyStartOfPage) &&
@@ -85,6 +86,12 @@ using Cell = std::function<std::string(std::string_view name)>;
 // These throw std::invalid_argument that names the field and the cause.
 BookedLecture read_booking(const Cell& cell);
 void require_stream_name(std::string_view name);
+// The stream of a course, as PHYS-101 for "PHYS 101". A stream's name stands for itself. Links hold it for
+// years, so it can never change.
+std::string stream_named(std::string_view course);
+inline std::string stream_if_any(std::string_view course) {
+  return course.empty() ? "" : stream_named(course);
+}
 
 // The names of the fields that a request leaves out.
 using OmittedFields = std::vector<std::string_view>;

@@ -47,6 +47,8 @@ Cells names_in(CsvReader reader) try {
     if (field != kBookingFields.end()) name = *field;
   }
   const auto has = [&](const char* name) { return std::ranges::count(names, name) > 0; };
+  const auto course = std::ranges::find(names, U"course", letters_of);
+  if (!has("stream") && course != names.end()) *course = "stream";
   return has("stream") && has("from") && has("until") ? names : Cells();
 } catch (const std::invalid_argument&) {
   return {};
@@ -112,6 +114,7 @@ std::string_view open_timetable(std::string_view text) {
   if (text.find('\0') != std::string_view::npos)
     throw std::invalid_argument("is not UTF-8 text; save it as CSV in UTF-8");
   if (text.starts_with("\ufeff")) text.remove_prefix(3);
+  if (text.starts_with("BEGIN:VCALENDAR")) throw std::invalid_argument("is iCalendar; give it as --calendar");
   return text;
 }
 

@@ -42,16 +42,14 @@ void print_host(const json& host, std::ostream& out) {
 }
 
 // It is parsed here too, so that a bad file is named with no service.
-std::string read_timetable(const std::string& path) try {
-  std::ifstream file(path, std::ios::binary);
-  std::string text(kMaxTimetableBytes + 1, '\0');
-  file.read(text.data(), std::ssize(text));
-  if (!file.is_open() || file.bad()) throw std::invalid_argument(std::generic_category().message(errno));
-  text.resize(static_cast<std::size_t>(file.gcount()));
-  parse_timetable(text);
+std::string read_timetable(const std::string& path) {
+  std::string text = read_timetable_file(path);
+  try {
+    parse_timetable(text);
+  } catch (const std::invalid_argument& error) {
+    throw std::invalid_argument(path + ": " + error.what());
+  }
   return text;
-} catch (const std::invalid_argument& error) {
-  throw std::invalid_argument(path + ": " + error.what());
 }
 
 std::string lecture_path(const std::string& id) {
@@ -63,8 +61,7 @@ std::string lecture_path(const std::string& id) {
 // Of the stream's lecture that is open, or else of its next one. An id stands for itself.
 std::string lecture_path(ControlClient& control, const std::string& id_or_stream) {
   if (id_or_stream.empty() || parse_hex_id(id_or_stream)) return lecture_path(id_or_stream);
-  require_stream_name(id_or_stream);
-  const json page = control.get("/lectures?stream=" + id_or_stream);
+  const json page = control.get("/lectures?stream=" + stream_named(id_or_stream));
   for (const json& lecture : page.at("lectures")) {
     if (!lecture.value("state", "").starts_with("end")) return lecture_path(lecture.value("lecture", ""));
   }
@@ -79,6 +76,16 @@ std::string host_path(const std::string& host) {
 
 }  // namespace
 
+std::string read_timetable_file(const std::string& path) {
+  std::ifstream file(path, std::ios::binary);
+  std::string text(kMaxTimetableBytes + 1, '\0');
+  file.read(text.data(), std::ssize(text));
+  if (!file.is_open() || file.bad())
+    throw std::invalid_argument(path + ": " + std::generic_category().message(errno));
+  text.resize(static_cast<std::size_t>(file.gcount()));
+  return text;
+}
+
 bool has_control(const Sources& sources) {
   return load_settings(sources).control.server.is_of_campus();
 }
@@ -91,6 +98,13 @@ void add_booking(const Sources& sources, std::map<std::string, std::string> fiel
   const json lecture = ControlClient(settings).post("/lectures", stated.dump());
   print_lecture(lecture, out);
   print_terms(lecture, out);
+}
+
+void print_guarantees(const json& answer, std::ostream& out) {
+  if (const auto dense = answer.find("dense"); dense != answer.end()) {
+    out << fmt::format("To seat their classes, {} will be guaranteed as little as {:g} Mbit/s; {}.\n",
+                       dense->value("lectures", 0), dense->value("lowest_mbps", 0.0), kPriceOfAGuarantee);
+  }
 }
 
 bool add_timetable(const Sources& sources, const std::string& file, std::ostream& out, std::ostream& errors) {
@@ -108,10 +122,7 @@ bool add_timetable(const Sources& sources, const std::string& file, std::ostream
     out << "The column " << json(name).dump(-1, ' ', false, json::error_handler_t::replace)
         << " is no field of a booking, and was passed over.\n";
   }
-  if (const auto dense = answer.find("dense"); dense != answer.end()) {
-    out << fmt::format("To seat their classes, {} will be guaranteed as little as {:g} Mbit/s; {}.\n",
-                       dense->value("lectures", 0), dense->value("lowest_mbps", 0.0), kPriceOfAGuarantee);
-  }
+  print_guarantees(answer, out);
   out << fmt::format("{} booked, {} unchanged, {} refused\n", answer.value("booked", 0),
                      answer.value("unchanged", 0), refused.size());
   return refused.empty();

@@ -30,4 +30,9 @@ void list_hosts(const Sources& sources, std::ostream& out);
 bool retire_host(const Sources& sources, const std::string& host, std::ostream& out);
 void admit_host(const Sources& sources, const std::string& host, std::ostream& out);
 
+// Up to a byte more than a timetable may have. Throws std::invalid_argument with the cause.
+std::string read_timetable_file(const std::string& path);
+// From the answer to a timetable.
+void print_guarantees(const nlohmann::json& answer, std::ostream& out);
+
 }  // namespace holdfast::inline service

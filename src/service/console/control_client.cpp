@@ -47,7 +47,7 @@ std::string ControlClient::call(const std::string& path, const std::string& body
     const AdminPort& host = hosts_.front();
     Call call = host.call(path, token_, body);
     call.post = is_post;
-    if (path == "/timetable" || body.size() > kLongBody) call.timeout = 60s;
+    if (path.starts_with("/timetable") || body.size() > kLongBody) call.timeout = 60s;
     call.headers.push_back("Idempotency-Key: " + key);
     call.headers.push_back("X-Holdfast-Timeout: " + std::to_string(call.timeout / 1s));
     auto reply = client_.fetch(call);

@@ -8,6 +8,7 @@
 #include "core/wire/lecture_id.h"
 #include "service/access/student_id.h"
 #include "service/access/ticket.h"
+#include "service/control_server/calendar_change.h"
 #include "service/control_server/descriptions.h"
 #include "service/control_server/lent_secret.h"
 #include "service/control_server/requests.h"
@@ -143,11 +144,10 @@ class Exchange {
   }
 
   ordered_json list() {
-    Catalogue::Selection selection{.stream = request_.query("stream"),
+    Catalogue::Selection selection{.stream = stream_if_any(request_.query("stream")),
                                    .ends_after = now_ - kListedAfterItsEnd,
                                    .most = kLecturesOnAPage,
                                    .has_removed = request_.query("removed") == "yes"};
-    if (!selection.stream.empty()) require_stream_name(selection.stream);
     if (const std::string text = request_.query("since"); !text.empty())
       selection.ends_after = parse_time("since", text);
     if (const std::string text = request_.query("before"); !text.empty())
@@ -217,6 +217,13 @@ class Exchange {
   }
 
   HttpResponse book_timetable() {
+    if (is_of_calendar(request_)) {
+      return change([this, make = calendar_change(request_, catalogue_, view_)] {
+        std::vector<BookedLecture> booked;
+        const ordered_json answer = make(booked);
+        return with_guarantees(answer, std::move(booked));
+      });
+    }
     std::vector<TimetableRow> rows = parse_timetable(request_.body);
     const OmittedFields omitted = fields_other_than(timetable_columns(request_.body));
     const std::size_t count = rows.size();
@@ -238,24 +245,29 @@ class Exchange {
       for (const BookingOutcome& outcome : outcomes) {
         if (outcome.is_change) booked.push_back(outcome.booking);
       }
-      ordered_json answer{{"booked", booked.size()},
-                          {"unchanged", count - booked.size() - refused.size()},
-                          {"refused", refused},
-                          {"overruled", overruled}};
-      std::vector<double> guaranteed;
-      for (const Terms& terms : terms_of(std::move(booked))) {
-        if (terms.rate.is_dense()) guaranteed.push_back(terms.rate.guaranteed_mbps);
-      }
-      if (!guaranteed.empty())
-        answer["dense"] = {{"lectures", guaranteed.size()}, {"lowest_mbps", std::ranges::min(guaranteed)}};
-      return answer;
+      const ordered_json answer{{"booked", booked.size()},
+                                {"unchanged", count - booked.size() - refused.size()},
+                                {"refused", refused},
+                                {"overruled", overruled}};
+      return with_guarantees(answer, std::move(booked));
     });
+  }
+
+  ordered_json with_guarantees(ordered_json answer, std::vector<BookedLecture> booked) {
+    std::vector<double> guaranteed;
+    for (const Terms& terms : terms_of(std::move(booked))) {
+      if (terms.rate.is_dense()) guaranteed.push_back(terms.rate.guaranteed_mbps);
+    }
+    if (!guaranteed.empty())
+      answer["dense"] = {{"lectures", guaranteed.size()}, {"lowest_mbps", std::ranges::min(guaranteed)}};
+    return answer;
   }
 
   ordered_json ticket() {
     constexpr std::array<std::string_view, 5> kFields{"stream", "lecture", "for", "from", "until"};
     const Cell cell = read_object(request_.body, kFields);
-    Ticket ticket{.stream = cell("stream"), .holder = cell("for"), .serial = std::random_device()()};
+    Ticket ticket{
+        .stream = stream_if_any(cell("stream")), .holder = cell("for"), .serial = std::random_device()()};
     if (cell("lecture").empty()) {
       require_stream_name(ticket.stream);
       if (!catalogue_.has_stream(ticket.stream))

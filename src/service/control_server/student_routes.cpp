@@ -109,13 +109,14 @@ class StudentExchange {
     constexpr std::array<std::string_view, 2> kFields{"course", "stream"};
     const Cell cell = read_object(request_.body, kFields);
     require_line("course", cell("course"));
-    if (!cell("stream").empty()) {
-      require_stream(cell("stream"));
+    const std::string stream = stream_if_any(cell("stream"));
+    if (!stream.empty()) {
+      require_stream(stream);
     } else if (std::ranges::count(catalogue_.students().courses(), cell("course"), &PlatformCourse::id) ==
                0) {
       throw ApiRefusal(404, "no such course is known");
     }
-    return describe(catalogue_.students(now_).link_course(cell("course"), cell("stream")));
+    return describe(catalogue_.students(now_).link_course(cell("course"), stream));
   }
 
   ordered_json revoke(bool undoes) try {
@@ -123,8 +124,8 @@ class StudentExchange {
     const ordered_json body = parse_object(request_.body, kFields);
     if (body.contains("stream") && !body["stream"].is_string())
       throw std::invalid_argument("stream: must be a text");
-    const RevocationOrder order{texts_of(body, "students"), body.value("stream", ""), texts_of(body, "links"),
-                                texts_of(body, "ids"), undoes};
+    const RevocationOrder order{texts_of(body, "students"), stream_if_any(body.value("stream", "")),
+                                texts_of(body, "links"), texts_of(body, "ids"), undoes};
     std::vector<NamedRevocation> wanted = revocations_of(order);
     if (!undoes && !order.stream.empty()) require_stream(order.stream);
     const std::size_t asked = wanted.size();
@@ -170,7 +171,6 @@ class StudentExchange {
   }
 
   void require_stream(const std::string& stream) {
-    require_stream_name(stream);
     if (!catalogue_.has_stream(stream))
       throw ApiRefusal(404, "no lecture was ever booked for the stream " + stream);
   }

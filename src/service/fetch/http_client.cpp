@@ -117,6 +117,12 @@ Transfer::Transfer(CURL* curl, Call call) : call_(std::move(call)), watch_{curl,
   curl_easy_setopt(curl, CURLOPT_HEADERFUNCTION, &note_certificate);
   curl_easy_setopt(curl, CURLOPT_HEADERDATA, &watch_);
   curl_easy_setopt(curl, CURLOPT_CONNECT_TO, route_.get());
+  if (call_.follows_redirects) {
+    curl_easy_setopt(curl, CURLOPT_FOLLOWLOCATION, 1L);
+    curl_easy_setopt(curl, CURLOPT_MAXREDIRS, 5L);
+    curl_easy_setopt(curl, CURLOPT_REDIR_PROTOCOLS_STR,
+                     call_.url.starts_with("http:") ? "http,https" : "https");
+  }
   if (call_.post) {
     curl_easy_setopt(curl, CURLOPT_POSTFIELDSIZE, std::ssize(call_.body));
     curl_easy_setopt(curl, CURLOPT_POSTFIELDS, call_.body.data());

@@ -26,6 +26,7 @@ struct Call {
   std::string key_pin;    // if set, the server must have that key, and nothing else about it is checked
   Duration timeout = 5s;  // for the answer, or for each 8 KiB of a long one
   std::optional<Address> address;  // dialled in place of the URL's host, whose name is still verified
+  bool follows_redirects = false;  // but none from HTTPS to HTTP
 };
 
 struct PeerCertificate {

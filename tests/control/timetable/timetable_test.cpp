@@ -1,5 +1,7 @@
 #include <gmock/gmock.h>
 
+#include <set>
+
 #include "control/timetable/times.h"
 #include "control/timetable/timetable_file.h"
 
@@ -28,6 +30,33 @@ TEST(TimetableFile, IsReadAsSpreadsheetsSaveIt) {
     EXPECT_EQ(rows[0].booking, wanted) << text;
   }
   EXPECT_EQ(format_time(kNine), "2027-02-01T09:00:00Z");
+}
+
+TEST(StreamNamed, TakesACourseAsItsUniversityWritesIt) {
+  for (const char* course : {"PHYS-101", "PHYS 101", " PHYS\u00a0 101 ", "PHYS 101\u200b"})
+    EXPECT_EQ(stream_named(course), "PHYS-101") << course;
+  std::set<std::string> streams;
+  const std::vector<std::string> courses{"C",
+                                         "C++",
+                                         "C#",
+                                         "Öl 1",
+                                         "Ol 1",
+                                         "物理",
+                                         "化学",
+                                         "A/B",
+                                         "A & B",
+                                         std::string(40, 'x') + '1',
+                                         std::string(40, 'x') + '2'};
+  for (const std::string& course : courses) {
+    EXPECT_NO_THROW(require_stream_name(*streams.insert(stream_named(course)).first)) << course;
+  }
+  EXPECT_EQ(streams.size(), courses.size());
+  EXPECT_EQ(stream_named("Économie générale"), "Economie-generale-9942cb2c") << "links hold it";
+  for (const char* course : {"", " ", "?", "a\nb", "caf\xe9"})
+    EXPECT_THROW(stream_named(course), std::invalid_argument) << course;
+  EXPECT_EQ(
+      parse_timetable("Course,From,Until\nPHYS 101,2027-02-01T09:00Z,2027-02-01T10:00Z").at(0).booking.stream,
+      "PHYS-101");
 }
 
 TEST(TimetableFile, NamesTheLineAndTheCauseOfAFault) {

@@ -1,0 +1,127 @@
+"""A timetable that follows an iCalendar file or feed."""
+
+import http.server
+import threading
+import unittest
+from datetime import datetime, timedelta, timezone
+
+from control_rig import ControlTest, WithPostgresql
+
+FIRST = datetime.now(timezone.utc).replace(hour=9, minute=0, second=0, microsecond=0) + timedelta(days=3)
+
+
+def at(day, hours=0):
+    return f"{FIRST + timedelta(days=day, hours=hours):%Y%m%dT%H%M%SZ}"
+
+
+def event(uid, summary, start, *more):
+    return "\r\n".join(["BEGIN:VEVENT", f"UID:{uid}", f"SUMMARY:{summary}", f"DTSTART:{start}", "DURATION:PT1H", *more,
+                        "END:VEVENT\r\n"])
+
+
+def physics(*more):
+    return event("p", "PHYS 101: Forces", at(0), "RRULE:FREQ=DAILY;COUNT=4", "LOCATION:Hall A", *more)
+
+
+def calendar(*events):
+    return f"BEGIN:VCALENDAR\r\nVERSION:2.0\r\n{''.join(events)}END:VCALENDAR\r\n"
+
+
+LAW = event("l", "Law of torts", at(0, 2))
+
+
+class CalendarTest(ControlTest):
+    def setUp(self):
+        super().setUp()
+        self.serve_control()
+        self.serve_relay(1)
+        self.offer_encoders(4)
+        self.until_hosts(2)
+
+    def read(self, *events, flags=(), code=0):
+        (file := self.folder / "term.ics").write_text(calendar(*events))
+        return self.holdfast("lecture", "add", "--calendar", file, *flags, code=code)
+
+    def booked(self, course="PHYS%20101"):
+        """By their hours after the first."""
+        return {(datetime.fromisoformat(each["from"]) - FIRST) // timedelta(hours=1): each
+                for each in self.api(f"/lectures?stream={course}")["lectures"]}
+
+    def test_a_file_moves_and_cancels_its_own_lectures_and_undoes_no_order(self):
+        self.assertIn("5 booked", self.read(physics(), LAW, flags=("--class-size", 9, "--record")))
+        first = self.booked()
+        self.assertEqual({hour: (each["title"], each["room"], each["class_size"], each["record"])
+                          for hour, each in first.items()},
+                         {hour: ("PHYS 101: Forces", "Hall A", 9, True) for hour in (0, 24, 48, 72)})
+        self.assertIn("0 booked, 4 unchanged, 0 removed", self.read(physics()))
+        self.assertEqual((self.booked(), list(self.booked("Law%20of%20torts"))), (first, [2]))
+
+        self.holdfast("lecture", "no-record", "PHYS 101")
+        self.holdfast("lecture", "remove", first[72]["lecture"])
+        moved = event("p", "A guest", at(2, 0.5), f"RECURRENCE-ID:{at(2)}", "LOCATION:Hall A")
+        said = self.read(physics(f"EXDATE:{at(0)},{at(1)}"), moved, flags=["--record"])
+        self.assertRegex(said, "stays removed(.|\n)*stays as ordered(.|\n)*1 booked, 1 unchanged, 2 removed")
+        self.assertEqual({hour: (each["title"], each.get("record", False)) for hour, each in self.booked().items()},
+                         {0: ("PHYS 101: Forces", False), 48: ("A guest", True)})
+
+        self.assertIn("record stays as ordered", self.read(physics(), flags=["--record"]))
+        self.assertEqual([each["from"] for each in self.booked().values()], [first[h]["from"] for h in (0, 24, 48)])
+        self.read(event("p", "PHYS 101", at(1), f"RECURRENCE-ID:{at(1)}", "STATUS:CANCELLED"))
+        self.assertEqual(list(self.booked()), [0, 48])
+        self.read(event("p", "Another course with that UID", at(5)))
+        self.assertEqual(list(self.booked()), [0, 48])
+
+    def test_a_feed_removes_what_it_no_longer_has_unless_it_fails(self):
+        answer = {}
+
+        class Feed(http.server.BaseHTTPRequestHandler):
+            def do_GET(self):
+                self.send_response_only(302 if self.path == "/secret" else answer["status"])
+                self.send_header("Location", "/moved")
+                self.end_headers()
+                self.wfile.write(answer["text"].encode())
+        server = self.enterContext(http.server.HTTPServer(("127.0.0.1", 0), Feed))
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        self.addCleanup(server.shutdown)
+
+        def follow(text, status=200, code=0):
+            answer.update(text=text, status=status)
+            url = f"http://127.0.0.1:{server.server_port}/secret"
+            said = self.holdfast("lecture", "add", "--calendar", url, code=code)
+            self.assertNotIn("secret", said)
+            return said
+        self.read(event("b", "Botany", at(0)))
+        follow(calendar(physics(), LAW))
+        before = self.api("/lectures")
+        for text, status, code, words in (
+                (calendar(LAW), 500, 1, "status 500"), ("", 200, 1, "is empty"), (calendar(), 200, 1, "no events"),
+                ("<html>", 200, 1, "no iCalendar"), (calendar(LAW)[:-15], 200, 1, "cut short"),
+                (calendar(event("o", "Old", at(-9))), 200, 0, "0 removed"),
+                (calendar(LAW, physics("EXDATE:Easter")), 200, 1, "EXDATE: cannot be read")):
+            with self.subTest(words):
+                self.assertIn(words, follow(text, status, code))
+                self.assertEqual(self.api("/lectures"), before)
+        self.assertIn("4 removed", follow(calendar(LAW)))
+        self.assertEqual([each["stream"] for each in self.api("/lectures")["lectures"]], ["Botany", "Law-of-torts"])
+
+    def test_a_course_has_its_name_in_every_command(self):
+        said = self.read(event("e", "Économie", at(0), "RRULE:FREQ=YEARLY"), event("x", "Law", at(0, 1)),
+                         event("y", "Law", at(0, 1), "LOCATION:B"), code=1)
+        self.assertRegex(said, "Repeats are booked until(.|\n)*line 16: .* the event of line 10 has the same course")
+        stream = self.booked("%C3%89conomie")[0]["stream"]
+        self.assertIn(stream, self.holdfast("lecture", "list", "--stream", "Économie"))
+        self.assertIn(stream, self.holdfast("course", "link", "7", "--stream", "Économie"))
+        self.book("PHYS 101")
+        ticket = self.holdfast("ticket", "--bare", "--stream", "PHYS 101", "--for", "ada").strip()
+        self.until_door(ticket, "open")
+        self.holdfast("lecture", "keys", "PHYS 101")
+        self.holdfast("revoke", "--student", "ada", "--stream", "PHYS 101")
+        self.until_door(ticket, "revoked")
+
+
+class PostgresqlTest(WithPostgresql, CalendarTest):
+    pass
+
+
+if __name__ == "__main__":
+    unittest.main()
