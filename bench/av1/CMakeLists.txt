@@ -1,5 +1,5 @@
 if(TARGET holdfast_av1_kit)
-  foreach(name av1_live_bench av1_bytes_bench)
+  foreach(name av1_live_bench av1_bytes_bench av1_floor_bench)
     add_executable(${name} ${name}.cpp)
     target_link_libraries(${name} PRIVATE holdfast_av1_kit)
   endforeach()

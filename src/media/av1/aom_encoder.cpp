@@ -27,10 +27,12 @@ aom_image_t wrap(const Picture& picture) {
 
 }  // namespace
 
-AomEncoder::AomEncoder(PictureSize size, Tiles tiles) {
+AomEncoder::AomEncoder(PictureSize size, Tiles tiles, PictureSize stream_size) {
   check(aom_codec_enc_config_default(aom_codec_av1_cx(), &config_, AOM_USAGE_REALTIME));
   config_.g_w = static_cast<unsigned>(size.width);
   config_.g_h = static_cast<unsigned>(size.height);
+  config_.g_forced_max_frame_width = static_cast<unsigned>(stream_size.width);
+  config_.g_forced_max_frame_height = static_cast<unsigned>(stream_size.height);
   config_.g_threads = tiles == Tiles::kOne ? 1 : codec_threads().load();
   config_.g_timebase = {1, 30};
   config_.g_lag_in_frames = 0;
@@ -60,9 +62,9 @@ void AomEncoder::check(aom_codec_err_t result) const {
 void AomEncoder::choose_tools(Tiles tiles) {
   const std::initializer_list<std::pair<int, int>> controls = {
       {AOME_SET_CPUUSED, 7},
-      {AV1E_SET_TUNE_CONTENT, AOM_CONTENT_SCREEN},
+      {AV1E_SET_TUNE_CONTENT, tiles == Tiles::kOneOfFilm ? AOM_CONTENT_DEFAULT : AOM_CONTENT_SCREEN},
       {AV1E_SET_ROW_MT, 1},
-      {AV1E_SET_TILE_COLUMNS, tiles == Tiles::kOne ? 0 : 2},  // a logarithm
+      {AV1E_SET_TILE_COLUMNS, tiles == Tiles::kSeveral ? 2 : 0},  // a logarithm
       {AV1E_SET_ENABLE_OBMC, 0},
       // libaom never filters its own copy of a frame that no slot keeps. If decoders did, the two could not
       // be compared.

@@ -27,10 +27,16 @@ struct Effort {
 // slots and quantizer, and a frame depends on nothing but the pixels in the slot that it reads.
 class AomEncoder {
  public:
-  // A frame of one tile is coded on the caller's thread, and can be spliced into a larger one.
-  enum class Tiles : std::uint8_t { kOne, kSeveral };
+  // A frame of one tile can be spliced into a larger one.
+  enum class Tiles : std::uint8_t {
+    kOne,  // on the caller's thread
+    kOneOnThreads,
+    kOneOfFilm,  // the same, and tuned for a camera's pictures
+    kSeveral,
+  };
 
-  explicit AomEncoder(PictureSize size, Tiles tiles = Tiles::kSeveral);
+  // Its frames are of a stream of `stream_size`, if that is given.
+  explicit AomEncoder(PictureSize size, Tiles tiles = Tiles::kSeveral, PictureSize stream_size = {});
   ~AomEncoder();
   AomEncoder(const AomEncoder&) = delete;
   AomEncoder& operator=(const AomEncoder&) = delete;

@@ -203,14 +203,15 @@ void Av1Source::renumber(FrameId id) {
 bool Av1Source::resume(Instant now, FrameId reference, std::uint8_t slot) {
   const SharedPicture followed = follower_.picture();
   if (!followed || !taken_.picture) return false;
-  coded_size_ = followed->size();
+  const PictureSize size = follower_.stream_size();
+  coded_size_ = size;
   slots_.keep_only(reference, slot);
   has_reference_ = true;
   is_resuming_ = true;
   spine_id_ = reference;
-  spine_ = {{slot, followed}};
+  spine_ = {.decoded = {slot, followed}, .stream_size = size};
   spine_dates_ = {now, {now - followed_age_.most, now - followed_age_.least}};
-  frame_thread_.post([this, slot, followed] { frames_.resume(slot, followed); });
+  frame_thread_.post([this, slot, followed, size] { frames_.resume(slot, followed, size); });
   return true;
 }
 

@@ -6,6 +6,7 @@
 #include <functional>
 #include <mutex>
 
+#include "core/base/least_rate.h"
 #include "core/source/slot_table.h"
 #include "core/source/source.h"
 #include "media/av1/capturer.h"
@@ -56,7 +57,9 @@ class Av1Source : public Source {
   // Blocks until the first frame has been encoded or the leader has told its place, but not past `latest`.
   void wait_until_streaming(const std::stop_token& stop, Instant latest);
 
-  [[nodiscard]] SourceFormat format() const override { return {CodecId::kAv1, kCapturesPerSecond}; }
+  [[nodiscard]] SourceFormat format() const override {
+    return {CodecId::kAv1, kCapturesPerSecond, kAv1LeastMbps};
+  }
   // An encode that hangs counts as a lost input, so that a standby takes over.
   [[nodiscard]] SourceState state() const override;
   [[nodiscard]] bool is_still_image() const override { return is_still_image_; }

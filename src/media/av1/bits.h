@@ -16,15 +16,6 @@ class BitWriter {
     }
   }
 
-  // Adds one to the number that the bits so far spell.
-  void carry() {
-    unsigned sum = 1U << (7 - ((count_ - 1) % 8));
-    for (std::size_t at = bytes_.size(); sum != 0 && at-- > 0; sum >>= 8) {
-      sum += bytes_[at];
-      bytes_[at] = static_cast<std::uint8_t>(sum);
-    }
-  }
-
   [[nodiscard]] const Bytes& bytes() const { return bytes_; }
 
  private:

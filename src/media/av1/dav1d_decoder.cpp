@@ -50,6 +50,7 @@ std::optional<PictureView> Dav1dDecoder::show(ByteView frame) {
     dav1d_flush(context_);
     return std::nullopt;
   }
+  stream_size_ = {shown_->seq_hdr->max_width, shown_->seq_hdr->max_height};
   return PictureView{{shown_->p.w, shown_->p.h},
                      {row_of(*shown_, 0), row_of(*shown_, 1), row_of(*shown_, 2)},
                      {shown_->stride[0], shown_->stride[1], shown_->stride[1]}};
@@ -57,8 +58,8 @@ std::optional<PictureView> Dav1dDecoder::show(ByteView frame) {
 
 // dav1d has no call for this, but the picture that it gives out is the very buffer that its slot holds.
 void Dav1dDecoder::load(std::uint8_t slot, const Picture& picture) {
-  const std::optional<PictureView> fresh = show(
-      repeat_frame(picture.size(), {.kind = FrameKind::kSpine, .read_slot = slot, .refresh_slot = slot}));
+  const std::optional<PictureView> fresh = show(repeat_frame(
+      {picture.size(), stream_size_}, {.kind = FrameKind::kSpine, .read_slot = slot, .refresh_slot = slot}));
   if (!fresh || fresh->size != picture.size()) return;
   for (int plane = 0; plane < Picture::kPlanes; ++plane) {
     for (int y = 0; y < picture.height(plane); ++y)

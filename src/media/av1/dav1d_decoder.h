@@ -24,14 +24,18 @@ class Dav1dDecoder {
   std::optional<Picture> decode(ByteView frame);
   // The same with no copy. The view is valid until the next call.
   std::optional<PictureView> show(ByteView frame);
-  // Puts the picture in that slot. Does nothing unless the last key was AomEncoder's, and of that size.
+  // Puts the picture in that slot. Does nothing unless the last key was AomEncoder's, and of that size or
+  // twice it.
   void load(std::uint8_t slot, const Picture& picture);
+  // What the stream of the last picture is shown at. A dense lecture's film may be coded at half of that.
+  [[nodiscard]] PictureSize stream_size() const { return stream_size_; }
 
  private:
   bool try_decode(ByteView frame);
 
   Dav1dContext* context_ = nullptr;
   std::unique_ptr<Dav1dPicture> shown_;
+  PictureSize stream_size_;
 };
 
 }  // namespace holdfast::inline media

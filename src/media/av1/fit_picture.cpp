@@ -58,4 +58,25 @@ SharedPicture fit_picture(const Picture& from, PictureSize size) {
   return fitted;
 }
 
+PictureSize half_of(PictureSize size) {
+  return {(size.width + 2) / 4 * 2, (size.height + 2) / 4 * 2};
+}
+
+SharedPicture halve_picture(const Picture& from) {
+  const auto half = std::make_shared<Picture>(half_of(from.size()), Picture::Unfilled{});
+  for (int plane = 0; plane < Picture::kPlanes; ++plane) {
+    const int pairs = from.width(plane) / 2;
+    for (int y = 0; y < half->height(plane); ++y) {
+      const std::uint8_t* upper = from.row(plane, std::min(2 * y, from.height(plane) - 1));
+      const std::uint8_t* lower = from.row(plane, std::min((2 * y) + 1, from.height(plane) - 1));
+      std::uint8_t* row = half->row(plane, y);
+      for (std::ptrdiff_t x = 0; x < pairs; ++x)
+        row[x] = static_cast<std::uint8_t>(
+            (upper[2 * x] + upper[(2 * x) + 1] + lower[2 * x] + lower[(2 * x) + 1] + 2) / 4);
+      if (pairs < half->width(plane)) row[pairs] = upper[from.width(plane) - 1];
+    }
+  }
+  return half;
+}
+
 }  // namespace holdfast::inline media

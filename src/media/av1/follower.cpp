@@ -29,7 +29,8 @@ SharedPicture Follower::picture() const {
 
 void Follower::decode(FrameKind kind, ByteView payload) {
   std::optional<Picture> decoded = decoder_.decode(payload);
-  if (decoded && is_key(kind)) check_header(sequence_header(payload), decoded->size());
+  if (decoded && is_key(kind)) check_header(sequence_header(payload), decoder_.stream_size());
+  stream_size_ = decoder_.stream_size();
   const std::scoped_lock lock(mutex_);
   --unfinished_;
   has_failed_ = !decoded;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <functional>
 #include <mutex>
 
@@ -18,6 +19,8 @@ class Follower {
   [[nodiscard]] Following state() const;
   // The picture followed last. Null unless it is idle, and this encoder's frames can continue that stream.
   [[nodiscard]] SharedPicture picture() const;
+  // Which may be twice that picture's.
+  [[nodiscard]] PictureSize stream_size() const { return stream_size_; }
 
  private:
   void decode(FrameKind kind, ByteView payload);
@@ -29,6 +32,7 @@ class Follower {
   int unfinished_ = 0;
   bool has_failed_ = false;
   SharedPicture picture_;
+  std::atomic<PictureSize> stream_size_;
 
   // Its thread alone uses these.
   Dav1dDecoder decoder_;

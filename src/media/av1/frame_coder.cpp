@@ -13,15 +13,24 @@ constexpr std::size_t kMaxPageFrames = 4;
 void FrameCoder::prepare(PictureSize size) {
   if (coder_ && coder_->size() == size) return;
   coder_.emplace(size);
+  dense_.reset();
   has_slots_ = false;
 }
 
-void FrameCoder::resume(std::uint8_t slot, const SharedPicture& decoded) {
-  prepare(decoded->size());
-  coder_->start_from(slot, decoded);
+void FrameCoder::resume(std::uint8_t slot, const SharedPicture& decoded,
+                        std::optional<PictureSize> stream_size) {
+  prepare(stream_size.value_or(decoded->size()));
   has_slots_ = true;
+  spine_ = {.decoded = {slot, decoded}, .stream_size = coder_->size()};
+  if (!dense_ && decoded->size() != coder_->size()) dense_.emplace(coder_->size(), coder_->blank_key());
+  if (dense_) return dense_->start_from(slot, decoded);
+  coder_->start_from(slot, decoded);
   fitter_.start_from(decoded);
-  spine_ = {{slot, decoded}};
+}
+
+Instant FrameCoder::next_part_at() const {
+  if (!dense_) return fitter_.next_part_at();
+  return dense_->wants_spine() ? kLongAgo : kNever;
 }
 
 std::optional<Bytes> FrameCoder::encode(Instant now, const SharedPicture& picture,
@@ -29,6 +38,8 @@ std::optional<Bytes> FrameCoder::encode(Instant now, const SharedPicture& pictur
   prepare(picture->size());
   const bool key = is_key(request.kind);
   if (!key && !has_slots_) return std::nullopt;
+  if (key) dense_.reset();
+  if (!key && (dense_ || request.room)) return encode_dense(picture, request);
   std::optional<FrameFitter::Fitted> frame =
       key ? fitter_.key(now, *coder_, picture) : fitter_.predict(now, *coder_, picture, request, step_bytes);
   if (!frame) return Bytes{};
@@ -43,12 +54,28 @@ std::optional<Bytes> FrameCoder::encode(Instant now, const SharedPicture& pictur
   return std::move(frame->payload);
 }
 
+std::optional<Bytes> FrameCoder::encode_dense(const SharedPicture& picture, const EncodeRequest& request) {
+  if (!dense_) {
+    dense_.emplace(coder_->size(), coder_->blank_key());
+    dense_->start_from(request.read_slot, coder_->decoded(request.read_slot),
+                       coder_->original(request.read_slot));
+  }
+  std::optional<Bytes> frame = request.room ? dense_->encode(picture, request) : std::nullopt;
+  has_slots_ = frame.has_value();
+  if (!frame) dense_.reset();
+  if (frame && !frame->empty() && request.kind != FrameKind::kInner)
+    spine_ = {.decoded = {request.refresh_slot, dense_->decoded(request.refresh_slot)},
+              .stream_size = coder_->size()};
+  return frame;
+}
+
 void FrameCoder::extend_spine(const EncodeRequest& request, const SlotPicture& reference,
                               const FrameFitter::Fitted& frame) {
   const bool key = is_key(request.kind);
   invariant(key || request.refresh_slot != kNoSlot, "a spine frame is kept in a slot");
   const std::uint8_t slot = key ? std::uint8_t{0} : request.refresh_slot;
   spine_.decoded = {slot, coder_->decoded(slot)};
+  spine_.stream_size = coder_->size();
 
   Page& page = spine_.page;
   const std::size_t bytes = frame.payload.size();

@@ -4,6 +4,7 @@
 
 #include "core/base/terms.h"
 #include "core/source/source.h"
+#include "media/av1/dense/dense_coder.h"
 #include "media/av1/frame_fitter.h"
 #include "media/av1/picture.h"
 #include "media/av1/slot_coder.h"
@@ -11,25 +12,26 @@
 
 namespace holdfast::inline media {
 
-// Encodes the stream's frames as the core asks, under the bit rate cap, and checks each with dav1d. It
-// blocks, and has no clock. The caller sees to it that each slot read holds the reference.
+// Encodes the stream's frames as the core asks, within their room or else under the bit rate cap, and checks
+// each with dav1d. It blocks, and has no clock. The caller sees to it that each slot read holds the
+// reference.
 class FrameCoder {
  public:
   explicit FrameCoder(double max_mbps, Duration playout = kDefaultPlayout) : fitter_(max_mbps, playout) {}
 
   // Gets ready for pictures of that size. If it is a new one, the slots are lost.
   void prepare(PictureSize size);
-  // Makes another encoder's frame the only reference.
-  void resume(std::uint8_t slot, const SharedPicture& decoded);
+  // Makes another encoder's frame the only reference. The stream has its size, unless another is given.
+  void resume(std::uint8_t slot, const SharedPicture& decoded, std::optional<PictureSize> stream_size = {});
   // Gives nothing if a viewer would not see the picture that libaom goes on from. The slots are then lost,
   // and it gives nothing until a key or resume(). It gives no bytes if the capture is put off, and the slots
   // are then as they were. `step_bytes` is the change since the capture before, if that is known.
   std::optional<Bytes> encode(Instant now, const SharedPicture& picture, const EncodeRequest& request,
                               std::uint32_t step_bytes = UINT32_MAX);
   // When the frame just made may leave, given that it is ready now.
-  Instant release(Instant now) { return fitter_.postpone_last(now); }
+  Instant release(Instant now) { return dense_ ? now : fitter_.postpone_last(now); }
   // When a spine frame could draw more of a page, or kNever if it is whole.
-  [[nodiscard]] Instant next_part_at() const { return fitter_.next_part_at(); }
+  [[nodiscard]] Instant next_part_at() const;
 
   // No later join key will replay the frames made so far.
   void forget_page() { spine_.page.clear(); }
@@ -38,11 +40,13 @@ class FrameCoder {
   [[nodiscard]] const Spine& spine() const { return spine_; }
 
  private:
+  std::optional<Bytes> encode_dense(const SharedPicture& picture, const EncodeRequest& request);
   void extend_spine(const EncodeRequest& request, const SlotPicture& reference,
                     const FrameFitter::Fitted& frame);
 
   std::optional<SlotCoder> coder_;
   FrameFitter fitter_;
+  std::optional<DenseCoder> dense_;  // has the slots, from the first request with a room until the next key
   bool has_slots_ = false;
   Spine spine_;
 };

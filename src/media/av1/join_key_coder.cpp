@@ -8,6 +8,7 @@
 
 #include "core/base/terms.h"
 #include "media/av1/dav1d_decoder.h"
+#include "media/av1/obu.h"
 
 namespace holdfast::inline media {
 namespace {
@@ -115,13 +116,26 @@ void append(Bytes& payload, ByteView frame) {
   payload.insert(payload.end(), frame.begin(), frame.end());
 }
 
+// libaom would name a lower level in its sequence header, which must not change within a stream.
+Bytes smaller_key(const Picture& picture, const SlotCoder& stream) {
+  Bytes key = AomEncoder(picture.size(), AomEncoder::Tiles::kSeveral, stream.size())
+                  .encode(picture, {.kind = FrameKind::kSharedKey}, {kLosslessQuantizer, kFastestSpeed});
+  const ByteView own = sequence_header(key);
+  const auto from = key.begin() + (own.data() - key.data());
+  const ByteView header = sequence_header(stream.blank_key());
+  key.insert(key.erase(from, from + std::ssize(own)), header.begin(), header.end());
+  return key;
+}
+
 }  // namespace
 
 std::optional<Bytes> JoinKeyCoder::encode(const Spine& spine) {
   const SharedPicture& picture = spine.decoded.picture;
-  if (!coder_ || coder_->size() != picture->size()) coder_.emplace(picture->size());
+  const PictureSize size = std::max(spine.stream_size, picture->size());
+  if (!coder_ || coder_->size() != size) coder_.emplace(size);
   if (std::optional<Bytes> replayed = replay(spine)) return replayed;
-  Bytes key = coder_->encode_key(picture, kLosslessQuantizer);
+  Bytes key = picture->size() == size ? coder_->encode_key(picture, kLosslessQuantizer)
+                                      : smaller_key(*picture, *coder_);
   if (decode(key) == *picture) return key;
   coder_.reset();
   return std::nullopt;

@@ -27,6 +27,9 @@ struct Area {
   [[nodiscard]] int right() const { return left + size.width; }
   [[nodiscard]] int bottom() const { return top + size.height; }
   [[nodiscard]] bool is_empty() const { return size.width == 0 || size.height == 0; }
+  [[nodiscard]] bool holds(const Area& part) const {
+    return part.left >= left && part.top >= top && part.right() <= right() && part.bottom() <= bottom();
+  }
   friend bool operator==(const Area&, const Area&) = default;
 };
 

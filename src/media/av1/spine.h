@@ -26,6 +26,7 @@ using Page = std::vector<std::shared_ptr<const PageFrame>>;
 struct Spine {
   SlotPicture decoded;
   Page page;  // the last key or large change, then what sharpened it; empty if another encoder made those
+  PictureSize stream_size;  // if the picture may be smaller
 };
 
 }  // namespace holdfast::inline media

@@ -41,8 +41,8 @@ Contents survey(const std::vector<fs::path>& archive, const CommonDate& date_of)
     if (entry.kind == EntryKind::kCaption)
       contents.captions.emplace(std::chrono::floor<ReplayTime>(entry.at), entry.caption);
     if (!entry.frame || !is_key(entry.frame->header().kind)) return;
-    if (const std::optional<PictureView> key = decoder.show(entry.frame->payload())) {
-      contents.largest = std::ranges::max(contents.largest, key->size, {},
+    if (decoder.show(entry.frame->payload())) {
+      contents.largest = std::ranges::max(contents.largest, decoder.stream_size(), {},
                                           [](PictureSize size) { return size.width * size.height; });
     }
   });

@@ -21,7 +21,7 @@ void Transcoder::add(const PlayedEntry& entry) {
   } else if (is_dispensable(*entry.frame)) {
     return;
   } else if (const std::optional<PictureView> picture = decoder_.show(entry.frame->payload())) {
-    const PictureSize size = settings_.size.value_or(picture->size);
+    const PictureSize size = settings_.size.value_or(decoder_.stream_size());
     show(size == picture->size ? *picture : fit_picture(Picture(*picture), size)->view(), at);
   }
 }
