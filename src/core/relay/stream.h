@@ -27,9 +27,16 @@ struct StreamState {
   std::uint8_t deepest_level = kDeepestLevel;  // an overloaded relay sends viewers no deeper frame
 };
 
+// Fewer cannot fill a link or a door by all reacting at once.
+inline constexpr std::uint32_t kCrowd = 100;
+
 struct Stream : StreamState {
   FrameCache cache;
 
+  [[nodiscard]] bool has_crowd() const {
+    return std::max(stream_status.fleet.members + stream_status.fleet.guests,
+                    stream_status.recent_audience) >= kCrowd;
+  }
   // Nothing of the leading encoder reaches this relay.
   [[nodiscard]] bool is_starved(Instant now) const { return now - heard_at >= kStarvedAfter; }
   // Its viewers should look for the lecture at other relays.

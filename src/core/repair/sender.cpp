@@ -17,6 +17,8 @@ constexpr Duration kLongestReordering = 80ms;
 constexpr std::size_t kEnvelopeBytes = 76;  // a piece's header, QUIC, UDP and IP
 constexpr double kPacketBytes = wire::kMaxPieceBytes + kEnvelopeBytes;
 constexpr Duration kOutage = 150ms;  // with no answer
+constexpr Duration kLongestBreak = 1500ms;
+constexpr Duration kShortRoundTrip = 30ms;
 constexpr Duration kQueueAllowance = 120ms;
 constexpr Duration kLongestFirstRoundTrip = 400ms;
 // Past this the receiver is gone, or its answers are stuck in a queue that would make every frame stale.
@@ -372,7 +374,12 @@ Duration Sender::probe_spacing() const {
     return std::min(rate_.queue() / 4, kOutage);
   const Duration usual =
       std::clamp<Duration>(Duration{500'000'000 / (path_.round_trip().count() + 1)}, 4ms, 8ms);
-  return is_in_outage() ? usual / 2 : usual;
+  if (!is_in_outage()) return usual;
+  // A probe saves the round trip that it would take to learn of the outage's end. That is worth little on a
+  // short link, and nothing once the break is too long to be mended unseen.
+  const bool is_worth_it =
+      path_.round_trip() > kShortRoundTrip && last_sent_at_ < last_progress_at_ + kLongestBreak;
+  return is_worth_it || !is_in_crowd_ ? usual / 2 : kLongestPause / 2;
 }
 
 bool Sender::is_in_outage() const {

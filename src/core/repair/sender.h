@@ -74,6 +74,8 @@ class Sender {
   void share_link(Instant now, bool is_shared);
   // The receiver has seconds in hand, so the spine, on which all else waits, goes before older inner frames.
   void set_shifted(bool is_shifted) { is_shifted_ = is_shifted; }
+  // Many others may share the link, so it spends little on one that does not answer.
+  void set_in_crowd(bool is_in_crowd) { is_in_crowd_ = is_in_crowd; }
   [[nodiscard]] bool owes_only_key() const;
   // What has been learnt since the last call.
   Outcomes take_outcomes() { return std::exchange(outcomes_, {}); }
@@ -170,6 +172,7 @@ class Sender {
   Instant late_from_ = kNever;  // when the pacers are full again, if the last burst left pieces owed
   bool is_link_shared_ = false;
   bool is_shifted_ = false;
+  bool is_in_crowd_ = false;
   Allowance allowance_;
   std::vector<Transfer> transfers_;  // the most urgent first
   std::uint32_t transfers_started_ = 0;

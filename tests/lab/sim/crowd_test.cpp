@@ -1,3 +1,5 @@
+#include <set>
+
 #include "run.h"
 
 namespace holdfast {
@@ -32,10 +34,18 @@ TEST(AFullFleet, FeedsALostRelaysViewersFirstAndCountsThemAgainInTime) {
   EXPECT_EQ(run.report.violations(Rule::kLeftOut), 0);
 }
 
-TEST(AFullFleet, ThatBlinksShakesFewHands) {
+// Its viewers are offline from 15 s to 18 s.
+TEST(AFullFleet, ThatBlinksShakesFewHandsSendsLittleIntoDeadLinksAndIsSoonLive) {
   const SimulatedRun run(quarter_of("blink"));
   run.expect_all_checks();
   EXPECT_LT(count_from(run, EventKind::kOpened, 15s), 179);
+  EXPECT_LT(count_from(run, EventKind::kSent, 16500ms) - count_from(run, EventKind::kSent, 17s), 179 * 40);
+  std::set<ViewerId> live;
+  for (const auto& [at, event] : run.events(EventKind::kDisplayed)) {
+    if (at > 18s && at < 19s && at - capture_of(event.frame) * Duration{1s} / 30 < 1s)
+      live.insert(event.viewer);
+  }
+  EXPECT_GT(live.size(), 179 * 3 / 4);
 }
 
 SimulationFigures run_on_hosts(const std::string& hosts) {

@@ -14,8 +14,6 @@ constexpr Duration kStaleHello = 1200ms;
 // A page that runs is heard more often than this, and one that reloads is away for longer.
 constexpr Duration kPageGone = 200ms;
 
-// Fewer cannot fill a link or a door by all reacting at once.
-constexpr std::uint64_t kCrowd = 100;
 constexpr std::uint64_t kCrowdOfARelay = 32;
 
 // A fleet is tight once three seats in four are taken.

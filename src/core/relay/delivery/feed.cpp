@@ -8,6 +8,7 @@ namespace {
 
 // From any farther back, the cache could drop the next step while the viewer fetches this one.
 constexpr Duration kFarthestReplay = FrameCache::kSpineKept - 5s;
+constexpr Duration kFarBehind = 900ms;
 constexpr Duration kOldestHello = 2s;
 constexpr Duration kJammedQueue = 120ms;
 // A frame that arrived whole and was not confirmed is sent again, but not as fast as a liar could ask.
@@ -32,6 +33,13 @@ bool can_decode(const wire::ViewerReport& viewer, const FrameHeader& inner) {
   return fps > before && turn * (fps - before) % (before + 1) < fps - before;
 }
 
+// When many return together, each inner frame of their replays keeps them all from being live for longer.
+bool is_catching_up_in_crowd(const FeedView& view) {
+  return view.stream.has_crowd() && !view.is_shifted() &&
+         view.sender.path().least_round_trip() < view.spine_period() / 2 &&
+         view.stream.cache.spine_trail(view.position, view.source_now) > kFarBehind;
+}
+
 // A key or an anchor has taken a viewer who watches late past this spine frame, which it can still show.
 bool fills_hole(const FeedView& view, const FrameHeader& spine) {
   const wire::ViewerReport& report = view.gate.report();
@@ -54,6 +62,7 @@ void Feed::plan(Instant now, const Stream& stream, Attendee& attendee, Sender& s
                       .position = position};
   is_held_by_gate_ = false;
   sender.set_shifted(view.is_shifted());
+  sender.set_in_crowd(stream.has_crowd());
   if (gate.report().sound_only) {
     sender.cancel_if([](const Transfer& /*transfer*/) { return true; });
     catch_up_.give_up();
@@ -81,7 +90,7 @@ void Feed::plan(Instant now, const Stream& stream, Attendee& attendee, Sender& s
   is_held_by_gate_ = can_replay && sender.path().least_round_trip() > kFarRoundTrip && !is_too_slow() &&
                      stream.cache.spine_trail(position, view.source_now) > 2 * sender.path().round_trip();
   if (view.is_shifted()) fill_in_spine(view);
-  add_inner_frames(view);
+  if (!can_replay || !is_catching_up_in_crowd(view)) add_inner_frames(view);
   catch_up_.plan(view, can_replay);
 }
 
