@@ -302,12 +302,10 @@ Tally Children::tally(Instant now, SourceTime source_now, wire::Holdings own, Du
                         cache_.trail(holdings.slowest, source_now) > lag_limit + kReportInterval;
     const bool is_stale = holdings.staleness > lag_limit + kReportInterval;
     const Duration report_due = 2 * kReportInterval + child->path().least_round_trip();
-    // The child's own report, or one that it has merged.
-    const bool is_overdue = holdings.staleness > report_due;
     const Duration silence = std::min(child->report_age(now), now - hearing_since_);
     // One that fails again and again reports no new frame in between, and would cost all members their place.
     const bool holds_all_back = silence > report_due && !holdings.abstains && common_age >= kOldestHeldCommon;
-    if ((is_stale || (trails && is_overdue) || holds_all_back) && !holdings.abstains &&
+    if ((is_stale || trails || holds_all_back) && !holdings.abstains &&
         child->report()->epoch == cache_.epoch()) {
       // A short break is waited out, however far the slowest member trailed before it.
       const bool is_short_break = silence > report_due && !is_stale;

@@ -99,8 +99,10 @@ TEST_F(Root, SkipsASessionWhoseSlowestMemberTrailsWithoutEndingIt) {
   report(slow, 1, ids(1));
   report(attach(2), 1, ids(49, 57));
   children.poll(now, {}, {});
-  EXPECT_EQ(tally().holdings.frames, ids(49, 57));
-  EXPECT_TRUE(tally().skipped_some);
+  EXPECT_TRUE(tally().holdings.frames.empty()) << "its next report may drop that member, and keep the others";
+  const Tally later = children.tally(now, capture_time(9) + 2600ms, {}, kRootLagLimit);
+  EXPECT_EQ(later.holdings.frames, ids(49, 57));
+  EXPECT_TRUE(later.skipped_some);
   report(slow, 2, ids(49));
   EXPECT_EQ(tally().holdings.frames, ids(49));
 }

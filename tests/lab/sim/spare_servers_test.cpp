@@ -263,8 +263,6 @@ TEST(SpareParent, HidesAHubsDeathFromTheRelaysBelowIt) {
 TEST(LagLimit, KeepsTheHealthyMembersOfADistantCampusCounted) {
   const SimulatedRun run(load_scenario(HOLDFAST_SOURCE_DIR "/scenarios/cases/distant-campus.json"), 1,
                          {.threads = 4});
-  const KnownIssue issue("left-out-beside-a-slow-member",
-                         R"(membership\.left_out .* is a member at its relay)");
   run.expect_all_checks();
 }
 
