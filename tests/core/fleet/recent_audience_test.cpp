@@ -24,6 +24,12 @@ TEST_F(TheRecentAudience, RemembersThoseLostWithARelayButNotThoseWhoLeft) {
   EXPECT_EQ(after(15s, {.relays = 2, .members = 40}), 40U);
 }
 
+TEST_F(TheRecentAudience, CountsADeadRelaysViewersOnceThoughTheyAreAlsoSummedAtTheirSpares) {
+  after(5s, {.relays = 3, .members = 90});
+  after(500ms, {.relays = 3, .members = 120});
+  EXPECT_EQ(after(2s, {.relays = 2, .members = 90}), 90U);
+}
+
 TEST_F(TheRecentAudience, IgnoresASumThatCountsRelaysManyTimes) {
   after(5s, {.relays = 3, .members = 30});
   after(200ms, {.relays = 12, .members = 120});
