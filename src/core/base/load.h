@@ -76,6 +76,7 @@ struct Load {
   // Viewers that were lost with a relay, and have not come back. It is the most that any relay reckons.
   std::uint32_t missing = 0;
   std::uint32_t newcomers = 0;  // admitted while some are missing
+  std::uint32_t overdrawn = 0;  // seats' worth of link that a lost relay's viewers need beyond their seats
   // Marks of passes that are counted in `displaced`. One that two relays name is counted once.
   std::vector<std::uint32_t> claims;
 };

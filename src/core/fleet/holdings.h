@@ -47,6 +47,7 @@ inline Load& operator+=(Load& sum, const Load& more) {
   sum.lent += more.lent;
   sum.missing = std::max(sum.missing, more.missing);
   sum.newcomers += more.newcomers;
+  sum.overdrawn += more.overdrawn;
   for (const std::uint32_t mark : more.claims) {
     if (std::ranges::find(sum.claims, mark) == sum.claims.end()) {
       sum.claims.push_back(mark);

@@ -49,6 +49,7 @@ class LinkShare {
 
   [[nodiscard]] bool is_open(Instant now) const { return now >= whole_opens_at() || own_.tokens(now) > 0; }
   [[nodiscard]] Instant opens_at() const { return std::min(own_.ready_at(1), whole_opens_at()); }
+  [[nodiscard]] Instant empty_at() const { return whole_->empty_at(); }
   // From then on nothing has to wait for the link, and frames that come still find half a burst.
   [[nodiscard]] Instant idle_from() const { return whole_->empty_at() - HostLink::kBurst / 2; }
 

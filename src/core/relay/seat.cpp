@@ -129,10 +129,16 @@ void Seat::replan(Instant now) {
   const double two_copies = 2 * context_.admission->stream_cap_mbps() * 1000 * kBytesPerKbit;
   sender_.share_link(now, only_helps && sender_.bytes_per_second() < two_copies);
   feed_.plan(now, context_.stream, attendee_, sender_);
-  if (feed_.sends_membership_key() && is_from_other_site()) {
-    sender_.limit_key_rate(now, KeyDelivery::kMembershipRate *
-                                    key_pace_.share(now, sender_.outward_queue(), context_.paced_keys));
-  }
+  if (feed_.sends_membership_key()) pace_key(now);
+}
+
+// At home only a crowd can fill a link, such as that of a building.
+void Seat::pace_key(Instant now) {
+  KeyPace::Crowd& crowd = is_from_other_site() ? context_.keys_abroad : context_.keys_at_home;
+  const Duration queue = sender_.outward_queue() - context_.own_backlog.at(sender_.reached_at());
+  const double share = key_pace_.share(now, queue, crowd);
+  if (is_from_other_site() || crowd.is_large())
+    sender_.limit_key_rate(now, KeyDelivery::kMembershipRate * share);
 }
 
 bool Seat::is_from_other_site() const {
@@ -197,7 +203,8 @@ void Seat::serve(Instant now) {
 }
 
 bool Seat::key_yields() const {
-  return context_.stream.stream_status.rate().is_dense() && sender_.owes_only_key();
+  return (feed_.sends_membership_key() || context_.stream.stream_status.rate().is_dense()) &&
+         sender_.owes_only_key();
 }
 
 void Seat::serve_all_but_key(Instant now) {

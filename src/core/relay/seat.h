@@ -5,6 +5,7 @@
 #include "core/relay/admission/signposts.h"
 #include "core/relay/delivery/feed.h"
 #include "core/relay/membership/membership.h"
+#include "core/relay/own_backlog.h"
 #include "core/relay/relay_host.h"
 #include "core/repair/sound_sender.h"
 
@@ -25,7 +26,9 @@ struct SeatContext {
   std::uint64_t uncharged_bytes = 0;  // on the wire, since the link was last charged
   std::uint64_t repair_bytes = 0;
   std::uint32_t freezes = 0;
-  KeyPace::Crowd paced_keys;
+  KeyPace::Crowd keys_abroad;
+  KeyPace::Crowd keys_at_home;
+  OwnBacklog own_backlog;
 };
 
 // One admitted viewer.
@@ -96,6 +99,7 @@ class Seat final : private PieceSink {
   [[nodiscard]] bool is_link_full() const;
   [[nodiscard]] bool is_from_other_site() const;
   [[nodiscard]] Duration round_trip_of_link() const;
+  void pace_key(Instant now);
   void send_sound(Instant now);
   void on_burst(const CutFrame& frame, std::size_t bytes, bool is_repair) override;
   void send(ByteView head, ByteView body) override;

@@ -54,9 +54,10 @@ void Section::add_load(Load& load) const {
 }
 
 KeyQueue Section::key_queue() const {
-  if (!context_.stream.stream_status.rate().is_dense()) return {};
-  const auto awaits_key = [](const Seat* seat) {
-    return seat->feed().sends_key() || seat->feed().wants_new_key();
+  const bool is_dense = context_.stream.stream_status.rate().is_dense();
+  const auto awaits_key = [&](const Seat* seat) {
+    const Feed& feed = seat->feed();
+    return is_dense ? feed.sends_key() || feed.wants_new_key() : feed.sends_membership_key();
   };
   return {static_cast<std::uint32_t>(std::ranges::count_if(seats(), awaits_key)),
           viewers_.turns().key_waited_at()};

@@ -15,6 +15,16 @@ constexpr Duration kLongestRush = 500ms;
 constexpr Duration kLull = 500ms;
 // Membership is due so much later than a first picture.
 constexpr Duration kMembershipCanWait = 2s;
+// For a key's repairs, and then the invitation and its answer.
+constexpr int kRoundTripsToCount = 10;
+
+// A crowd's keys all begin together, and a far one that went last would leave the link idle while it ends.
+Instant place_in_key_line(const Seat& seat) {
+  const Instant begun_at = seat.feed().key_begun_at();
+  if (!seat.feed().sends_membership_key()) return begun_at;
+  return begun_at +
+         std::max<Duration>(kMembershipCanWait - kRoundTripsToCount * seat.path().least_round_trip(), {});
+}
 
 }  // namespace
 
@@ -78,9 +88,8 @@ bool Turns::serve_frames(Instant now) {
   seat.on_turn(std::max(link_busy_until_ - connection->queued_for, {}));
   if (seat.key_yields()) {
     seat.serve_all_but_key(now);
-    const Duration can_wait = seat.feed().sends_membership_key() ? kMembershipCanWait : Duration{};
     if (!std::exchange(connection->is_in_key_line, true))
-      keys_.emplace(seat.feed().key_begun_at() + can_wait, connection->id);
+      keys_.emplace(place_in_key_line(seat), connection->id);
   } else {
     seat.serve(now);
   }
@@ -106,6 +115,7 @@ bool Turns::serve_key(Instant now) {
 
 void Turns::end_turn(Instant now, ViewerConnection& connection) {
   charge_egress(now, std::exchange(context_.uncharged_bytes, 0));
+  context_.own_backlog.note(now, egress_.empty_at());
   connection.queued_for = kNever;
   queue(now, connection);
 }

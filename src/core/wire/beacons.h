@@ -95,6 +95,7 @@ struct StreamStatus {
     io.tagged(135, self.input_mark);
     io.tagged(70, self.guaranteed_kbps);
     io.tagged(130, self.paused);
+    io.tagged(100, self.fleet.overdrawn);
   }
 };
 

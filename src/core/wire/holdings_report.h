@@ -35,6 +35,7 @@ struct Report {
     io.duration(self.holdings.staleness);
     load_fields(io, self.load);
     io.list(self.load.claims, Load::kMaxListed, [&](auto& mark) { io.fixed(mark); });
+    io.tagged(100, self.load.overdrawn);
   }
 };
 

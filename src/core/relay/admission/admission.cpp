@@ -18,7 +18,7 @@ constexpr double kNewsWeight = 0.1;
 constexpr Duration kToleratedDip = 1s;
 constexpr double kTooBusyToLend = 0.95;
 constexpr double kMostOverfilled = 1.15;
-constexpr std::uint32_t kKeptForKeys = 8;  // one seat in so many, at most
+constexpr double kUnusedAtCap = 0.1;  // of a seat, by an audience on mixed links
 constexpr Duration kJam = 60ms;
 constexpr std::ptrdiff_t kWitnessesOfAJam = 3;
 constexpr Duration kJamMemory = 5s;
@@ -61,10 +61,12 @@ std::optional<wire::Refusal> Admission::judge(Instant now, const wire::Hello& he
   const std::uint32_t closed = is_watcher ? reservations_.closed_to(pass.holder) : 0;
   const bool has_lost_relay = is_watcher && hello.stalled && hello.has_seat && !hello.borrows;
   const bool is_rescued = has_lost_relay && can_overfill(seated);
-  if (has_lost_relay && std::exchange(rescued_at_, now) < now - wire::kLease)
-    before_rescues_ = seated_on_host(seated);
+  const bool is_sent_on =
+      is_watcher && has_seat_elsewhere(hello) && !hello.stalled && stream_.stream_status.fleet.overdrawn > 0;
+  if (has_lost_relay || is_sent_on) key_room_.on_arrival(now, seated_on_host(seated), has_lost_relay);
+  if ((is_sent_on || !is_watcher) && leaves_keys_no_room(seated, is_watcher))
+    return turn_away(now, hello, is_watcher);
   if (is_rescued && seated >= capacity().seats) overfilled_at_ = now;
-  if (has_lost_relay && leaves_keys_no_room(seated)) overfilled_at_ = now;
   if (!is_rescued && free_seats(seated) <= closed + (is_owed ? 0 : held_seats(seated)) &&
       !may_try_link(now, hello, is_watcher, seated) && !is_last_resort(now, hello, is_watcher, seated))
     return hello.by_choice ? wire::Refusal{RefusalReason::kUnavailable} : turn_away(now, hello, is_watcher);
@@ -95,12 +97,25 @@ bool Admission::can_overfill(std::size_t seated) const {
          seated < capacity().seats + seats_elsewhere(&wire::MapRow::free_seats);
 }
 
-// A dense lecture may use nearly all of each seat, so there the keys have little but the free ones.
-bool Admission::leaves_keys_no_room(std::size_t seated) const {
-  if (!rate().is_dense()) return false;
+std::optional<KeyRoom::Link> Admission::link_for_keys(std::size_t seated) const {
   const Capacity host = host_capacity(seated);
-  return host.limit == RefusalReason::kEgress &&
-         seated_on_host(seated) >= host.seats - host.seats / kKeptForKeys;
+  const SharedFrame& key = stream_.cache.newest_key();
+  if (closed_ || !key || host.limit != RefusalReason::kEgress) return std::nullopt;
+  return KeyRoom::Link{.seated = seated_on_host(seated),
+                       .seats = host.seats,
+                       .keys = key_queue_.keys,
+                       .key_seats = key->bytes() / to_seconds(KeyRoom::kSending) /
+                                    static_cast<double>(seat_claim().bytes_per_s),
+                       .unused = rate().is_dense() ? 1 - kSeatInUse : kUnusedAtCap};
+}
+
+// And another relay has more.
+bool Admission::leaves_keys_no_room(std::size_t seated, bool is_watcher) const {
+  const Load& fleet = stream_.stream_status.fleet;
+  if (fleet.overdrawn == 0) return false;
+  const std::optional<KeyRoom::Link> link = link_for_keys(seated);
+  return link && key_room_.spare(reviewed_at_, *link, fleet) < 1 &&
+         seats_elsewhere(seats_open_to(is_watcher)) > 0;
 }
 
 // Only the figure for its link stands in the way, and the student has nowhere else to go.
@@ -390,18 +405,11 @@ std::uint32_t Admission::surplus(std::size_t seated) const {
 std::uint32_t Admission::excess(std::size_t seated) const {
   if (closed_) return static_cast<std::uint32_t>(seated);
   const std::size_t all = seated_on_host(seated);
-  std::uint32_t seats = host_capacity(seated).seats;
-  // Those that it rescued will all need a key, for which a full relay has no room. Until then they move at no
-  // cost, so it keeps no more than leave it as much room as the others.
-  if (reviewed_at_ < overfilled_at_ + wire::kLease) {
-    const Load& fleet = stream_.stream_status.fleet;
-    const std::uint32_t room =
-        minus_or_zero(fleet.free_seats, minus_or_zero(all, seats)) / std::max(fleet.relays, 1U);
-    // Its own members stay, or it would go on counting them while others feed them.
-    seats -= std::min({seats / kKeptForKeys, room, minus_or_zero(seats, before_rescues_)});
-  }
-  if (!is_overfull(all, seats, overfilled_at_ != kLongAgo || deepest_level() < kDeepestLevel)) return 0;
-  return static_cast<std::uint32_t>(part_of(all - seats, seated, all));
+  const std::uint32_t seats = host_capacity(seated).seats;
+  const bool is_over = is_overfull(all, seats, overfilled_at_ != kLongAgo || deepest_level() < kDeepestLevel);
+  const std::optional<KeyRoom::Link> link = link_for_keys(seated);
+  const std::size_t for_keys = link ? key_room_.to_move(reviewed_at_, *link, stream_.stream_status.fleet) : 0;
+  return static_cast<std::uint32_t>(part_of(std::max(is_over ? all - seats : 0, for_keys), seated, all));
 }
 
 // No more are sent looking than its share of the seats that there are to find.
@@ -453,7 +461,7 @@ wire::MapRow Admission::row(std::size_t seated) const {
   return {.relay = config_.id, .free_seats = free, .open_seats = free - held_seats(seated)};
 }
 
-Load Admission::load(Instant /*now*/, std::size_t seated) const {
+Load Admission::load(Instant now, std::size_t seated) const {
   const RefusalReason limit = capacity().limit;
   Load load{.relays = 1,
             .free_seats = is_reachable_ ? free_seats(seated) : 0,
@@ -465,6 +473,8 @@ Load Admission::load(Instant /*now*/, std::size_t seated) const {
             .missing = reservations_.missing(stream_.stream_status.fleet, seated)};
   // Those of the owed seats that are dealt to this relay may be out of their reach.
   if (reservations_.are_seats_silent()) load.missing += std::min(load.missing, load.free_seats);
+  if (const std::optional<KeyRoom::Link> link = link_for_keys(seated))
+    load.overdrawn = key_room_.overdrawn(now, *link);
   reservations_.add_load(load);
   return load;
 }

@@ -5,6 +5,7 @@
 #include "core/fleet/fleet_map.h"
 #include "core/relay/admission/booked_seats.h"
 #include "core/relay/admission/capacity.h"
+#include "core/relay/admission/key_room.h"
 #include "core/relay/admission/ledger.h"
 #include "core/relay/admission/link_gauge.h"
 #include "core/relay/admission/reservations.h"
@@ -94,7 +95,9 @@ class Admission {
   [[nodiscard]] std::uint32_t booked_by_others(std::size_t seated) const;
   [[nodiscard]] std::size_t lossy_seats() const;
   [[nodiscard]] std::int64_t key_bytes() const;
-  [[nodiscard]] bool leaves_keys_no_room(std::size_t seated) const;
+  // Nothing unless its link is what limits it.
+  [[nodiscard]] std::optional<KeyRoom::Link> link_for_keys(std::size_t seated) const;
+  [[nodiscard]] bool leaves_keys_no_room(std::size_t seated, bool is_watcher) const;
   [[nodiscard]] Duration key_line(std::size_t seated) const;
   bool has_time_for_key(Instant now, const wire::Hello& hello, std::size_t seated);
   void post(std::size_t seated);
@@ -132,8 +135,7 @@ class Admission {
   Instant reviewed_at_ = kLongAgo;
   Instant fitted_at_ = kLongAgo;
   std::uint32_t open_seats_ = 0;  // to newcomers, when it last knew
-  Instant rescued_at_ = kLongAgo;
-  std::size_t before_rescues_ = 0;    // seated on the host
+  KeyRoom key_room_;
   Instant overfilled_at_ = kLongAgo;  // on purpose, so it does not wait for a tenth too many
   bool closed_ = false;
   bool is_last_to_serve_ = false;

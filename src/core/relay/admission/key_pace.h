@@ -8,31 +8,44 @@
 
 namespace holdfast::inline core {
 
-// When a site's relays fail, all its viewers need a key for their membership at the same moment, and through
-// the same few uplinks. No picture waits for such a key. So it starts slowly, and takes only the room that
+// When relays fail, all their viewers need a key for their membership at the same moment, and often through
+// the same few links. No picture waits for such a key. So it starts slowly, and takes only the room that
 // shows, until the membership is nearly due. journal/overload.md has the runs.
 class KeyPace {
  public:
   // The keys that one relay has begun at about the same time.
   struct Crowd {
+    [[nodiscard]] bool is_large() const { return keys >= kLargeCrowd; }
+
     int keys = 0;
     Instant grew_at = kLongAgo;
+    Instant paced_at = kLongAgo;
+    Duration queue{};  // that they have lately met, on average
   };
 
   // Of the usual rate.
-  double share(Instant now, Duration queue, Crowd& crowd) {
+  double share(Instant now, Duration own_queue, Crowd& crowd) {
     if (now - at_ > kNewKeyAfter) {
       at_ = began_at_ = now;
       share_ = kFirstShare;
-      crowd = {now - crowd.grew_at > kNewKeyAfter ? 1 : crowd.keys + 1, now};
+      const Instant lasted_until = crowd.is_large() ? crowd.paced_at : crowd.grew_at;
+      crowd.keys = now - lasted_until > kNewKeyAfter ? 1 : crowd.keys + 1;
+      crowd.grew_at = now;
     }
+    crowd.paced_at = now;
+    // A radio's jitter delays one viewer, and an uplink's queue them all.
+    crowd.queue += (std::clamp<Duration>(own_queue, {}, 5 * kAimedQueue) - crowd.queue) / crowd.keys;
+    const Duration queue = std::clamp<Duration>(own_queue, {}, 2 * crowd.queue);
     // A few keys fill no uplink, so what holds them back is more likely a radio's jitter.
-    const Duration doubling_of_least = kDoublingOfLeast * std::min(crowd.keys, kFullCrowd) / kFullCrowd;
-    const double room = 1 - std::pow(to_seconds(queue) / to_seconds(kAimedQueue), 2);
+    const Duration doubling_of_least =
+        kDoublingOfLeast * (queue > kLongestJitter ? kFullCrowd : std::min(crowd.keys, kFullCrowd)) /
+        kFullCrowd;
+    const double room =
+        1 - std::pow(to_seconds(queue) / to_seconds(crowd.is_large() ? kAimedQueueOfMany : kAimedQueue), 2);
     const double grown =
         share_ * std::exp2(room * to_seconds(now - std::exchange(at_, now)) / to_seconds(kDoubling));
     const double least = kLeastShare * std::exp2(to_seconds(now - began_at_) / to_seconds(doubling_of_least));
-    return share_ = std::min(std::max(grown, least), 1.0);
+    return share_ = std::min(std::max(grown, std::min(least, kMostPushed / crowd.keys)), 1.0);
   }
 
  private:
@@ -41,7 +54,13 @@ class KeyPace {
   static constexpr Duration kDoubling = 80ms;
   static constexpr Duration kDoublingOfLeast = 400ms;
   static constexpr int kFullCrowd = 5;
+  static constexpr int kLargeCrowd = 16;
   static constexpr Duration kAimedQueue = 20ms;
+  // Their own frames come in bursts, which queue too.
+  static constexpr Duration kAimedQueueOfMany = 24ms;
+  // Whatever the queue, a crowd comes to push as much as this many keys, and no more.
+  static constexpr double kMostPushed = 24;
+  static constexpr Duration kLongestJitter = 70ms;
   static constexpr Duration kNewKeyAfter = 1s;
 
   Instant began_at_ = kLongAgo;
