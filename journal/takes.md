@@ -47,11 +47,20 @@ the sign by the booking until they have.
 | encoders | recorder | what is kept |
 |---|---|---|
 | 0.8.0 | 0.7.0 | As in 0.7.0, by control's pauses and the frames' ages. Of a late sender it loses the sound that the class got after the switch. Once upgraded, it blanks whatever is sealed as off. |
-| 0.7.0 | 0.8.0 | Each entry waits until control has said that there was no pause by then, for a minute at most. So a lecture with no pause is whole. From a pause on nothing is kept, and the recorder says why. |
+| 0.7.0 | 0.8.0 | An entry waits until control has said that recording is still on, for a minute at most. It is kept if it was made since this recorder heard that recording is on, by its own steady clock, and is no change of an earlier picture. |
 
-Out of that order two leaks remain. A recorder of 0.7.0 that is upgraded before it has heard of a pause keeps that pause's captions, or under old encoders all of it, unless a twin knows. So does one that a restored control tells of no pause, under old encoders.
+At first a new recorder kept nothing from an old lecture's first pause on, and still had two leaks that 0.7.0 did not. Both came from deleting the blanking by control's list.
 
-Both rows were run on real processes of both releases, by a wrapper that chose the program for each role. That is no test in CI.
+| leak | cure | what else I weighed |
+|---|---|---|
+| A restored control denies a pause, and the relays' backlog is taken. | Control's word covers the past only for a recorder that was recording the lecture before its restart. | Waiting for the other hosts to hand their bulletins back is one more timer, and fails in a longer split. Never to trust the past costs a lone recorder its restart's seconds. |
+| A recorder of 0.7.0 is upgraded before it hears of a pause, or a pause is denied while a recorder is away. | A note is `unjudged` if 0.7.0 wrote it, or it has unsealed frames, or a twin's is. Control's pauses then blank what has no seal, however late they come, as in 0.7.0. | Blanking every recording so would let a wrong clock erase the first take's captions, which have no seal. |
+
+A recorder that has lost a part for want of control calls the recording `damaged`, and reports a fault for a day, unless a twin makes up for it.
+
+A sender that leaps from one take straight into another cost 4 s of picture, since the frame between them was of neither. It is now of the earlier, so a deletion of either takes it.
+
+Both rows were run on real processes of both releases (`tests/finds/marshal`), which is no test in CI.
 
 `recording_pauses`, the pauses' part of `merging`, and the ages in pictures stay for the first row, and can go in the release after 0.8.0. Until then
 the agent and the recorder read from that list only whether there has been a pause, and which was the last. Old notes' pauses stay for good.

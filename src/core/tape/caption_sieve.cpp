@@ -32,15 +32,16 @@ Take CaptionSieve::take_at(std::uint32_t epoch, SourceTime posted) const {
 
 std::vector<CaptionSieve::Kept> CaptionSieve::sift(Instant now, const Transcript& transcript,
                                                    std::uint32_t epoch, SourceTime source_now,
-                                                   Instant unbroken_until) {
+                                                   Vouched vouched) {
   while (lines_seen_ < transcript.size()) waiting_since_[lines_seen_++] = now;
   // A control service that was restored may deny a pause.
-  if (unbroken_until != kNever && (has_seen_a_seal_ || !has_seen_a_frame_)) unbroken_until = kLongAgo;
+  if (vouched.until != kNever && (has_seen_a_seal_ || !has_seen_a_frame_)) vouched = {};
   std::vector<Kept> kept;
   std::erase_if(waiting_since_, [&](const auto& each) {
     wire::CaptionLine line = transcript.line(now, each.first);
     const SourceTime posted = line.epoch == epoch ? line.posted : source_now - line.age;
-    Take take = each.second <= unbroken_until ? Take::kUnsealed : take_at(line.epoch, line.posted);
+    const bool is_vouched = now - line.age >= vouched.from && each.second <= vouched.until;
+    Take take = is_vouched ? Take::kUnsealed : take_at(line.epoch, line.posted);
     if (take == Take::kOffTheRecord) take = take_at(epoch, posted);
     if (take == Take::kOffTheRecord) return false;
     kept.push_back({std::move(line), take, posted});

@@ -8,6 +8,12 @@
 
 namespace holdfast::inline core {
 
+// What has no seal is on the record if it was made after `from`, and came by `until`.
+struct Vouched {
+  Instant from = kNever;
+  Instant until = kLongAgo;
+};
+
 // A caption passes no leader on its way in. So it is of the take in which it was posted, by what the leader's
 // frames say of each take's span on the leader's own clock.
 class CaptionSieve {
@@ -19,10 +25,10 @@ class CaptionSieve {
   };
 
   void learn(const FrameHeader& header);
-  // Gives each line once, as soon as it is known to be on the record. If no leader seals, that is one that
-  // came before `unbroken_until`.
+  // Gives each line once, as soon as it is known to be on the record. `vouched` counts only if no leader
+  // seals.
   std::vector<Kept> sift(Instant now, const Transcript& transcript, std::uint32_t epoch,
-                         SourceTime source_now, Instant unbroken_until);
+                         SourceTime source_now, Vouched vouched);
 
  private:
   struct Span {

@@ -42,6 +42,13 @@ void Continuity::pass_over(const FrameHeader& header) {
   if (header.on_spine()) doubted_until_ = std::max(doubted_until_, header.captured);
 }
 
+bool Continuity::admits(const FrameHeader& header, bool is_public) {
+  if (!is_public) last_private_ = std::max(last_private_, header.id);
+  if (last_private_ >= first_public_) forget_what_was_public();
+  if (header.id > last_private_) first_public_ = std::min(first_public_, header.id);
+  return is_public && (is_key(header.kind) || header.reference >= first_public_);
+}
+
 bool Continuity::wants_checkpoint(Instant now) const {
   return broken_since_ < now - kPatience ||
          key_captured_ < std::max(doubted_until_, newest_captured_ - kLongestChain);

@@ -15,6 +15,10 @@ class Continuity {
   // That frame is not recorded, so it takes a checkpoint to go on. A key need not be sent again.
   void pass_over(const FrameHeader& header);
 
+  // For a leader that seals nothing: whether it is public, and no change of a picture that may not be.
+  bool admits(const FrameHeader& header, bool is_public);
+  void forget_what_was_public() { first_public_ = kNoFrame; }
+
   [[nodiscard]] bool wants_checkpoint(Instant now) const;
   [[nodiscard]] FrameId newest_key() const { return newest_key_; }
   // A relay need send nothing up to this.
@@ -27,7 +31,11 @@ class Continuity {
     bool is_decodable = false;
   };
 
+  static constexpr FrameId kNoFrame{UINT64_MAX};
+
   std::map<FrameId, Step> spine_;
+  FrameId last_private_{};
+  FrameId first_public_ = kNoFrame;  // since then
   FrameId newest_key_{};
   SourceTime key_captured_{};
   SourceTime newest_captured_{};

@@ -19,9 +19,6 @@ constexpr std::uint64_t kSpread = 0x9e3779b97f4a7c15;
 constexpr Duration kBreak = 500ms;
 constexpr Duration kCatchingUp = 2s;
 constexpr Duration kBeaconAwaited = 1s;
-// Control restarts in this time.
-constexpr Duration kSealAwaited = 1min;
-constexpr Duration kUnsealedAfter = 3s;
 constexpr Duration kSiftingPeriod = 200ms;
 
 std::uint64_t mark_of(const wire::FrameTag& tag) {
@@ -125,11 +122,22 @@ void Tap::on_sound(Instant now, Feed& feed, const wire::Sound& sound) {
   }
 }
 
+void Tap::vouch(Vouched vouched) {
+  if (std::exchange(vouched_, vouched).from == vouched.from) return;
+  for (auto& [epoch, line] : lines_) line.forget_what_was_public();
+}
+
 void Tap::give(Instant now, Waiting each) {
-  const Take take = each.taken.take;
-  const bool is_kept = take >= Take::kLowest || (take == Take::kUnsealed && each.came_at <= unbroken_until_);
+  const bool is_unsealed = each.taken.take == Take::kUnsealed;
+  bool is_kept = each.taken.take >= Take::kLowest;
+  if (is_unsealed) {
+    const Age age = each.frame ? age_of_picture(each.frame->payload()) : age_of_sound(each.taken.body);
+    is_kept = std::max(each.taken.captured_at - age.most, kLongAgo) >= vouched_.from &&
+              each.came_at <= vouched_.until;
+  }
   if (each.frame) {
     Continuity& line = lines_[each.frame->header().epoch];
+    if (is_unsealed && vouched_.from != kLongAgo) is_kept = line.admits(each.frame->header(), is_kept);
     is_kept ? line.add(now, *each.frame) : line.pass_over(each.frame->header());
   }
   if (is_kept) sink_(std::move(each.taken));
@@ -149,7 +157,7 @@ void Tap::give_waiting(Instant now) {
     if (taken.captured_at < now - kOld) old_entry_at_ = now;
     taken.take == Take::kUnsealed ? unsealed_.push_back(std::move(each)) : give(now, std::move(each));
   }
-  for (; !unsealed_.empty() && unsealed_.front().came_at <= std::max(unbroken_until_, now - kSealAwaited);
+  for (; !unsealed_.empty() && unsealed_.front().came_at <= std::max(vouched_.until, now - kSealAwaited);
        unsealed_.pop_front())
     give(now, std::move(unsealed_.front()));
 }
@@ -169,8 +177,7 @@ void Tap::give_captions(Instant now) {
   if (!source || now < next_sifting_at_) return;
   next_sifting_at_ = now + kSiftingPeriod;
   const auto [epoch, time] = *source;
-  for (const auto& [line, take, posted] :
-       sieve_.sift(now, captions_.transcript(), epoch, time, unbroken_until_)) {
+  for (const auto& [line, take, posted] : sieve_.sift(now, captions_.transcript(), epoch, time, vouched_)) {
     sink_({.kind = Taken::Kind::kCaption,
            .take = take,
            .epoch = epoch,
@@ -287,9 +294,9 @@ bool Tap::is_held_back(Instant now) const {
          lacks_seals(now);
 }
 
-bool Tap::lacks_seals(Instant now) const {
-  return newest_.marks.take == Take::kUnsealed && newest_came_at_ > now - kUnsealedAfter &&
-         !unsealed_.empty() && unsealed_.front().came_at < now - kUnsealedAfter;
+bool Tap::lacks_seals(Instant now, Duration for_longer_than) const {
+  return newest_.marks.take == Take::kUnsealed && newest_came_at_ > now - kCatchingUp && !unsealed_.empty() &&
+         unsealed_.front().came_at < now - for_longer_than;
 }
 
 std::optional<std::pair<std::uint32_t, SourceTime>> Tap::source_now(Instant now) const {

@@ -30,14 +30,15 @@ struct Taken {
 class Tap {
  public:
   using Sink = std::function<void(Taken taken)>;
+  // Control restarts in this time.
+  static constexpr Duration kSealAwaited = 1min;
 
   // `seed` must differ at each start.
   Tap(std::string stream, std::uint32_t recorder, std::uint64_t seed, ServerPort& port, Sink sink);
 
   // The fleet ports of those that may carry the lecture, the likeliest first.
   void set_relays(std::vector<Address> relays) { relays_ = std::move(relays); }
-  // Recording has been on from the lecture's beginning until then, so what came by then needs no seal.
-  void set_unbroken_until(Instant until) { unbroken_until_ = until; }
+  void vouch(Vouched vouched);
   void on_message(Instant now, const Address& from, ByteView datagram);
   // Returns when to call it again if no message comes first.
   Instant poll(Instant now);
@@ -58,8 +59,8 @@ class Tap {
   [[nodiscard]] bool is_draining() const { return newest_.marks.span.is_draining; }
   // Frames come, and none that it may keep.
   [[nodiscard]] bool is_held_back(Instant now) const;
-  // It has had to leave out what came last, since that had no seal.
-  [[nodiscard]] bool lacks_seals(Instant now) const;
+  // What has no seal has been waiting so long for someone to vouch for it.
+  [[nodiscard]] bool lacks_seals(Instant now, Duration for_longer_than = 3s) const;
   // Of the source: since when it has been live, or else never, and when it last was.
   [[nodiscard]] Instant live_since() const { return live_since_; }
   [[nodiscard]] Instant live_until() const { return live_until_; }
@@ -138,7 +139,7 @@ class Tap {
   std::map<Epoch, Continuity> lines_;
   Epoch epoch_{};                                // that was live last
   std::map<std::uint32_t, SourceClock> clocks_;  // of each epoch
-  Instant unbroken_until_ = kLongAgo;
+  Vouched vouched_;
   Instant heard_at_ = kLongAgo;
   Instant heard_since_ = kLongAgo;
   Instant live_since_ = kNever;

@@ -12,6 +12,8 @@ constexpr std::ptrdiff_t kOldCopiesAtOnce = 2;
 constexpr std::size_t kOldRecordingsInATurn = 500;
 // By then every other recorder knows its age, and so does not give it back.
 constexpr double kExpiredNoteDays = 30;
+constexpr Duration kMadeUpForWithin = 5s;
+constexpr Duration kLossToldFor = 24h;
 
 }  // namespace
 
@@ -27,14 +29,19 @@ Librarian::Report Librarian::tidy(const RecorderNews& news) {
   const Instant now = monotonic_now();
   for (const RecordingNote& note : news.taped) {
     attempt([&] {
-      if (std::filesystem::exists(library_->folder_of(note.lecture))) library_->adopt(note);
+      if (!std::filesystem::exists(library_->folder_of(note.lecture))) return;
+      const std::shared_ptr<Recording> recording = library_->adopt(note);
+      if (note.lacks_end) recording->set_lacks_end(true);
     });
   }
-  for (const auto& times : news.times) {
-    if (const std::shared_ptr<Recording> recording = library_->find(times.first)) {
-      recording->follow(times.second.clock(), times.second.bearings(),
-                        times.second.paused_after().has_value());
-    }
+  for (const auto& [id, times] : news.times) {
+    const std::shared_ptr<Recording> recording = library_->find(id);
+    if (!recording) continue;
+    recording->follow(times.clock(), times.bearings(), times.paused_after().has_value());
+    const RecordingNote note = recording->note();
+    const Pauses pauses = times.pauses(note.bearings.lead.value_or(0s));
+    if (note.is_unjudged && !knows_all_of(note.pauses, pauses))
+      attempt([&] { recording->learn_pauses(pauses, ""); });
   }
   attempt([&] { library_->grow_older(now - std::exchange(tidied_at_, now)); });
   for (const std::shared_ptr<Recording>& recording : choose_work())
@@ -49,6 +56,7 @@ std::set<std::shared_ptr<Recording>> Librarian::choose_work() {
   for (const auto& some : {library_->lively(), library_->next_in_turn(cursor_, kOldRecordingsInATurn)})
     work.insert(some.begin(), some.end());
   for (const auto& [id, maker] : makers_) work.insert(library_->find(id));
+  for (const LectureId id : std::exchange(damaged_, {})) work.insert(library_->find(id));
   for (auto room = room_for_old_copies(); room > 0 && !waiting_.empty(); --room)
     work.insert(library_->find(waiting_.extract(waiting_.begin()).value()));
   work.erase(nullptr);
@@ -81,9 +89,15 @@ void Librarian::tend(const std::shared_ptr<Recording>& recording, const Recorder
   kept_.insert(id);
   if (!note.has_ended && !news.tapes(id) && news.has_ended(id)) {
     const Timekeeper times = news.times.contains(id) ? news.times.at(id) : Timekeeper({}, {}, note);
-    recording->set_lacks_end(!news.fed_to_the_end.contains(id) && !times.has_all_that_was_public(note));
+    recording->set_lacks_end(note.lacks_end ||
+                             (!news.fed_to_the_end.contains(id) && !times.has_all_that_was_public(note)));
     note.has_ended = true;
     recording->learn(note);
+  }
+  if (note.lacks_end && note.is_unjudged && note.age > kMadeUpForWithin && note.age < kLossToldFor) {
+    report.fault = "It lacks a part of " + format_lecture_id(id) +
+                   ", which began under an earlier release. It says so for a day, or until that is deleted.";
+    damaged_.insert(id);
   }
   if ((note.bytes > 0 || note.is_damaged()) && note.is_older_than(keep_days_)) {
     log_event(LogLevel::kInfo, "recording deleted",

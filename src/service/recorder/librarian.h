@@ -53,6 +53,7 @@ class Librarian {
   LectureId cursor_{};
   std::set<LectureId> waiting_;  // for their turn to be coded
   std::set<LectureId> kept_;
+  std::set<LectureId> damaged_;  // and told of
   std::set<LectureId> cleared_;  // deleted, with all their copies
 };
 

@@ -63,9 +63,10 @@ RecorderServer::Tape::Tape(RecordingNote its_note, std::uint32_t recorder, Serve
       tap(note.stream, recorder, draw_seed(), port, [this, &times](Taken taken) {
         const Instant now = monotonic_now();
         if (const auto source = tap.source_now(now)) times.follow_source(now, source->first, source->second);
+        has_unsealed = has_unsealed || (taken.kind == Taken::Kind::kFrame && taken.take == Take::kUnsealed);
         ArchiveEntry entry = times.date(std::move(taken));
         // Relays still have the captions of a deleted take, and its last seconds.
-        if (!deletions.empty() && is_off_the_record(deletions, entry)) return;
+        if (!deletions.empty() && is_off_the_record(deletions, entry)) return tap.mend();
         if (!spool.add(std::move(entry))) ++dropped;
       }) {}
 
@@ -189,7 +190,7 @@ RecorderServer::Tape& RecorderServer::tape_of(const RecordingNote& note) {
   if (is_new) log_event(LogLevel::kInfo, "recording opened", {{"lecture", format_lecture_id(note.lecture)}});
   Tape& tape = place->second;
   tape.note = note;
-  if (!settings_.server.is_of_campus()) tape.tap.set_unbroken_until(kNever);
+  if (!settings_.server.is_of_campus()) tape.tap.vouch({kLongAgo, kNever});
   tape.closes_at = kNever;
   tape.due_at = kLongAgo;
   return tape;
@@ -219,7 +220,12 @@ void RecorderServer::follow_bulletin(bool is_start) {
     if (std::ranges::count(lecture.recorders, offer_.id.number) > 0) times_of(id);
   }
   const Instant now = monotonic_now();
-  for (auto& [id, times] : times_) times.follow(bulletin, id);
+  for (auto& [id, times] : times_) {
+    const Instant was_on_since = times.on_since();
+    times.follow(now, bulletin, id);
+    if (was_on_since < times.on_since() && tapes_.contains(id) && tapes_.at(id).tap.lacks_seals(now))
+      tapes_.at(id).is_cut_short = true;
+  }
   for (auto& [id, tape] : tapes_) tape.closes_at = std::min(tape.closes_at, now + tape.linger(now));
   for (const auto& [id, lecture] : bulletin.lectures) {
     const bool is_named = std::ranges::count(lecture.recorders, offer_.id.number) > 0;
@@ -317,6 +323,8 @@ void RecorderServer::publish_news() {
   RecorderNews news;
   for (const auto& [id, tape] : tapes_) {
     news.taped.push_back(tape.note);
+    news.taped.back().is_unjudged = control_ && tape.has_unsealed;
+    news.taped.back().lacks_end = tape.is_cut_short;
     news.taped.back().live_until =
         std::chrono::floor<std::chrono::seconds>(times_.at(id).clock().at(tape.tap.live_until()));
   }
@@ -357,8 +365,9 @@ void RecorderServer::keep_time(Instant now) {
     if (const auto source = tape.tap.source_now(now)) times.follow_source(now, source->first, source->second);
     if (const auto campus = control_ ? control_->campus_time(now) : std::nullopt)
       times.follow_campus(now, *campus);
-    if (is_current && times.is_unbroken())
-      tape.tap.set_unbroken_until(now - control_->silence() - kControlLag);
+    if (times.on_since() == kNever) continue;
+    if (is_current) tape.tap.vouch({times.on_since(), now - control_->silence() - kControlLag});
+    if (!is_current && tape.tap.lacks_seals(now, Tap::kSealAwaited - 1s)) tape.is_cut_short = true;
   }
 }
 
@@ -391,9 +400,7 @@ void RecorderServer::close_tapes(Instant now) {
   for (auto& [id, tape] : tapes_) {
     const bool has_ended =
         tape.closes_at != kNever && !(control_ && control_->bulletin().lectures.contains(id));
-    if (tape.closes_at == kNever && tape.tap.lacks_seals(now) && !times_of(id).is_unbroken())
-      tape.is_cut_short = true;
-    const bool is_fed = tape.tap.feeders() > 0 && !tape.is_cut_short;
+    const bool is_fed = tape.tap.feeders() > 0;
     if (has_ended && is_fed) {
       fed_to_the_end_[id] = now;
       if (!tape.tap.is_catching_up(now)) times_of(id).note_fed_at_the_end(now);
@@ -416,7 +423,7 @@ bool RecorderServer::judge(Instant now, Tape& tape, HostReport& report) {
   if (tape.closes_at != kNever) return false;
   if (tape.tap.lacks_seals(now)) {
     report.fault = "It cannot tell what is on the record of " + format_lecture_id(id) +
-                   ", whose encoders are of an earlier release. Stop each, and its agent starts a new one.";
+                   ", since it does not hear control and the encoders are of an earlier release.";
   }
   const Instant overdue = now - kUnwrittenAfter;
   const bool is_live = tape.tap.live_since() <= overdue;

@@ -44,7 +44,8 @@ class RecorderServer {
     Instant held_back_since = kNever;
     std::uint64_t dropped = 0;
     bool has_hole = false;
-    bool is_cut_short = false;  // it has left out what was public, for want of seals
+    bool has_unsealed = false;
+    bool is_cut_short = false;  // it has left out what may have been public, for want of seals
   };
 
   HttpsIdentity serve(const Certificate& certificate);

@@ -237,6 +237,7 @@ void Recording::learn(const RecordingNote& other) {
   note_.began = std::max(note_.began, other.began);
   note_.counted_since = std::max(note_.counted_since, other.counted_since);
   note_.last_picture = std::max(note_.last_picture, other.last_picture);
+  note_.is_unjudged = note_.is_unjudged || other.is_unjudged;
   if (note_.stream.empty()) note_.stream = other.stream;
   if (note_.title.empty() || (!note_.has_ended && !other.title.empty())) note_.title = other.title;
   const Duration age = note().age;

@@ -17,13 +17,19 @@ constexpr Duration kLongestBacklog = 4min;
 constexpr Duration kNoteBehind = 90s;
 // A take that is turned off so soon has nothing.
 constexpr Duration kEmptyTake = 1s;
+// What has no mark of its age may be a little late.
+constexpr Duration kRunUp = 2s;
+// Control rounds a pause's end up. A checkpoint must not fall into what is then blanked.
+constexpr Duration kRounding = 1250ms;
 
 }  // namespace
 
 Timekeeper::Timekeeper(Instant now, ArchiveWallTime wall, const RecordingNote& stored)
     : started_at_(now),
       clock_(now, std::max<ArchiveWallTime>(wall, stored.until)),
-      bearings_(stored.bearings) {
+      bearings_(stored.bearings),
+      stored_pauses_(stored.pauses),
+      is_resumed_(stored.bytes > 0) {
   if (wall < stored.until)
     set_back_from_ = std::chrono::floor<std::chrono::minutes>(stored.until) + kNoteBehind;
 }
@@ -58,25 +64,41 @@ void Timekeeper::follow_campus(Instant now, ArchiveWallTime campus) {
   if (!bearings_.lead || abs(lead - *bearings_.lead) > kLeadError) bearings_.lead = lead;
 }
 
-void Timekeeper::follow(const Bulletin& bulletin, LectureId lecture) {
+void Timekeeper::follow(Instant now, const Bulletin& bulletin, LectureId lecture) {
   const auto open = bulletin.lectures.find(lecture);
-  const auto pauses = bulletin.pauses.find(lecture);
   const bool is_open = open != bulletin.lectures.end();
   paused_after_ =
       is_open && !open->second.is_lit() ? std::optional(open->second.current_take()) : std::nullopt;
   pause_ = 0;
-  if (pauses == bulletin.pauses.end() || pauses->second.empty()) {
-    if (is_open) is_unbroken_ = open->second.booking.record;
-    return;
-  }
-  is_unbroken_ = false;
-  const RecordingPause& last = pauses->second.back();
+  const auto listed = bulletin.pauses.find(lecture);
+  if (listed != bulletin.pauses.end() && std::exchange(pauses_, listed->second) != pauses_)
+    on_since_ = kNever;
+  if (is_open && open->second.booking.record && on_since_ == kNever) on_since_ = find_on_since(now);
+  if (pauses_.empty()) return;
+  const RecordingPause& last = pauses_.back();
   if (paused_after_) pause_ = last.revision;
   if (has_ended_) return;
   has_ended_ = bulletin.has_ended(lecture);
   const bool has_lasted =
       last.until == sys_seconds{} || (has_ended_ && bulletin.made_at <= last.until + kEmptyTake);
   if (!has_lasted || last.revision != bearings_.fed_until_pause) bearings_.fed_until_pause = 0;
+}
+
+// A restored control may deny a pause, so its word covers the past only for one who was recording then.
+Instant Timekeeper::find_on_since(Instant now) const {
+  if (pauses_.empty()) return is_resumed_ ? kLongAgo : now;
+  const auto known = stored_pauses_.find(pauses_.back().revision);
+  const bool saw_it_end = known != stored_pauses_.end() && known->second.until != Pause::kOpen;
+  return kRounding + (saw_it_end ? now - (clock_.at(now) - known->second.until) : now + kRunUp);
+}
+
+Pauses Timekeeper::pauses(Duration lead) const {
+  Pauses placed;
+  for (const RecordingPause& pause : pauses_) {
+    placed[pause.revision] = {pause.from == sys_seconds{} ? Pause::Time{} : pause.from + lead,
+                              pause.until == sys_seconds{} ? Pause::kOpen : pause.until + lead + kRunUp};
+  }
+  return placed;
 }
 
 ArchiveEntry Timekeeper::date(Taken taken) {

@@ -19,7 +19,7 @@ class Timekeeper {
   // After a restart, the first of these two to be called sets the clock as it ran before.
   void follow_source(Instant now, std::uint32_t epoch, SourceTime source_now);
   void follow_campus(Instant now, ArchiveWallTime campus);
-  void follow(const Bulletin& bulletin, LectureId lecture);
+  void follow(Instant now, const Bulletin& bulletin, LectureId lecture);
   [[nodiscard]] ArchiveEntry date(Taken taken);
 
   // Relays feed it with no backlog, and its disk takes that.
@@ -33,17 +33,24 @@ class Timekeeper {
   [[nodiscard]] const ClockBearings& bearings() const { return bearings_; }
   // While both encoders are known to be off the record, a number above all takes so far and below the next.
   [[nodiscard]] std::optional<Take> paused_after() const { return paused_after_; }
-  // Control has listed the lecture as recorded from its beginning, and no pause since.
-  [[nodiscard]] bool is_unbroken() const { return is_unbroken_; }
+  // Since when it has heard control say that the lecture is recorded, or else never.
+  [[nodiscard]] Instant on_since() const { return on_since_; }
+  // Control's, for what no leader has judged, on a clock that is so far ahead of the campus's.
+  [[nodiscard]] Pauses pauses(Duration lead) const;
 
  private:
+  [[nodiscard]] Instant find_on_since(Instant now) const;
+
   Instant started_at_;
   RecordingClock clock_;
   ClockBearings bearings_;
+  Pauses stored_pauses_;
+  bool is_resumed_;
   std::optional<ArchiveWallTime> set_back_from_;  // the machine's clock is before some of the archive
   bool has_dated_ = false;
   bool is_set_ = false;
-  bool is_unbroken_ = false;
+  Instant on_since_ = kNever;
+  std::vector<RecordingPause> pauses_;
   bool has_ended_ = false;
   std::optional<Take> paused_after_;
   std::uint64_t pause_ = 0;  // control's number of it

@@ -84,6 +84,7 @@ std::string write_notes(const std::vector<RecordingNote>& notes) {
     if (note.last_picture != std::chrono::sys_seconds{})
       list.back()["last_picture"] = note.last_picture.time_since_epoch().count();
     if (note.is_unreadable) list.back()["unreadable"] = true;
+    if (note.is_unjudged) list.back()["unjudged"] = true;
     if (note.lacks_end) list.back()["lacks_end"] = true;
     if (note.bearings.lead) list.back()["clock_lead"] = note.bearings.lead->count();
     if (note.bearings.fed_until_pause != 0) list.back()["fed_until_pause"] = note.bearings.fed_until_pause;
@@ -141,6 +142,7 @@ std::vector<RecordingNote> read_notes(std::string_view text) try {
                        .life = number("life"),
                        .pauses = read_pauses(each.value("pauses", json::array())),
                        .is_paused = each.value("paused", false),
+                       .is_unjudged = each.value("unjudged", !each.contains("paused")),
                        .bearings = read_bearings(each),
                        .lacks_end = each.value("lacks_end", false),
                        .sound_digest = number("sound_digest"),

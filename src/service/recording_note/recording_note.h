@@ -60,6 +60,8 @@ struct RecordingNote {
   std::uint64_t life = 0;
   Pauses pauses;
   bool is_paused = false;  // its lecture goes on, off the record
+  // It may have entries that no leader has judged, so control's pauses hold for what has no seal.
+  bool is_unjudged = false;
   ClockBearings bearings;
   bool lacks_end =
       false;  // no relay fed it up to the lecture's end, and no other recorder has made up for that

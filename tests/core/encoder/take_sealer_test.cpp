@@ -76,6 +76,13 @@ TEST_F(Sealing, PutsNoChangeOfAnEarlierPictureIntoATake) {
   EXPECT_EQ(frame(27s, FrameKind::kSpine, 1, 4, /*late=*/20s).take, kOff) << "its sender has gone back";
 }
 
+TEST_F(Sealing, PutsALeapFromOneTakeIntoAnotherIntoTheEarlier) {
+  pause_from_10s_until_20s();
+  frame(29s, FrameKind::kSharedKey, 0, 0, /*late=*/20s);
+  EXPECT_EQ(frame(30s, FrameKind::kSpine, 0, 1).take, kFirst);
+  EXPECT_EQ(frame(31s, FrameKind::kSpine, 1, 2).take, kSecond);
+}
+
 TEST_F(Sealing, TellsOfTheLastTakeInAPause) {
   sealer.follow(kStart, {1, kFirst});
   sealer.follow(kStart + 10s, {2});

@@ -22,9 +22,9 @@ class Sifting : public testing::Test {
   void frame(Take take, TakeSpan span = {}) {
     sieve_.learn({.epoch = Epoch{1}, .captured = kSourceNow, .marks = {.take = take, .span = span}});
   }
-  std::vector<std::string> sift(Instant unbroken_until) {
+  std::vector<std::string> sift(Instant until, Instant from = kLongAgo) {
     std::vector<std::string> texts;
-    for (const CaptionSieve::Kept& each : sieve_.sift(kNow, transcript_, 1, kSourceNow, unbroken_until))
+    for (const CaptionSieve::Kept& each : sieve_.sift(kNow, transcript_, 1, kSourceNow, {from, until}))
       texts.push_back(each.line.text);
     return texts;
   }
@@ -46,6 +46,11 @@ TEST_F(Sifting, GoesByControlUnderALeaderOfRelease070) {
   EXPECT_THAT(sift(kNow - 1s), IsEmpty());
   EXPECT_THAT(sift(kNow), ElementsAre("early", "late"));
   EXPECT_THAT(sift(kNow), IsEmpty());
+}
+
+TEST_F(Sifting, TakesNothingUnsealedFromBeforeAPausesEnd) {
+  frame(Take::kUnsealed);
+  EXPECT_THAT(sift(kNow, kNow - kSourceNow + 10s), ElementsAre("late"));
 }
 
 TEST_F(Sifting, KeepsAllOfAHallWithNoPicture) {

@@ -35,7 +35,8 @@ class OneLibrary : public testing::Test {
   // A recorder that has heard of a pause after the take of that number.
   [[nodiscard]] Timekeeper paused_after(std::uint32_t take, const RecordingNote& stored = {}) const {
     Timekeeper times(monotonic_now(), date(9s), stored);
-    times.follow({.lectures = {{id, {{.changed_at = sys_seconds(take * 1s)}}}}, .pauses = {{id, {{7}}}}}, id);
+    times.follow({}, {.lectures = {{id, {{.changed_at = sys_seconds(take * 1s)}}}}, .pauses = {{id, {{7}}}}},
+                 id);
     return times;
   }
   static ArchiveWallTime date(Duration since_start) { return ArchiveWallTime(1000h + since_start); }

@@ -103,7 +103,8 @@ TEST_F(TwoLibraries, ANoteOfRelease060OpensWhole) {
                              .until = std::chrono::sys_seconds(1799437264s),
                              .digest = 18229618310245288998U,
                              .bytes = 33924,
-                             .copy = 1};
+                             .copy = 1,
+                             .is_unjudged = true};
   EXPECT_EQ(Library(root / "old").notes_of("physics"), std::vector{stored});
 }
 

@@ -185,6 +185,51 @@ TEST_F(OffTheRecord, LeavesADiskThatTakesNoNote) {
   EXPECT_THAT(bytes_on_disk(), AllOf(HasSubstr("<picture 1>"), Not(HasSubstr("<picture 3>"))));
 }
 
+// Control tells of a pause from 5 s to 15 s, and the recorder's clock is an hour ahead of the campus's.
+class PauseThatIsHeardLate : public OneLibrary {
+ protected:
+  PauseThatIsHeardLate() {
+    const ArchiveEntry caption{EntryKind::kCaption, 1, 11s, date(11s), caption_body(1, "<private>")};
+    ArchiveWriter(folder, id).write(std::vector{frame_at(1), frame_at(10), caption, frame_at(20)});
+  }
+
+  void expect_it_blanked() {
+    Timekeeper times({}, {}, note());
+    times.follow_campus({}, date(30s) - 1h);
+    times.follow({}, {.pauses = {{id, {{7, sys_seconds(999h + 5s), sys_seconds(999h + 15s)}}}}}, id);
+    Librarian(library, "/bin/false", 0).tidy({.times = {{id, times}}});
+    EXPECT_THAT(bytes_on_disk(), AllOf(HasSubstr("<picture 1>"), HasSubstr("<picture 20>"),
+                                       Not(HasSubstr("<picture 10>")), Not(HasSubstr("<private>"))));
+  }
+};
+
+TEST_F(PauseThatIsHeardLate, LeavesWhatRelease070TookBeforeItsUpgrade) {
+  std::ofstream(folder / kNoteFile) << R"([{"stream":"law","format":1,"clock_lead":3600000000,"lecture":")"
+                                    << format_lecture_id(id) << "\"}]";
+  restart();
+  expect_it_blanked();
+}
+
+TEST_F(PauseThatIsHeardLate, LeavesWhatWasTakenOnARestoredControlsWord) {
+  const auto recording = library->adopt({.lecture = id, .stream = "law", .is_unjudged = true});
+  recording->follow({}, {.lead = 1h}, /*is_paused=*/false);
+  recording->review();
+  restart();
+  expect_it_blanked();
+}
+
+TEST_F(OffTheRecord, ALossForWantOfSealsIsAFaultForADay) {
+  ArchiveWriter(folder, id).write(std::vector{frame_at(1)});
+  Librarian(library, "/bin/false", 0)
+      .tidy({.taped = {{.lecture = id, .is_unjudged = true, .lacks_end = true}}});
+  Librarian(library, "/bin/false", 0)
+      .tidy({.has_ended = [](LectureId /*lecture*/) { return true; }, .fed_to_the_end = {{id, {}}}});
+  library->grow_older(10s);
+  EXPECT_THAT(tidy().fault, HasSubstr("lacks a part"));
+  library->grow_older(24h);
+  EXPECT_EQ(tidy().fault, "");
+}
+
 constexpr LectureId kLecture{5};
 constexpr Instant kStart{100h};
 constexpr sys_seconds kNoon{1'800'000'000s};
@@ -197,12 +242,12 @@ class EndAfterAPause : public OneLibrary {
     library->adopt({.lecture = id, .stream = "law"});
     Timekeeper times(kStart, date(0s), {});
     Bulletin bulletin{.lectures = {{id, {}}}, .pauses = {{id, {{7, sys_seconds(1000h + 20s)}}}}};
-    if (fed_until > 20s) times.follow(bulletin, id);
+    if (fed_until > 20s) times.follow({}, bulletin, id);
     times.note_fed();
     bulletin.made_at = sys_seconds(1000h + 40s);
     bulletin.pauses[id][0].until = on_again;
     bulletin.end({}, id);
-    times.follow(bulletin, id);
+    times.follow({}, bulletin, id);
     RecorderNews news{.times = {{id, times}}};
     if (restarts) {
       Librarian(library, "/bin/false", 0).tidy(news);
@@ -288,17 +333,32 @@ TEST_F(PowerCutAfterTheEnd, LeavesItLackingIfTheLectureWentOnAfterAll) {
   EXPECT_TRUE(lacks_end(60));
 }
 
-TEST(Timekeeper, CallsALectureUnbrokenOnlyUntilItsFirstPause) {
-  Timekeeper times(kStart, kNoon, {});
+TEST(Timekeeper, VouchesForNothingFromBeforeAPausesEnd) {
+  Timekeeper times(kStart, kNoon, {.bytes = 1});
   Bulletin bulletin{.lectures = {{kLecture, {{.record = true}}}}};
-  EXPECT_FALSE(times.is_unbroken());
-  times.follow(bulletin, kLecture);
-  EXPECT_TRUE(times.is_unbroken());
+  EXPECT_EQ(times.on_since(), kNever);
+  times.follow(kStart, bulletin, kLecture);
+  EXPECT_EQ(times.on_since(), kLongAgo) << "a restart costs a lone recorder nothing";
   bulletin.pauses[kLecture] = {{7, {}, kNoon}};
-  times.follow(bulletin, kLecture);
-  EXPECT_FALSE(times.is_unbroken());
-  times.follow({}, kLecture);
-  EXPECT_FALSE(times.is_unbroken()) << "control lists no opening pause after the end";
+  for (const Duration at : {9s, 20s}) times.follow(kStart + at, bulletin, kLecture);
+  EXPECT_THAT(times.on_since(), AllOf(testing::Gt(kStart + 12s), testing::Lt(kStart + 13s)));
+  bulletin.pauses[kLecture].push_back({9, kNoon + 30s});
+  bulletin.lectures[kLecture].booking.record = false;
+  times.follow(kStart + 30s, bulletin, kLecture);
+  EXPECT_EQ(times.on_since(), kNever);
+  times.follow(kStart + 40s, {}, kLecture);
+  EXPECT_EQ(times.on_since(), kNever) << "control lists no opening pause after the end";
+}
+
+TEST(Timekeeper, VouchesAcrossARestartOnlyBackToAPauseThatItHadSeenEnd) {
+  for (const std::uint64_t last : {7, 9}) {
+    Timekeeper times(kStart, kNoon + 30s, {.until = kNoon + 25s, .bytes = 1, .pauses = {{7, {{}, kNoon}}}});
+    times.follow(kStart,
+                 {.lectures = {{kLecture, {{.record = true}}}}, .pauses = {{kLecture, {{last, {}, kNoon}}}}},
+                 kLecture);
+    EXPECT_GT(times.on_since(), last == 7 ? kStart - 30s : kStart);
+    EXPECT_EQ(times.on_since() < kStart - 25s, last == 7);
+  }
 }
 
 TEST(Timekeeper, NeverRunsBackWithinARecording) {

@@ -33,7 +33,7 @@ class Tapped : public testing::TestWithParam<std::uint32_t>, private ServerPort 
   void start() {
     tap.emplace("lecture", 1, random_.next(), static_cast<ServerPort&>(*this),
                 [this](Taken taken) { entries.push_back(times.date(std::move(taken))); });
-    if (revision_ == 0) tap->set_unbroken_until(kNever);
+    if (revision_ == 0) tap->vouch({kLongAgo, kNever});
     tap->set_relays({MiniFleet::address_of(9), MiniFleet::address_of(2), MiniFleet::address_of(3)});
   }
 
@@ -187,12 +187,12 @@ TEST_P(Tapped, TakesNothingFromAPauseNorAnyChangeOfItsPicturesThoughItStartsAgai
 
 TEST_P(Tapped, KeepsWhatHasNoSealOnlyAsFarAsControlKnowsOfNoPause) {
   start();
-  tap->set_unbroken_until(kLongAgo);
+  tap->vouch({});
   run(20s);
   EXPECT_THAT(entries, IsEmpty());
   EXPECT_TRUE(tap->lacks_seals(fleet.now()));
   const Instant paused = fleet.now();
-  tap->set_unbroken_until(paused);
+  tap->vouch({kLongAgo, paused});
   run(70s);
   EXPECT_GT(unbroken_end(), 17s) << "an encoder waits 2 s for its first key";
   for (const ArchiveEntry& entry : entries) ASSERT_LE(entry.received, times.clock().at(paused));
@@ -233,14 +233,29 @@ TEST_P(Tapped, TakesNothingUnsealedFromAPauseThatARestoredControlDenies) {
   run(20s);
   const FrameId last_private = fleet.events(EventKind::kMade).back().event.frame;
   start();
-  tap->set_unbroken_until(fleet.now() + 5s);
+  times.follow(fleet.now(), {.lectures = {{LectureId{1}, {{.record = true}}}}}, LectureId{1});
+  tap->vouch({times.on_since(), fleet.now() + 5s});
   run(5s);
   ASSERT_THAT(entries, testing::Not(IsEmpty()));
-  const KnownIssue issue("pause-denied-in-an-upgrade", "is_private");
   const auto is_private = [&](const ArchiveEntry& entry) {
     return Frame::verify(entry.body).value().header().id <= last_private;
   };
   EXPECT_FALSE(std::ranges::any_of(entries, is_private));
+}
+
+TEST_P(Tapped, KeepsWhatHasNoSealAfterAPauseButNoChangeOfItsPictures) {
+  start();
+  tap->vouch({});
+  run(10s);
+  const FrameId last_private = fleet.events(EventKind::kMade).back().event.frame;
+  const Instant resumed = fleet.now() + 50ms;
+  tap->vouch({resumed, resumed + 1h});
+  run(8s);
+  for (const ArchiveEntry& entry : entries) {
+    const FrameHeader header = Frame::verify(entry.body).value().header();
+    EXPECT_GT(is_key(header.kind) ? header.id : header.reference, last_private);
+  }
+  EXPECT_THAT(missed_since(resumed + 3s), IsEmpty());
 }
 
 TEST_P(Tapped, CanPlayTheLast30SecondsOfAnyAbsence) {
@@ -421,7 +436,6 @@ TEST_P(TappedLate, KeepsWhatWasMadeOnTheRecordAndNothingElse) {
     switches[at] = false;
     switches[resumed - TakeSealer::kRunUp] = true;
   }
-  const std::map<Instant, bool> switched = switches;
   const int takeover = static_cast<int>(dice.below(5));
   for (int life = 0; life < 6; ++life) {
     start();
@@ -441,12 +455,6 @@ TEST_P(TappedLate, KeepsWhatWasMadeOnTheRecordAndNothingElse) {
     }
     return true;
   };
-  const auto is_one_take = [&](Instant from, Instant until) {
-    for (Instant at = from; at < until; at += 10ms) {
-      if (switched.upper_bound(made_at(at)) != switched.upper_bound(made_at(until))) return false;
-    }
-    return true;
-  };
   const auto capture_of = [&](ArchiveWallTime date) { return began + (date - clock.at(began)); };
   for (const ArchiveEntry& entry : entries)
     ASSERT_FALSE(is_all(true, capture_of(entry.received) - 50ms, capture_of(entry.received)));
@@ -460,10 +468,8 @@ TEST_P(TappedLate, KeepsWhatWasMadeOnTheRecordAndNothingElse) {
     if (!is_all(false, at - 200ms, at + 200ms)) continue;
     ++judged;
     ASSERT_TRUE(has(EntryKind::kSound, 40ms)) << to_seconds(at - began);
-    // A checkpoint takes up to 3 s, and none is asked for in an absence. A sender that leaps from one take
-    // into another needs one too.
-    ASSERT_TRUE(has(EntryKind::kFrame, 300ms) || !is_all(false, at - 8s, at) || !is_one_take(at - 4s, at))
-        << to_seconds(at - began);
+    // A checkpoint takes up to 3 s, and none is asked for in an absence.
+    ASSERT_TRUE(has(EntryKind::kFrame, 300ms) || !is_all(false, at - 8s, at)) << to_seconds(at - began);
   }
   EXPECT_GT(judged, 200);
 }

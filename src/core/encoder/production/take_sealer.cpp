@@ -64,6 +64,10 @@ void TakeSealer::seal(FrameHeader& header, Instant captured, ByteView payload) {
   if (over == Take::kUnsealed && known != nullptr && known->switched_on == kLongAgo) over = picture;
   // A change of a picture gives that picture away, and another take may be deleted by itself.
   header.marks.take = over == picture ? picture : Take::kOffTheRecord;
+  // A sender has leapt from one take into another. A deletion of either takes the earlier, so this goes too.
+  if (over == newest_ && std::min(over, picture) >= Take::kLowest)
+    header.marks.take = std::min(over, picture);
+  if (header.on_spine() && !is_copy(header.kind)) newest_ = picture;
   if (header.on_spine()) header.marks.span = span_at(captured, age);
   if (!is_copy(header.kind)) slots_.store(header.kind, header.refresh_slot, picture);
 }

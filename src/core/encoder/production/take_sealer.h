@@ -42,6 +42,7 @@ class TakeSealer {
   std::optional<std::uint64_t> revision_;
   std::vector<Known> takes_;
   Slots<Take> slots_;  // of the pictures, whose frames may yet have been off the record
+  Take newest_{};      // of the last picture on the spine
 };
 
 }  // namespace holdfast::inline core
