@@ -364,6 +364,9 @@ Link& Dialer::dial(Instant now, const std::string& contact, Carrier carrier) {
   });
   const bool is_running = !has_opened_any_ || (under_way == 1 && now - known.offered_at < kRecent);
   link.awaited_until = now + (is_running ? kLongestQueue * under_way : kRecent);
+  // With no other relay to race it at, a join's first handshake is raced there too, but later.
+  if (!has_opened_any_ && under_way == 1 && carrier == kWebTransport && contacts_.entries().size() == 1)
+    link.awaited_until = now + 2 * kRace;
   link.has_place = is_running && under_way == 1 && carrier == kWebSocket;
   return link;
 }
