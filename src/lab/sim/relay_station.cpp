@@ -181,7 +181,7 @@ void RelayStation::start_host(std::uint64_t seed, const RelayConfig& config) {
 
 LecturePlan RelayStation::plan_of_config() const {
   const Lecture& only = setting().world.lectures().front();
-  LecturePlan plan{.id = only.id, .stream = only.name};
+  LecturePlan plan{.id = only.id, .stream = only.name, .booked_seats = setting().world.scenario().class_size};
   for (std::uint32_t slot = 0; slot < only.encoders; ++slot)
     plan.encoders.push_back({address_of(Party::encoder(slot))});
   return plan;

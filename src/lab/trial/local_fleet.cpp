@@ -187,7 +187,10 @@ void LocalFleet::start(Party party) {
                 .arguments = {"control", "--config=/dev/null"},
                 .environment = options_.environment};
   if (party.is_encoder()) launch.arguments = encoder_arguments(party);
-  if (party.is_relay()) launch.arguments = relay_arguments(party);
+  if (party.is_relay()) {
+    launch.arguments = relay_arguments(party);
+    launch.environment.push_back(fmt::format("HOLDFAST_FLEET_CLASS_SIZE={}", world_.scenario().class_size));
+  }
   if (campus_) party.is_encoder() ? give_agent(party, launch) : campus_->enlist(party, launch);
   if (party.is_relay() || !campus_) {
     append(launch.arguments, {config_.flag(), "--admin-listen", loopback(server.admin_port)});

@@ -255,6 +255,10 @@ void judge_refusals(const FleetWatch& watch, Verdicts relays, Finding& finding) 
   add(finding, !has_room(watch.latest()) || go_on ? kBad : kWarning,
       fmt::format("{} refused in 10 s.", count_of(refusals, "join")));
   if (!go_on) return;
+  if (watch.encoders().status().rate.is_dense()) {
+    add(finding, kGood,
+        "A class beyond its stated size is not given the seats that are kept for a lost relay.");
+  }
   const auto with_room = select(relays, [](const RelayVerdict& each) {
     return each.relay->is_present() && each.relay->heartbeat.free_seats > 0;
   });

@@ -58,6 +58,12 @@ TEST_F(TwoLectures, SoTakingThemSlowsNobodyDown) {
   EXPECT_EQ(ms_to_carry(), 300);
 }
 
+TEST_F(TwoLectures, SeatsThatNoNewcomerMayTakeAreLent) {
+  large.post(kStart, {});
+  small.post(kStart, {250, 250, 500});
+  EXPECT_EQ(ms_to_carry(), 200);
+}
+
 TEST_F(TwoLectures, KeysComeBeforeLoans) {
   link.hold_back_until(kStart + 1s);
   EXPECT_EQ(ms_to_carry(), 400);

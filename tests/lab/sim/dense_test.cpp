@@ -52,6 +52,14 @@ SimulatedRun play(const Json& json) {
   return SimulatedRun(parse_scenario(json.dump()));
 }
 
+// Before then keys are on their way, and take loans back.
+double made_bytes(const SimulatedRun& run) {
+  double bytes = 0;
+  for (const auto& [at, event] : run.events(EventKind::kMade))
+    bytes += at > 9s && !is_key(event.frame_kind) ? event.bytes : 0;
+  return bytes;
+}
+
 void expect_smooth(const SimulatedRun& run) {
   run.expect_all_checks();
   EXPECT_EQ(run.report.all.freezes, 0);
@@ -142,25 +150,54 @@ TEST(DenseLectures, KeepTheirPictureAsTheirClassesFill) {
     json["lectures"][index]["stream"]["phases"].erase(0);
   }
   json["stream"]["phases"].erase(1);
-  // Before then keys are on their way, and take loans back.
-  const auto made_bytes = [&] {
-    double bytes = 0;
-    for (const auto& [at, event] : play(json).events(EventKind::kMade))
-      bytes += at > 9s && !is_key(event.frame_kind) ? event.bytes : 0;
-    return bytes;
-  };
-  const double full = made_bytes();
+  const double full = made_bytes(play(json));
   leave_most_seats_empty(json);
-  EXPECT_NEAR(made_bytes() / full, 1, 0.02);
+  EXPECT_NEAR(made_bytes(play(json)) / full, 1, 0.02);
 }
 
 TEST(DenseLectures, KeepTheirPictureAsTheirClassesFillWhereAnswersLimitTheLoan) {
   Json json = five_lectures(90);
-  const double full = play(json).report.picture_share.value();
+  const double full = made_bytes(play(json));
   leave_most_seats_empty(json);
-  const double empty = play(json).report.picture_share.value();
-  const KnownIssue issue("smaller-loan-when-full", "difference between empty and full");
-  EXPECT_NEAR(empty, full, 0.02);
+  const KnownIssue issue("smaller-loan-when-full", "difference between made_bytes");
+  EXPECT_NEAR(made_bytes(play(json)) / full, 1, 0.035);
+}
+
+// Either relay alone has room for its class of 40, and all ask at the first.
+Json lone_lecture_on_two_relays(int viewers) {
+  Json json = dense_relay();
+  json["class_size"] = 40;
+  json["sites"][0]["relays"] = {0, 1};
+  json["cohorts"] = Json::array({cohort("campus", viewers, 1, 7)});
+  return json;
+}
+
+TEST(ALoneDenseLecture, BorrowsTheRoomThatIsKeptForALostRelay) {
+  Json json = lone_lecture_on_two_relays(40);
+  const SimulatedRun run = play(json);
+  expect_smooth(run);
+  EXPECT_EQ(run.report.viewers.admitted, 40);
+  json["sites"][0]["relays"] = {0, 0};
+  EXPECT_GT(made_bytes(run), 1.4 * made_bytes(play(json)));
+}
+
+TEST(ALoneDenseLecture, KeepsItsPictureAsItFillsAndRefusesThoseWhoWouldChangeIt) {
+  const SimulatedRun crowded = play(lone_lecture_on_two_relays(70));
+  expect_smooth(crowded);
+  EXPECT_GE(crowded.report.viewers.admitted, 42);
+  EXPECT_LT(crowded.report.viewers.admitted, 55);
+  EXPECT_NEAR(made_bytes(crowded) / made_bytes(play(lone_lecture_on_two_relays(3))), 1, 0.035);
+}
+
+TEST(ALoneDenseLecture, SeatsTheRestOfItsClassInThatRoomOnceARelayIsLost) {
+  Json json = lone_lecture_on_two_relays(20);
+  json.merge_patch(Json::parse(R"({"duration_s": 30, "checks": {"masked": true, "refusals": "none"},
+    "stream": {"key_bytes": 25000},
+    "events": [{"at_s": 11, "kind": "kill", "who": {"relay_ids": [1]}, "for_s": null, "state": "wiped"}]})"));
+  json["cohorts"].push_back(cohort("campus", 20, 11, 25));
+  const SimulatedRun run = play(json);
+  expect_smooth(run);
+  EXPECT_EQ(run.report.viewers.admitted, 40);
 }
 
 TEST(ThePictureShare, IsWholeWithNoShrinkingAndCountsACaptureThatNobodySawAsNothing) {

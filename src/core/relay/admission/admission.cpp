@@ -30,6 +30,8 @@ constexpr double kBytesPerMbit = 1e6 / 8;
 constexpr double kWaveringLossySeats = 0.125;
 // Of a dense lecture's seat, what its frames and sound take at most. The rest is for keys.
 constexpr double kSeatInUse = 0.9;
+// A few viewers whose own links fail take less of the reserve than this leaves.
+constexpr double kReserveInUse = 0.9;
 // Behind others' keys, a joiner's may wait for this long.
 constexpr Duration kLongestKeyLine = 800ms;
 
@@ -67,7 +69,10 @@ std::optional<wire::Refusal> Admission::judge(Instant now, const wire::Hello& he
   if ((is_sent_on || !is_watcher) && leaves_keys_no_room(seated, is_watcher))
     return turn_away(now, hello, is_watcher);
   if (is_rescued && seated >= capacity().seats) overfilled_at_ = now;
-  if (!is_rescued && free_seats(seated) <= closed + (is_owed ? 0 : held_seats(seated)) &&
+  // What other lectures hold for their lost viewers is a guess, and a moment old. This one is here.
+  const bool is_here_for_it = is_owed && hello.stalled && !hello.borrows;
+  const std::uint32_t free = free_seats(seated, is_here_for_it ? Ledger::Rank::kKept : Ledger::Rank::kOwed);
+  if (!is_rescued && free <= closed + (is_owed ? 0 : held_seats(seated)) &&
       !may_try_link(now, hello, is_watcher, seated) && !is_last_resort(now, hello, is_watcher, seated))
     return hello.by_choice ? wire::Refusal{RefusalReason::kUnavailable} : turn_away(now, hello, is_watcher);
   if (!is_watcher && (must_newcomers_wait(now) || is_rush_ahead_of_gauge(seated)))
@@ -241,6 +246,15 @@ std::uint32_t Admission::booked_by_others(std::size_t seated) const {
                        minus_or_zero(std::max(unbooked, booked_.assured(reviewed_at_, seated)), seated));
 }
 
+// A dense lecture with nobody to borrow from has the room that is there for a lost relay's viewers. So that
+// its picture stays as it fills, no newcomer gets those seats, unless such viewers are taking them just now.
+std::uint32_t Admission::lent_reserve(std::size_t seated) const {
+  if (!rate().is_dense() || account_.others(Ledger::Rank::kBooked).seats > 0) return 0;
+  const bool is_needed = key_room_.is_open(reviewed_at_ - wire::kLease) &&
+                         free_seats(seated) < kReserveInUse * booked_.reserve();
+  return is_needed ? 0 : booked_.reserve();
+}
+
 Ledger::Claim Admission::seat_claim() const {
   return {.seats = 1,
           .bytes_per_s = std::llround(stream_cap_mbps() * kSeatToCap * kBytesPerMbit),
@@ -266,6 +280,7 @@ void Admission::post(std::size_t seated) {
   account_.post({.seat = seat_claim(),
                  .trunks = static_cast<std::uint32_t>(children_ + overweight_),
                  .seated = static_cast<std::uint32_t>(seated),
+                 .kept = reservations_.closed_to({}),
                  .owed = owed_here(seated),
                  .booked = closed_ ? 0 : booked_.kept(),
                  .key_bytes = key_bytes()});
@@ -279,7 +294,8 @@ void Admission::post_stake(Instant now, std::size_t seated) {
   const double room =
       std::min(slow_link_mbps().value_or(config_.egress_mbps) * kBytesPerMbit, cpu().seats * seat_bytes);
   loans_.post(now, {.held = std::llround(seats * seat_bytes),
-                    .lendable = std::llround(seats * rate().guaranteed_mbps * kSeatToCap * kBytesPerMbit)});
+                    .lendable = std::llround(seats * rate().guaranteed_mbps * kSeatToCap * kBytesPerMbit),
+                    .reserve = lent_reserve(seated) * seat_claim().bytes_per_s});
   if (!rate().is_dense()) return;
   account_.lending().set_room(deepest_level() < kDeepestLevel ? 0 : std::llround(room));
   account_.lending().hold_back_until(key_queue_.waited_at + 2 * kReportInterval);
@@ -373,9 +389,9 @@ Capacity Admission::host_capacity(std::size_t seated) const {
                       .stream_cap_mbps = bytes / kBytesPerMbit / kSeatToCap});
 }
 
-std::uint32_t Admission::free_seats(std::size_t seated) const {
+std::uint32_t Admission::free_seats(std::size_t seated, Ledger::Rank yields_to) const {
   const bool is_overloaded = deepest_level() < kDeepestLevel || link_->was_full_lately(reviewed_at_);
-  return is_overloaded ? 0 : minus_or_zero(capacity_with(children_, Ledger::Rank::kOwed).seats, seated);
+  return is_overloaded ? 0 : minus_or_zero(capacity_with(children_, yields_to).seats, seated);
 }
 
 bool Admission::has_room_for_child(std::size_t seated) const {
@@ -452,7 +468,7 @@ std::uint32_t Admission::owed_here(std::size_t seated) const {
 }
 
 std::uint32_t Admission::held_seats(std::size_t seated) const {
-  return std::min(owed_here(seated) + booked_by_others(seated), free_seats(seated));
+  return std::min(owed_here(seated) + booked_by_others(seated) + lent_reserve(seated), free_seats(seated));
 }
 
 wire::MapRow Admission::row(std::size_t seated) const {

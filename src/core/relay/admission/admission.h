@@ -59,7 +59,8 @@ class Admission {
   [[nodiscard]] Capacity host_capacity(std::size_t seated) const;
   [[nodiscard]] std::optional<double> slow_link_mbps() const { return link_->mbps(reviewed_at_); }
   [[nodiscard]] bool may_be_viewers_link() const { return link_->may_be_viewers(); }
-  [[nodiscard]] std::uint32_t free_seats(std::size_t seated) const;
+  [[nodiscard]] std::uint32_t free_seats(std::size_t seated,
+                                         Ledger::Rank yields_to = Ledger::Rank::kOwed) const;
   // Those of them that no newcomer may take.
   [[nodiscard]] std::uint32_t held_seats(std::size_t seated) const;
   [[nodiscard]] wire::Audience audience() const {
@@ -93,6 +94,7 @@ class Admission {
   [[nodiscard]] bool is_rush_ahead_of_gauge(std::size_t seated) const;
   [[nodiscard]] bool may_try_link(Instant now, const wire::Hello& hello, bool is_watcher, std::size_t seated);
   [[nodiscard]] std::uint32_t booked_by_others(std::size_t seated) const;
+  [[nodiscard]] std::uint32_t lent_reserve(std::size_t seated) const;
   [[nodiscard]] std::size_t lossy_seats() const;
   [[nodiscard]] std::int64_t key_bytes() const;
   // Nothing unless its link is what limits it.

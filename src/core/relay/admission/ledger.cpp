@@ -29,7 +29,8 @@ void Ledger::Account::post(const Entry& entry) {
                      .key_bytes = entry.key_bytes,
                      .need = (1 + std::int64_t{entry.trunks} + entry.seated) * entry.seat.bytes_per_s};
   const std::uint32_t with_owed = entry.seated + entry.owed;
-  const std::array seats{entry.seated, with_owed, std::max(with_owed, entry.booked)};
+  const std::array seats{entry.seated, std::min(entry.seated + entry.kept, with_owed), with_owed,
+                         std::max(with_owed, entry.booked)};
   const auto held = lock();
   for (std::size_t rank = 0; rank < seats.size(); ++rank) {
     const Claim claim = plus(trunks, seats.at(rank), entry.seat);

@@ -16,7 +16,8 @@ class Ledger {
   // Each rank includes those before it. A lecture yields to the others' claims up to the rank of its need.
   enum class Rank : std::uint8_t {
     kTaken,   // the streams to other relays, and seats
-    kOwed,    // seats for viewers who lost theirs
+    kKept,    // the seats of pages that are reloading
+    kOwed,    // seats for viewers who lost theirs, as many as may yet come here
     kBooked,  // seats for a class that is expected
   };
 
@@ -37,7 +38,8 @@ class Ledger {
     Claim seat;                // what one takes; a stream to another relay takes only the bytes
     std::uint32_t trunks = 0;  // relays that it feeds
     std::uint32_t seated = 0;
-    std::uint32_t owed = 0;
+    std::uint32_t kept = 0;
+    std::uint32_t owed = 0;    // with those that are kept
     std::uint32_t booked = 0;  // with those that are seated and owed
     std::int64_t key_bytes = 0;
   };
@@ -76,13 +78,13 @@ class Ledger {
 
    private:
     std::shared_ptr<Ledger> ledger_;
-    std::array<Claim, 3> own_{};  // by rank
+    std::array<Claim, 4> own_{};  // by rank
     Leaving own_leaving_;
   };
 
  private:
   std::recursive_mutex mutex_;
-  std::array<Claim, 3> totals_{};  // by rank
+  std::array<Claim, 4> totals_{};  // by rank
   Leaving leaving_;
   Lending lending_;
 };

@@ -13,7 +13,8 @@ constexpr std::size_t kMostWaiting = 30;
 double Lending::speed() const {
   if (at_ < held_back_until_) return 1;
   const std::int64_t unbooked = room_ - total_.held;
-  const std::int64_t busy = std::max<std::int64_t>(std::max<std::int64_t>(unbooked, 0) + busy_lendable_, 1);
+  const std::int64_t busy =
+      std::max<std::int64_t>(std::max<std::int64_t>(unbooked - total_.reserve, 0) + busy_lendable_, 1);
   return std::max(1.0, static_cast<double>(unbooked + total_.lendable) / static_cast<double>(busy));
 }
 
@@ -45,6 +46,7 @@ void Lending::Line::post(Instant now, Stake stake) {
   link_.advance(now);
   link_.total_.held += stake.held - stake_.held;
   link_.total_.lendable += stake.lendable - stake_.lendable;
+  link_.total_.reserve += stake.reserve - stake_.reserve;
   if (busy_) link_.busy_lendable_ += stake.lendable - stake_.lendable;
   stake_ = stake;
 }

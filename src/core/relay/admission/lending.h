@@ -10,7 +10,7 @@ namespace holdfast::inline core {
 
 // A host's link on paper. It carries each dense lecture's frames to all the seats that the lecture holds, at
 // the guaranteed rate or, while other dense lectures have nothing to send, at their rates too. An encoder
-// that hears that a frame is carried has its room back. Seats that nobody has booked count as busy, so no
+// that hears that a frame is carried has its room back. Seats that a newcomer could take count as busy, so no
 // join slows anybody down. Only the host's first thread uses it.
 class Lending {
  public:
@@ -18,6 +18,7 @@ class Lending {
   struct Stake {
     std::int64_t held = 0;
     std::int64_t lendable = 0;  // what of that is idle while it has no frame to send
+    std::int64_t reserve = 0;   // beyond those, what no newcomer may take
   };
 
   // A lecture's part in it.
