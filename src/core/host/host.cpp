@@ -117,6 +117,7 @@ class Host::Attachment final : private RelayHost, private WorkerPort {
     host_.driver_.send_to_viewer(connection, head, body);
   }
   [[nodiscard]] Duration round_length() const override { return host_.driver_.round_length(); }
+  void keep_pace(Duration span) override { host_.driver_.keep_pace(span); }
   void hurry(Duration span) override { host_.driver_.hurry(span); }
   void close_viewer(ConnectionId connection) override {
     host_.connections_.erase(connection);

@@ -32,6 +32,8 @@ class RelayHost : public ServerPort {
 
   // A driver may save wake-ups by working in rounds. Then input and deadlines wait up to this long.
   [[nodiscard]] virtual Duration round_length() const { return {}; }
+  // It may stretch its rounds while it has little to do, but not the next, nor any for `span` from now.
+  virtual void keep_pace(Duration /*span*/) {}
   // They should not wait before the next round, nor for `span` from now.
   virtual void hurry(Duration /*span*/) {}
 };

@@ -57,6 +57,8 @@ class Seat final : private PieceSink {
   // These two stand in for serve() and deadline() while that key waits.
   void serve_all_but_key(Instant now);
   [[nodiscard]] Instant notice_due() const;
+  // The rest of a frame waits for the pacer.
+  [[nodiscard]] bool is_pacing() const { return sender_.backlog() > Duration{} || sender_.owes_only_key(); }
   // Its viewer would see it if its answers or its turn waited for the driver's next round.
   [[nodiscard]] bool is_pressed() const {
     return feed_.is_held_by_gate() || sender_.is_slowed_by(context_.round);

@@ -92,6 +92,7 @@ void Trunk::review(Instant now) {
   box_office_.review(now);
   sections_.set_link_part(now, admission_.link_part());
   stream_.deepest_level = std::min(admission_.deepest_level(), own_deepest_level_);
+  if (tree_.children().counts_any()) sections_.own().viewers().turns().keep_pace(2 * kReportInterval);
   uplink.set_subtree(tree_.children().load(now).relays + 1);
   if (!uplink.is_attached()) return;
   if (uplink.has_lost_members(now)) {

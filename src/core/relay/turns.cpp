@@ -36,6 +36,7 @@ void Turns::queue(Instant now, ViewerConnection& connection) {
   const Seat& seat = *connection.seat;
   const bool awaits_room = connection.is_in_key_line && seat.key_yields();
   const Instant due = std::max(now, awaits_room ? seat.notice_due() : seat.deadline());
+  if (due > now && seat.is_pacing()) context_.host.keep_pace(due - now);
   if (due > now && seat.is_pressed()) context_.host.hurry(due - now);
   if (due == connection.queued_for || (due == now && connection.queued_for < now)) return;
   connection.queued_for = due;

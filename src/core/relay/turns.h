@@ -22,6 +22,8 @@ class Turns {
   void keep_deadline(Instant now, Instant due) const {
     if (due < now + context_.round) context_.host.hurry(std::max(due, now) - now);
   }
+  // Each level of the tree would add a stretched round to the frames' delay.
+  void keep_pace(Duration span) const { context_.host.keep_pace(span); }
   void set_link_part(Instant now, double part) { egress_.set_part(now, part); }
   // When a key last found no room.
   [[nodiscard]] Instant key_waited_at() const { return key_waited_at_; }

@@ -49,6 +49,7 @@ class RelayServer final : private HostDriver, private WorkerPorts::Listener, pri
   void close_viewer(ConnectionId connection) override;
   void visit_ended(const Visit& visit) override;
   [[nodiscard]] Duration round_length() const override { return QuicEndpoint::kRound; }
+  void keep_pace(Duration span) override { basics_.loop().keep_pace(span); }
   void hurry(Duration span) override { basics_.loop().hurry(span); }
   Recorder& recorder_for(LectureId lecture) override { return basics_.recorder(lecture); }
   void on_attached(LectureId lecture, Relay& relay) override { streams_.find(lecture)->on_attached(relay); }

@@ -9,6 +9,13 @@
 namespace holdfast::inline service {
 namespace {
 
+constexpr Duration kTrainsGoOn = 1s;
+
+bool is_link_trial(ByteView message) {
+  const std::optional<Envelope> envelope = Envelope::open(message);
+  return envelope && wire::is_one_of<wire::LinkTrial>(envelope->message);
+}
+
 // Two relays may both have been left with no number.
 std::string copier_of(const RelaySettings& settings) {
   return settings.id ? "relay-" + std::to_string(*settings.id) : "";
@@ -165,6 +172,8 @@ void ServedStream::on_datagram(const Address& from, ByteView datagram) {
   const auto [message, is_foreign] = keeper_.sort(from, datagram);
   if (!settings_.server.is_of_campus() && !is_between_lectures())
     router_->desk().set_hour(CaptionDesk::Hour::kInLecture);
+  // A standby's trains are timed as they are read.
+  if (is_link_trial(message)) server_.basics.loop().keep_pace(kTrainsGoOn);
   if (Carriage::is_call(message)) return on_viewer_opened(now());
   if (carriage_ && end_vote_.on_message(from, message, keeper_)) return;
   if (message.empty() || heartbeats_->on_datagram(monotonic_now(), from, message) || is_foreign ||

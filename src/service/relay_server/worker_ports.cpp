@@ -7,6 +7,12 @@
 namespace holdfast::inline service {
 namespace {
 
+// With fewer connections, waking is a large part of a thread's work. Answers then wait longer, which weak
+// links hardly show, and with none only the other servers wait.
+constexpr std::size_t kManyConnections = 500;
+constexpr Duration kRoundOfFew = 8ms;
+constexpr Duration kRoundOfNone = 16ms;
+
 bool is_websocket(ConnectionId connection) {
   return (raw(connection) & kWebSocketIdBit) != 0;
 }
@@ -63,6 +69,10 @@ void WorkerPorts::expel(ConnectionId connection) {
 
 Instant WorkerPorts::flush(Instant now) {
   commons_.http->flush(index_);
+  // Threads wait for each other's messages.
+  const bool is_light =
+      commons_.dispatcher->awake() == 1 && index_ == 0 && entrants_.size() < kManyConnections;
+  loop_.stretch_rounds(!is_light ? Duration{} : entrants_.empty() ? kRoundOfNone : kRoundOfFew);
   return endpoint_.flush(now);
 }
 

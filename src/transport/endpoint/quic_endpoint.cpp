@@ -77,6 +77,7 @@ Instant QuicEndpoint::flush(Instant now) {
   now_ = kLongAgo;
   // Handshakes that wait take the time between rounds.
   loop_.set_round_spacing(server_.has_waiting_hellos() ? Duration{} : kRound);
+  if (server_.has_waiting_hellos() || server_.counters().pending > 0) loop_.keep_pace({});
   return server_.counters().sessions == sessions ? due : now;
 }
 

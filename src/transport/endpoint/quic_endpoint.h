@@ -20,7 +20,7 @@ namespace holdfast::inline transport {
 // Several threads may each have one on steered sockets of one port. None ever waits for another.
 class QuicEndpoint final : PacketSink, SiblingServers {
  public:
-  // Waking costs a small relay as much as several batches, and a longer wait shows on weak links.
+  // Waking costs as much as several batches, and a longer wait slows paced bursts and joins.
   static constexpr Duration kRound = 4ms;
 
   // On the sibling's thread, with the connection's new id, just before its listener's on_opened().

@@ -72,6 +72,8 @@ class EventLoop::State {
   }
 
   void set_round_spacing(Duration spacing) { spacing_ = spacing; }
+  void stretch_rounds(Duration spacing) { stretched_ = spacing; }
+  void keep_pace(Duration span) { paced_until_ = std::max(paced_until_, round_start_ + span); }
   void hurry(Duration span) { hurried_until_ = std::max(hurried_until_, round_start_ + span); }
 
   void wake() const { eventfd_write(bell_.get(), 1); }
@@ -87,9 +89,11 @@ class EventLoop::State {
   // A sleep in which nothing came would be one more wake-up, so a quiet loop waits for its input at once.
   std::span<const epoll_event> wait(Instant due) {
     const Instant start = monotonic_now();
-    const Duration spacing = round_start_ <= hurried_until_ ? std::min(spacing_, kHurriedSpacing) : spacing_;
-    const Instant earliest = round_start_ + spacing;
-    due = std::clamp(due, earliest, start + kLongestWait);
+    const Duration usual = round_start_ <= paced_until_ ? spacing_ : std::max(spacing_, stretched_);
+    const bool is_hurried = round_start_ <= hurried_until_;
+    const Duration least = is_hurried ? std::min(usual, kHurriedSpacing) : usual;
+    due = std::clamp(due, round_start_ + least, start + kLongestWait);
+    const Instant earliest = std::min(due, round_start_ + std::max(least, usual / 4));
     const Instant deaf_until = std::max(start, crowding_ >= kCrowded ? earliest : kLongAgo);
     if (deaf_until > start) std::this_thread::sleep_for(deaf_until - start);
     const timespec timeout = to_timespec(std::max(due, deaf_until) - deaf_until);
@@ -98,7 +102,7 @@ class EventLoop::State {
     if (count < 0) check_system(count, "epoll_pwait2");
     round_start_ = monotonic_now();
     idle_time_ += round_start_ - start;
-    if (round_start_ > std::max(start, earliest) + spacing_ / 2) {
+    if (round_start_ > std::max(start, earliest) + usual / 2) {
       crowding_ = std::max(crowding_ - 1, 0);
     } else if (count > 0) {
       crowding_ = std::min(crowding_ + 1, 2 * kCrowded);
@@ -123,6 +127,8 @@ class EventLoop::State {
   std::vector<std::unique_ptr<Callback>> retired_;   // kept to the end of the round, as one may be running
   std::array<epoll_event, kEventsPerRound> events_{};
   Duration spacing_{};
+  Duration stretched_{};
+  Instant paced_until_ = kLongAgo;
   Instant hurried_until_ = kLongAgo;
   int crowding_ = 0;  // how often input has lately come before its round, less how often it has not
   Instant round_start_ = kLongAgo;
@@ -153,6 +159,14 @@ bool EventLoop::post(std::function<void()> work) {
 
 void EventLoop::set_round_spacing(Duration spacing) {
   state_->set_round_spacing(spacing);
+}
+
+void EventLoop::stretch_rounds(Duration spacing) {
+  state_->stretch_rounds(spacing);
+}
+
+void EventLoop::keep_pace(Duration span) {
+  state_->keep_pace(span);
 }
 
 void EventLoop::hurry(Duration span) {

@@ -28,7 +28,11 @@ class EventLoop {
   // Keeps the starts of rounds this far apart, so that under load each has a batch to work on. Waking for
   // every packet costs more than the packet does. The first events after a lull are still handled at once.
   void set_round_spacing(Duration spacing);
-  // Brings the next round, and those that begin within `span` of this one, as close as a millisecond.
+  // Keeps them further apart than that, if `spacing` is longer, except as the next two ask.
+  void stretch_rounds(Duration spacing);
+  // Neither the next round is stretched, nor any that begins within `span` of this one.
+  void keep_pace(Duration span);
+  // For the same rounds, a deadline is kept to a millisecond, and input waits a quarter of its usual time.
   void hurry(Duration span);
 
   // Runs `work` on the loop's thread, in order, before the next turn. Returns false, and drops it, if 65,536

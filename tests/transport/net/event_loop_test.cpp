@@ -74,6 +74,34 @@ TEST(EventLoop, SpacesItsRoundsAgainAfterAHurry) {
   EXPECT_GE(monotonic_now() - start, 100ms);
 }
 
+TEST(EventLoop, StretchesItsRounds) {
+  EventLoop loop;
+  loop.set_round_spacing(1ms);
+  loop.stretch_rounds(20ms);
+  const Instant start = monotonic_now();
+  int turns = 0;
+  loop.run([&](Instant now) {
+    if (++turns == 2) loop.keep_pace({});
+    if (turns == 9) loop.stop();
+    return now;
+  });
+  EXPECT_GE(monotonic_now() - start, 100ms);
+}
+
+TEST(EventLoop, StretchesNoRoundWhileItKeepsPace) {
+  EventLoop loop;
+  loop.set_round_spacing(1ms);
+  loop.stretch_rounds(10s);
+  const Instant start = monotonic_now();
+  int turns = 0;
+  loop.run([&](Instant /*now*/) {
+    if (++turns == 2) loop.keep_pace(1min);
+    turns == 12 ? loop.stop() : loop.wake();
+    return kNever;
+  });
+  EXPECT_LT(monotonic_now() - start, 10s);
+}
+
 TEST(EventLoop, RunsPostedWorkInOrder) {
   constexpr int kPosts = 20000;
   EventLoop loop;
