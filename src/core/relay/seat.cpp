@@ -5,7 +5,6 @@
 #include <tuple>
 #include <utility>
 
-#include "core/base/prefetch.h"
 #include "core/repair/feedback_timer.h"
 
 namespace holdfast::inline core {
@@ -170,11 +169,6 @@ bool Seat::is_link_full() const {
 // it. Theirs goes at their own moments, ahead of their pieces.
 void Seat::on_sound(Instant now) {
   if (!is_link_full()) send_sound(now);
-}
-
-void Seat::prefetch_for_sound() const {
-  sender_.prefetch_link();
-  prefetch_bytes(&sound_, sizeof(sound_));
 }
 
 void Seat::send_sound(Instant now) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "core/base/prefetch.h"
 #include "core/relay/admission/desk.h"
 #include "core/relay/admission/key_pace.h"
 #include "core/relay/admission/signposts.h"
@@ -45,7 +46,12 @@ class Seat final : private PieceSink {
   // After anything that may change what it is sent.
   void replan(Instant now);
   void on_sound(Instant now);
-  void prefetch_for_sound() const;
+  // Then on_sound() would do nothing. It reads only what prefetch_rest() loads.
+  [[nodiscard]] bool rests_from_sound(Instant now, const SoundTrack& track) const {
+    return sound_.rests(now, track);
+  }
+  void prefetch_rest() const { prefetch_bytes(&sound_, sizeof(sound_)); }
+  void prefetch_for_sound() const { sender_.prefetch_link(); }
 
   // Its turn has come, after so long a wait for the relay's link.
   void on_turn(Duration waited) { sender_.set_own_queue(waited); }

@@ -17,9 +17,12 @@ void Section::on_running(Instant now) {
 void Section::on_sound(Instant now) {
   constexpr std::size_t kAhead = 4;
   const auto all = seats();
+  const SoundTrack& track = context_.stream.cache.sound();
   for (std::size_t at = 0; at < all.size(); ++at) {
-    if (at + kAhead < all.size()) all[at + kAhead]->prefetch_for_sound();
-    all[at]->on_sound(now);
+    if (at + 4 * kAhead < all.size()) all[at + 4 * kAhead]->prefetch_rest();
+    if (at + kAhead < all.size() && !all[at + kAhead]->rests_from_sound(now, track))
+      all[at + kAhead]->prefetch_for_sound();
+    if (!all[at]->rests_from_sound(now, track)) all[at]->on_sound(now);
   }
 }
 
