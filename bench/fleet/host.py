@@ -116,7 +116,8 @@ class Host:
         return [relay for relay, host in self.layout.relays.items() if host in hosts]
 
     async def start_swarm(self) -> None:
-        plan, flags = self.arguments.plan, []
+        # A host that has nothing else to do loses less to its hypervisor with its viewers on every core.
+        plan, flags = self.arguments.plan, [f"--threads={len(self.swarm_cores)}"]
         if not self.layout.viewer_hosts:
             self.summary["scattered"] = await self.find_scattered()
             flags = ["--by-home", "--at-home", f"--scatter-pct={self.arguments.scatter_pct}",

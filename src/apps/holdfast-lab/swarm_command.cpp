@@ -68,7 +68,7 @@ std::function<int()> declare(CLI::App& app) {
   app.add_option("--start-at", flags->start_at, "When the run starts, in seconds since 1970; default: now")
       ->check(CLI::Range(0.0, 1e11));
   app.add_option("--threads", swarm.threads,
-                 "Default: one for 125 viewers, or 500 in modelled time, up to one a core")
+                 "Default: one for 125 viewers, or 250 in modelled time, up to one a core")
       ->check(CLI::Range(1, 256));
   add_viewer_time_option(app, swarm.viewer_time);
   app.add_flag("--viewer-events-only", flags->options.viewer_events_only,

@@ -8,7 +8,7 @@ namespace holdfast::inline lab {
 namespace {
 
 constexpr std::size_t kViewersPerThread = 125;
-constexpr std::size_t kModelledViewersPerThread = 500;
+constexpr std::size_t kModelledViewersPerThread = 250;
 // Each connection has a socket, as in a browser, and a viewer that fails over holds a few.
 constexpr std::size_t kDescriptorsPerViewer = 3;
 constexpr const char* kAdvice = "divide the viewers among swarms with --share";
