@@ -46,7 +46,9 @@ export class Surface {
   show(image: Image): void {
     [this.width, this.height] = [image.displayWidth, image.displayHeight];
     if ("bytes" in image) this.paint(image);
-    else if (image.format !== "I420") this.shrink(image, this.steps());
+    // A dense lecture's film has half the pixels each way, and Firefox leaves it to be scaled as it is drawn.
+    else if (image.format !== "I420" || image.codedWidth < image.displayWidth)
+      this.shrink(image, this.steps());
     else if (this.keepsFullSize || typeof MediaStreamTrackGenerator === "undefined")
       this.paint(image.clone());
     else this.play(image, this.halvings(), MediaStreamTrackGenerator);

@@ -178,7 +178,7 @@ std::optional<DenseCoder::Made> DenseCoder::try_frame(const Scene& scene, const 
     Painter::Painting painting = painter.paint(tools, quantizer, sharp, photo_step, allowance);
     if (film) {
       *std::ranges::find(painting.tiles, Bytes{}) = film->tile.data;
-      smooth_film(tools, quantizer, !painting.has_residue);
+      smooth_film(tools, quantizer, painting.tiles.size() == 1);
       tools.deblocks_only_first_reference = painting.tiles.size() > 1;
     }
     if (!film && !is_scaled && painting.is_repeat && room.bytes >= kUpkeepBytes)

@@ -113,8 +113,10 @@ std::optional<FilmCoder::Film> FilmCoder::encode(const Scene& scene, int level, 
   for (double expected = expected_bytes(size, level, quantizer), aim = 0.9;; aim *= 0.8) {
     const double each = expected / relative_size(quantizer);
     while (quantizer < kCoarsestQuantizer && each * relative_size(quantizer) > aim * most_bytes) ++quantizer;
-    // libaom finds what has moved by comparing with the last input of the spine's layer.
-    encoder.encode(held, {.kind = FrameKind::kSpine, .read_slot = 0}, {kCoarsestQuantizer, kFastestSpeed});
+    // libaom finds what has moved by comparing with the last input of the spine's layer. An older one does no
+    // harm to an inner frame, and to set it takes a third of the time.
+    if (scene.is_spine)
+      encoder.encode(held, {.kind = FrameKind::kSpine, .read_slot = 0}, {kCoarsestQuantizer, kFastestSpeed});
     const int speed = size.width * size.height > 1'000'000 ? 9 : kUsualSpeed;
     const Bytes frame = encoder.encode(input, {.kind = FrameKind::kInner, .read_slot = 0},
                                        {quantizer, speed, has_text && !is_alone});

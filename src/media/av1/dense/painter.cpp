@@ -190,7 +190,6 @@ Painter::Painting Painter::paint(const FrameTools& tools, int frames_quantizer, 
     if (tile == scene_.window) continue;
     data = write_tile(tile, tools, scene_.scroll, [&](int left, int top, std::size_t bytes) {
       Cell cell = paint_cell(pass, tile, grid_.number_at(left, top), spent + static_cast<double>(bytes));
-      pass.painting.has_residue = pass.painting.has_residue || cell.has_residue();
       pass.painting.is_repeat = pass.painting.is_repeat && cell.from == From::kStill && !cell.has_residue();
       return cell;
     });

@@ -30,7 +30,6 @@ class Painter {
   struct Painting {
     std::vector<Bytes> tiles;  // of tiles_round(), with none for the window
     bool is_repeat = true;
-    bool has_residue = false;
     // Guesses at what it had to leave.
     double undrawn_bytes = 0;
     double unsharpened_bytes = 0;
