@@ -11,6 +11,8 @@ export interface Recording {
   /** How long the copy was at `listedAt`. */
   seconds: number;
   listedAt: number;
+  /** The spans of the copy that have been cut, in seconds. A recorder of 0.7.0 gives none. */
+  cuts?: [number, number][];
   /** The folder of one recorder's copy. */
   url: string;
 }

@@ -30,6 +30,8 @@ const speeds = [1, 1.25, 1.5, 2];
 const copyLagS = 3.5;
 // Any nearer to the live lecture, and the picture would wait for the next playlist.
 const nearestS = 9;
+// A video stops a little before the end of what it has.
+const cutEdgeS = 0.3;
 const cuesLastMs = 3000;
 const reopenMs = 2000;
 // Safari lets a page change its history only three times a second.
@@ -105,7 +107,9 @@ export class Replay implements Moves {
   }
 
   skip(byS: number): void {
-    this.seek(this.positionS() + byS);
+    const toS = this.positionS() + byS;
+    const cut = byS < 0 ? this.cutAt(toS) : undefined;
+    this.seek(cut ? cut[0] + byS : toS);
   }
 
   togglePause(): void {
@@ -141,6 +145,10 @@ export class Replay implements Moves {
     const current = this.shelf.current();
     const isHeld = this.reel.url === undefined && this.watched?.lecture === current?.lecture;
     return isHeld ? current : (this.watched ?? current);
+  }
+
+  private cutAt(atS: number): [number, number] | undefined {
+    return this.watched?.cuts?.find(([fromS, untilS]) => fromS - cutEdgeS <= atS && atS < untilS);
   }
 
   private hasLive(): boolean {
@@ -251,6 +259,8 @@ export class Replay implements Moves {
 
   private reflect(): void {
     const { video } = this.reel;
+    const cut = this.reel.url === undefined || video.ended ? undefined : this.cutAt(this.positionS());
+    if (cut && !video.seeking) this.reel.seek(cut[1] + 0.1);
     const [positionS, lengthS, hasLive] = [this.positionS(), this.lengthS(), this.hasLive()];
     if (hasLive && positionS > lengthS - nearestS) this.speed = 1;
     if (!video.hidden) {
