@@ -97,7 +97,7 @@ class Sqlite(CourseTest):  # type: ignore[misc]
         until("the lectures to open", lambda: len(self.stored_bulletin().get("lectures", {})) == open_now)
 
     def stored_bulletin(self) -> Any:
-        return json.loads(self.disk(1).read_text().partition("\n")[2])
+        return json.loads(self.disk(1).read_text().partition("\n")[2]) if self.disk(1).exists() else {}
 
     def sql(self, text: str) -> list[str]:
         tool = ["sqlite3", "-cmd", ".timeout 60000", self.database()] if not hasattr(self, "postgres") else [

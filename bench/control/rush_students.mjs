@@ -81,6 +81,7 @@ async function signIn(browser, id, number, finish) {
   const form = await browser.login(id, course);
   const isRefused = async (words) => {
     const answer = await browser.ask("/lti/launch", form);
+    if (answer.status === 503) throw new Error("launch 503");
     return answer.status === 403 && answer.body.includes(words);
   };
   if (id.startsWith("revoked")) return (await isRefused("withdrawn")) ? "revoked" : "WRONG: not revoked";

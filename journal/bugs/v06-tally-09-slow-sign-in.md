@@ -23,4 +23,6 @@ A launch must still work only once. So each early answer goes to a file that is 
 
 **Cost.** Control reads the coming bookings once a minute and after each change. With PostgreSQL nothing changes: several hosts share its nonces, so a sign-in waits for its commit, which is one sync.
 
+[Later](../the-hour.md) the copies in memory gave way to reading the database, and the 2 s became 0.1 s.
+
 **Still open** with PostgreSQL, as the known issue `slow-sign-in`. Its test in `operations.sign_in` holds up the nonce's write until the launch is answered, and then demands that sign-ins work again.

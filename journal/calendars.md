@@ -1,0 +1,43 @@
+# Timetables from iCalendar, and courses' own names
+
+## The problem
+
+A university's timetable is a calendar with repeats, exceptions and named zones, and its courses have names such as "PHYS 101". Holdfast took only a CSV row for each lecture, and names with no space.
+
+## Names
+
+| option | verdict |
+|---|---|
+| Any text as a stream. | Not built. The name is in links, metrics, SRT ids and datagrams of 32 bytes, and hosts of 0.7.0 must go on reading those. |
+| A table from names to streams. | Not built. It would need a copy and a rule for merging, and a restore could give a course another stream. |
+| **A fixed rule.** | Chosen. Spaces become dashes. If anything else is lost, a hash follows, so that "C++" and "C#" differ. |
+
+Cutting a summary at its first colon was the first idea for an event's course. "Lecture: Law" and "Lecture: Botany" would then share a stream, and each class would see the other's. So only a course code cuts a summary.
+
+## The reader
+
+libical parses and runs the rules. It gets one component at a time, since it gives no line numbers and a feed that is cut short must be refused. Rules run on the wall clock, and each start is converted by itself.
+A name of IANA's or of Windows' goes by the system's rules, because a file's copy ages. ICU, which libical needs anyway, maps the names of Windows.
+
+The 107 test calendars of `python-recurring-ical-events` were read for a year each, and compared with release 2.0.1 of that library.
+
+| files | outcome |
+|---|---|
+| 85 | The same starts and ends. Some have no timed event. In all files 3,691 lectures agreed. |
+| 17 | Some events were refused with their cause: no length or over 24 hours, no summary, `RANGE=THISANDFUTURE`, or an unmatched `END`. |
+| 3 | That release gives nothing for a period in `RDATE`, or for two rules. |
+| 1 | The trial had forced UTC on it. |
+| 1 | It describes a zone `Europe/lisbon` an hour from Lisbon's, and Holdfast follows the file. |
+
+All 553 zones with a slash gave the same 360 daily starts as Python's `zoneinfo`. No account at Outlook or Google was tried.
+
+## What a calendar removes
+
+A CSV file removes nothing. A calendar must, or a moved lecture would be booked twice. So a table notes each booking's feed and UID.
+A UID counts only together with its course, since two departments' files may both number their events from 1. A removal by a calendar is marked among the booking's orders, which copies and bulletins carry already. So the calendar can take it back, and cannot take back an operator's.
+
+## Next
+
+- Control could fetch feeds itself, and show one that fails in `status`. Today a timer runs the command.
+- `RANGE=THISANDFUTURE`, and a list of a term's holidays.
+- Two lectures that swap rooms at one hour are each in the other's way.
