@@ -253,10 +253,7 @@ TEST(ABuildingThatReturns, GoesOnFromItsKeys) {
     if (at > 32s && at - capture_of(event.frame) * Duration{1s} / 30 < 1s) live_at.emplace(event.viewer, at);
   }
   EXPECT_EQ(live_at.size(), 200);
-  for (const auto& [viewer, at] : live_at) EXPECT_LT(at, 39s);
-  EXPECT_GT(std::ranges::count_if(live_at, [](const auto& each) { return each.second < 37500ms; }), 100);
-  const KnownIssue issue("crowded-building", "live_at", KnownIssue::kSometimes);
-  EXPECT_EQ(std::ranges::count_if(live_at, [](const auto& each) { return each.second >= 37s; }), 0);
+  for (const auto& [viewer, at] : live_at) EXPECT_LT(at, 37s);
 }
 
 }  // namespace

@@ -9,6 +9,9 @@ namespace {
 // From any farther back, the cache could drop the next step while the viewer fetches this one.
 constexpr Duration kFarthestReplay = FrameCache::kSpineKept - 5s;
 constexpr Duration kFarBehind = 900ms;
+constexpr Duration kLongestSharedKey = 5s;
+constexpr Duration kThinAfterSharedKey = 2s;
+constexpr double kOverflowLoss = 0.12;  // links are promised up to 8%
 constexpr Duration kOldestHello = 2s;
 constexpr Duration kJammedQueue = 120ms;
 // A frame that arrived whole and was not confirmed is sent again, but not as fast as a liar could ask.
@@ -85,7 +88,9 @@ void Feed::plan(Instant now, const Stream& stream, Attendee& attendee, Sender& s
   const bool yields_to_key =
       sends_key() && stream.cache.spine_trail(position, view.source_now) > CatchUp::kLongestReplay;
   if (!yields_to_key) replay_held_until_ = kLongAgo;
+  if (yields_to_key && stream.has_crowd() && !catch_up_.keys().is_for_membership()) share_return(view);
   const bool can_replay = position != FrameId{} && continue_spine(view);
+  is_replaying_ = can_replay;
   if (yields_to_key && now >= replay_held_until_) replay_held_until_ = now + kSpineRetry;
   is_held_by_gate_ = can_replay && sender.path().least_round_trip() > kFarRoundTrip && !is_too_slow() &&
                      stream.cache.spine_trail(position, view.source_now) > 2 * sender.path().round_trip();
@@ -166,11 +171,21 @@ void Feed::fill_in_spine(const FeedView& view) const {
   }
 }
 
-void Feed::add_inner_frames(const FeedView& view) {
+// After a building's long outage all need a key through one link, and the last is live only if the first
+// leave it the room.
+void Feed::share_return(const FeedView& view) {
+  // Its frames would be too old to show.
+  if (!is_replaying_ && replay_held_until_ == kLongAgo) replay_held_until_ = view.now + kLongestSharedKey;
+  if (view.sender.path().loss() < kOverflowLoss) return;
+  view.sender.set_need(view.now, catch_up_.keys().need(view.now));
+  thin_until_ = view.now + kThinAfterSharedKey;
+}
+
+void Feed::add_inner_frames(const FeedView& view) const {
   if (view.position == FrameId{}) return;
   for (const SharedFrame& frame : std::views::reverse(view.stream.cache.inner())) {
     if (frame->header().id <= view.gate.report().decoded) break;
-    offer_inner(view, frame);
+    if (view.now >= thin_until_ || frame->header().level == 1) offer_inner(view, frame);
   }
 }
 

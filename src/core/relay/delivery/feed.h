@@ -31,7 +31,8 @@ class Feed {
   static double need_for(const FeedView& view, const CutFrame& spine);
   [[nodiscard]] bool leads_to_live(const FeedView& view, const FrameHeader& step) const;
   void fill_in_spine(const FeedView& view) const;
-  static void add_inner_frames(const FeedView& view);
+  void share_return(const FeedView& view);
+  void add_inner_frames(const FeedView& view) const;
   static void offer_inner(const FeedView& view, const SharedFrame& frame);
   static bool awaits_next_frame(const FeedView& view, const FrameHeader& inner);
   static bool has_time_for(const FeedView& view, const CutFrame& inner);
@@ -42,6 +43,8 @@ class Feed {
   CatchUp catch_up_;
   Instant spine_held_until_ = kLongAgo;
   Instant replay_held_until_ = kLongAgo;
+  Instant thin_until_ = kLongAgo;
+  bool is_replaying_ = false;
   bool is_held_by_gate_ = false;
 };
 

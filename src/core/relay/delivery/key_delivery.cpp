@@ -1,5 +1,6 @@
 #include "core/relay/delivery/key_delivery.h"
 
+#include <cmath>
 #include <utility>
 
 namespace holdfast::inline core {
@@ -72,6 +73,11 @@ void KeyDelivery::give_up() {
 void KeyDelivery::abandon() {
   if (key_) started_at_ = kLongAgo;
   give_up();
+}
+
+double KeyDelivery::need(Instant now) const {
+  const Duration late = std::clamp<Duration>(now - started_at_ - kPictureKeyTime, {}, kPictureKeyTime);
+  return key_->bytes() / to_seconds(kPictureKeyTime) * std::exp2(to_seconds(late));
 }
 
 bool KeyDelivery::may_start(Instant now, Purpose purpose) const {

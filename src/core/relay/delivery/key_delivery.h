@@ -30,6 +30,9 @@ class KeyDelivery {
   [[nodiscard]] bool is_sending() const { return key_ != nullptr; }
   [[nodiscard]] bool is_sending(const CutFrame& frame) const { return &frame == key_.get(); }
   [[nodiscard]] bool may_start(Instant now, Purpose purpose) const;
+  // In bytes a second, of a key for the picture. It grows once that is late, so that those who share a link
+  // finish together.
+  [[nodiscard]] double need(Instant now) const;
   [[nodiscard]] Instant started_at() const { return started_at_; }
 
  private:

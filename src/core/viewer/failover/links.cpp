@@ -182,6 +182,8 @@ void Links::weigh_going_home(Instant now, Link& link) {
       }))
     link.met_queue_at = kNever;
   const auto is_way_home = [&](const Link& each) {
+    // The queue of a building's link is before both, and may have been there since they were dialed.
+    if (set_.is_in_crowd() && each.answer_took + kQueueAbroad / 2 >= seat.notice.round_trip) return false;
     return each.site == home_site_ && each.replied_at - each.answer_took > link.met_queue_at &&
            each.is_ready && each.answers(now) && !each.was_slow() && !each.is_giving_up() &&
            each.refused_at < now - kRestAfterFullHome;
