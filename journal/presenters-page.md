@@ -56,7 +56,7 @@ At the student's display, a page of code had 45.4 dB with quantizers 10 and 16, 
 
 ## The delay
 
-[The manual](../docs/pool.md#the-page) has the last runs. The machine was never idle, and the median followed its load: 441 and 445 ms at a load average of 50, and 463 to 540 at 75 or more. A screen of 512x288 took 303 ms to the student's decoder, so most of the rest is spent on 1440p pixels: Chromium's encoder alone took 27 ms for a usual picture, and 0.5 to 1.7 s for its slowest.
+[The last runs](#delay-and-sharpness) are below. The machine was never idle, and the median followed its load: 441 and 445 ms at a load average of 50, and 463 to 540 at 75 or more. A screen of 512x288 took 303 ms to the student's decoder, so most of the rest is spent on 1440p pixels: Chromium's encoder alone took 27 ms for a usual picture, and 0.5 to 1.7 s for its slowest.
 
 At first each picture waited for its sound, and was stamped by the count of samples, which comes in bunches on a busy machine. Pictures are now stamped by a smoothed clock, and may lead their sound by 80 ms. The two runs before that gave 482 and 540 ms, and the one after it at a like load 463, which proves little.
 
@@ -82,3 +82,14 @@ A run with Chromium's real dialogs, driven by the mouse, showed two faults that 
 RTMP misses the aim of 2 s. MediaMTX looks at the first 2 s of a call before it gives any of it, by a constant in its source. Our reader then comes just after the second key, and waits for the third. A reader that waited inside MediaMTX could save the second part, but not the first. That takes an RTMP server of our own.
 
 A restarted encoder was without its presenter for 4.3 and 5.4 s, until libsrt gave the old copy up. Giving up sooner would cost an encoder that was only paused its call, and a wait for a key. So a copy whose acknowledgements stop is dialled again beside itself, and an encoder that still has it refuses. That took 0.4 to 1.2 s in six runs.
+
+## Delay and sharpness
+
+`bench/browser/presenting.mjs` shares a 1440p desktop from a hidden tab, and reads both displays from outside. Sharpness is the PSNR of a full page of 14-pixel code. Each row is one run of 30 s, on 8 free vCPUs of a busy VM of AMD EPYC, with no graphics card.
+
+| source, and its link | delay at the median and the 99th percentile, ms | holes in the sound | sharpness, dB | the new page is shown within |
+|---|---|---|---|---|
+| X11, for comparison | 256, 264 | it has no sound | 46.5 | 1 s |
+| the page, on loopback | 326, 390 | none | 45.7 | 1 s |
+| 40 ms, 1% loss, 10 Mbit/s | 357, 457 | one of 60 ms | 45.7 | 2 s |
+| 100 ms, 2% loss, 3 Mbit/s | 422, 517 | none | 45.7 | 4 s |

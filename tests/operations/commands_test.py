@@ -57,7 +57,7 @@ class StopTest(SecuredFleetTest):
 class WaitTest(SecuredFleetTest):
     def holdfast(self, *arguments, **options):
         output = super().holdfast(*arguments, **options)
-        if arguments == ("init",):
+        if arguments[0] == "init":
             # The relay that it lists never runs here.
             self.config.write_text(self.config.read_text().partition("\n[relays.1")[0])
         return output

@@ -26,7 +26,7 @@ def claims_of(ticket):
 class InAHall(AtTheDoors, SecuredFleetTest):
     def holdfast(self, *arguments, **options):
         output = super().holdfast(*arguments, **options)
-        if arguments == ("init",):
+        if arguments[0] == "init":
             self.recorder_port, self.call = free_port(), f"srt://127.0.0.1:{free_port()}"
             revoked = self.holdfast("revoke", "--student", "eve", code=1).splitlines()[-1]
             access = f'[access]\n{revoked}\nplatform_secrets = ["{PLATFORM_SECRET}"]\nplatform_audience = "campus"\n'
@@ -191,6 +191,7 @@ class InAHall(AtTheDoors, SecuredFleetTest):
 
         past = self.ticket("--from", in_seconds(-3600), "--valid", "1h", code=1)
         let_seconds_pass(1)
+        self.holdfast("lecture", "start")
         self.present()
         self.until_recorded(two)
         until("captions to be taken", lambda: self.post(token, b"Good morning") == 202)

@@ -17,7 +17,7 @@ from pathlib import Path
 from rig import HOLDFAST, OVERLAY, SOURCE, UNDER_UNIT, ProcessTest, until
 
 ADDRESSES = {name: f"192.0.2.{number}" for number, name in enumerate(
-    ("encoder", "relay1", "relay2", "relay3", "control", "pool1", "pool2", "student"), 10)}
+    ("encoder", "relay1", "relay2", "relay3", "control", "pool1", "pool2", "student", "campus"), 10)}
 BOOT = OVERLAY + """
 echo booted
 while sleep 1000; do :; done
@@ -95,10 +95,11 @@ class ManualTest(ProcessTest):
                    "--remote-debugging-port=0", "--user-data-dir=/run/profile", link,
                    env={"PATH": os.environ["PATH"], "HOME": "/run", "TMPDIR": "/run"})
 
-    def follow(self, page):
+    def follow(self, page, is_wanted=lambda names: names != "campus"):
         """Boots the hosts that the page names. It gives each step's script and last output as it is done."""
         steps = [(re.split(", | and ", names), script)
-                 for names, script in re.findall(r"```sh\n# On (.*?)\n(.*?)```", (SOURCE / page).read_text(), re.S)]
+                 for names, script in re.findall(r"```sh\n# On (.*?)\n(.*?)```", (SOURCE / page).read_text(), re.S)
+                 if is_wanted(names)]
         for name in {"student"}.union(*(names for names, _ in steps)):
             self.boot(name)
         for names, script in steps:
@@ -128,6 +129,16 @@ class ManualTest(ProcessTest):
         self.on("control", "holdfast status --wait 30")
         self.drop("pool2", "tcp dport 7500")
         self.assertEqual(re.findall(r"FAIL .* (\w+-\d)", self.on("control", "holdfast doctor", code=1)), ["agent-2"])
+
+    def test_the_manual_brings_up_a_campus_on_one_host(self):
+        def watchers():
+            status = json.loads(self.on("campus", "holdfast status --json || true").splitlines()[0])
+            return status["well"] and [(each["state"], each["viewers"]) for each in status["lectures"]]
+
+        [*_, (_, output)] = self.follow("docs/campus.md", lambda names: names == "campus")
+        self.present(re.search(r"srt://\S+", output)[0])
+        self.open_in_browser(re.search(r"https://campus.example.edu/#ticket=\S+", output)[0])
+        until("the student to watch", lambda: watchers() == [("live", 1)])
 
     def test_the_manual_brings_up_a_secured_fleet(self):
         is_watching = False

@@ -98,6 +98,7 @@ class PresentersTest(SplitFleetTest):
         self.assertIn("has not begun", lecture("list"))
         capture.kill()
         until_logged("has dropped", 2)
+        lecture("start")
         self.present()
         until("the next lecture", lambda: "02 of lecture has begun" in lecture("list"))
 

@@ -239,7 +239,7 @@ class OnACampus(WithRecorders, PoolRig):
 class WithOneRecorder(WithRecorders):
     def holdfast(self, *arguments, **options):
         output = super().holdfast(*arguments, **options)
-        if arguments == ("init",):
+        if arguments[0] == "init":
             self.ports, self.recorders = {1: (free_port(), free_port())}, {}
             address, listen = (f"127.0.0.1:{port}" for port in self.ports[1])
             with self.config.open("a") as config:

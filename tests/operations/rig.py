@@ -140,7 +140,7 @@ class SecuredFleetTest(ProcessTest):
         super().setUp()
         self.config = self.folder / "fleet.toml"
         self.variables = {"HOLDFAST_CONFIG": str(self.config)}
-        self.holdfast("init")
+        self.holdfast("init", "--stream", "lecture")
         self.encoder = self.serve("encoder")
         self.variables["HOLDFAST_FLEET_ENCODER"] = f"127.0.0.1:{self.encoder.ports['fleet_port']}"
         self.variables["HOLDFAST_ENCODER_ADMIN_LISTEN"] = f"127.0.0.1:{self.encoder.ports['admin_port']}"

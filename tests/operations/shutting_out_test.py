@@ -82,7 +82,7 @@ class ShuttingOutTest(CourseTest):
 
     def test_two_links_of_a_hall_with_the_same_times_differ(self):
         hall = ("--config", self.folder / "hall.toml")
-        self.run_to_end(HOLDFAST, "init", *hall)
+        self.run_to_end(HOLDFAST, "init", "--stream", "lecture", *hall)
         command = (HOLDFAST, "ticket", "--bare", "--from", in_seconds(0), "--valid", "120d", *hall)
         self.assertNotEqual(self.run_to_end(*command), self.run_to_end(*command))
 
@@ -106,7 +106,7 @@ class ShuttingOutTest(CourseTest):
 
     def test_a_recorder_takes_a_revocation_though_its_certificate_does_not_load(self):
         self.config, port = self.folder / "hall.toml", free_port()
-        self.holdfast("init")
+        self.holdfast("init", "--stream", "lecture")
         text = self.config.read_text() + f"""[recorders.1]
             address = "127.0.0.1:{free_port()}"
             listen = "127.0.0.1:{port}"\n"""
@@ -128,7 +128,7 @@ class ShuttingOutTest(CourseTest):
         def issue(host):
             self.run_to_end("openssl", "req", "-x509", "-newkey", "rsa:2048", "-nodes", "-keyout", file, "-out", file,
                             "-subj", "/CN=test", "-addext", f"subjectAltName=IP:{host}")
-        self.holdfast("init")
+        self.holdfast("init", "--stream", "lecture")
         self.config.write_text(self.config.read_text() + f"""[recorders.1]
             address = "127.0.0.1:{free_port()}"
             listen = "127.0.0.1:{port}"

@@ -132,6 +132,7 @@ scopedTest("no page, pass or link of an ended lecture shows the next", async (sc
   await presenter.stop();
   await hall.command("status", "--wait", "20");
 
+  await hall.command("lecture", "start");
   hall.present("blue");
   await expectToWatch(early, "blue");
   for (const tab of [course, once]) await expectEndedAfter(tab, ["red"]);
@@ -161,6 +162,7 @@ scopedTest(
     await hall.kill();
 
     await hall.start();
+    await hall.command("lecture", "start");
     hall.present("blue");
     await expectToWatch(await hall.open(await hall.command("ticket")), "blue");
     await devtools.send("Page.setWebLifecycleState", { state: "active" });

@@ -59,8 +59,7 @@ std::function<int()> declare_lecture(CLI::App& app) {
   const CLI::App* add = declare_add(app, *order);
   const CLI::App* list = app.add_subcommand("list", "Show the timetable, or with none the stream's lecture");
   CLI::App* start = app.add_subcommand(
-      "start",
-      "Begin an open lecture before its hour, or a hall's next with a source that has never stopped");
+      "start", "Begin an open lecture before its hour, or with no timetable the next after an end");
   start->add_option("id", *id, "On a campus: which one, or its stream");
   app.add_subcommand("end", "End a lecture for every student, and for good")
       ->add_option("id", *id, "Which one; else the one that has begun");

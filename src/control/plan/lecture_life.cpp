@@ -1,6 +1,5 @@
 #include "control/plan/lecture_life.h"
 
-#include <sstream>
 #include <utility>
 
 #include "core/wire/lecture_id.h"
@@ -12,10 +11,19 @@ namespace {
 constexpr Duration kConfirmationLasts = 1500ms;
 // For the plan of the other side of a split to come. Those of this side confirm nothing about that.
 constexpr Duration kHealing = 3s;
-constexpr Duration kLongestRedial = 5min;
-constexpr Duration kPeerIsHeardWithin = 3s;
+// So that a start outranks all renewals of the wait for it, on any side of a split.
+constexpr std::uint64_t kFirstStartedRevision = 1 << 30;
 
 }  // namespace
+
+bool awaits_start(const LecturePlan& plan) {
+  return plan.needs_new_source && plan.phase == LecturePhase::kAwaited &&
+         plan.revision < kFirstStartedRevision;
+}
+
+std::uint64_t revision_of_start(const LecturePlan& plan) {
+  return std::max(plan.revision + 1, kFirstStartedRevision);
+}
 
 LecturePlan successor_of(const LecturePlan& plan, bool is_cut_off, std::chrono::sys_seconds end) {
   LecturePlan next = plan;
@@ -38,15 +46,19 @@ std::chrono::sys_seconds LectureLife::last_live(Instant now, const PlanExchange&
   return late - std::chrono::floor<std::chrono::seconds>(now - plans.revised_at() - unseen);
 }
 
-bool LectureLife::is_abandoned(Instant now, const PlanExchange& plans) const {
-  return plans.plan().phase != LecturePhase::kAwaited && ends_after_ != Duration{} &&
-         now - plans.revised_at() > ends_after_ + renewal_period();
+bool LectureLife::has_timed_out(Instant now, const PlanExchange& plans) const {
+  return ends_after_ != Duration{} && now - plans.revised_at() > ends_after_ + renewal_period();
+}
+
+bool LectureLife::seems_vacated(Instant now, const PlanExchange& plans) const {
+  return awaits_start(plans.plan()) && has_timed_out(now, plans);
 }
 
 // An encoder that is started after a recording's end plays another, or the same from its start.
 bool LectureLife::seems_over(Instant now, const PlanExchange& plans) const {
   const bool is_replayed = plans.plan().phase == LecturePhase::kPlayedOut && plans.revised_at() < started_at_;
-  return (is_replayed || is_abandoned(now, plans)) &&
+  const bool is_abandoned = plans.plan().phase != LecturePhase::kAwaited && has_timed_out(now, plans);
+  return (is_replayed || is_abandoned) &&
          std::cmp_greater_equal(wall().time_since_epoch().count(), plans.plan().held_until);
 }
 
@@ -56,60 +68,29 @@ void LectureLife::follow(Instant now, const PlanExchange& plans) {
   if (std::exchange(followed_, plan.id) == plan.id || !plan.needs_new_source) return;
   const auto wall_s = static_cast<std::uint64_t>(wall().time_since_epoch().count());
   const std::chrono::seconds ago(wall_s - std::min(wall_s, plan.last_end));
-  last_ended_at_ = std::min(plans.revised_at(), plan.phase == LecturePhase::kAwaited ? now : now - ago);
+  const bool is_the_end = plan.phase == LecturePhase::kAwaited && plan.revision == 0;
+  last_ended_at_ = std::min(plans.revised_at(), is_the_end ? now : now - ago);
 }
 
-bool LectureLife::is_left_over(const PlanExchange& plans, SourceState source, Instant presented_since,
-                               const std::optional<SourceCaller>& caller) const {
+bool LectureLife::is_left_over(const PlanExchange& plans, SourceState source, Instant called_at) const {
   const LecturePlan& plan = plans.plan();
   if (number_of(plan.id) == 1 || plan.held_until == kHeldForGood) return false;
-  const bool is_awaited = plan.phase == LecturePhase::kAwaited;
-  if (source != SourceState::kLive) return is_awaited;
-  if (!plan.needs_new_source) return false;
+  if (source != SourceState::kLive) return plan.phase == LecturePhase::kAwaited;
   // After a restart, only a clock could date the end of the last lecture once this one has begun.
-  if (!is_awaited) return caller && std::max(presented_since, started_at_) < last_ended_at_;
-  if (!caller) return std::max(presented_since, started_at_) < plans.revised_at();
-  return presented_since < plans.revised_at() || presented_since == withheld_call_;
+  if (plan.phase != LecturePhase::kAwaited) called_at = std::max(called_at, started_at_);
+  return awaits_start(plan) || (plan.needs_new_source && called_at < last_ended_at_);
 }
 
-bool LectureLife::consult_peer(Instant now, const PlanExchange& plans, std::optional<bool> knows_of_stayer) {
-  const LecturePlan& plan = plans.plan();
-  has_had_stayer_ = has_had_stayer_ || (stayer_ && stayer_->awaited == plan.id);
-  const bool has_missed_end = plan.phase == LecturePhase::kAwaited && plan.needs_new_source &&
-                              plans.revised_at() < started_at_ && !has_had_stayer_;
-  takes_any_caller_for_stayer_ = has_missed_end && knows_of_stayer.value_or(false);
-  return has_missed_end && !knows_of_stayer && now < started_at_ + kPeerIsHeardWithin;
-}
-
-void LectureLife::watch_caller(Instant now, const PlanExchange& plans, SourceState source,
-                               Instant presented_since, const SourceCaller& caller) {
-  const LecturePlan& plan = plans.plan();
-  const bool is_awaited = plan.phase == LecturePhase::kAwaited;
-  if (stayer_ && (!is_awaited || stayer_->awaited != plan.id || caller.has_hung_up ||
-                  now - stayer_->seen_at > kLongestRedial))
-    stayer_.reset();
-  if (source != SourceState::kLive || !is_awaited || caller.has_hung_up) return;
-  if (takes_any_caller_for_stayer_ || (stayer_ && stayer_->host == caller.host()))
-    withheld_call_ = presented_since;
-  if (is_left_over(plans, source, presented_since, caller)) stayer_ = {plan.id, caller.host(), now, wall()};
-}
-
-std::string LectureLife::stayer() const {
-  if (!stayer_) return "";
-  const auto minute = std::chrono::ceil<std::chrono::minutes>(stayer_->seen_by_clock);
-  return format_lecture_id(stayer_->awaited) + ' ' + std::to_string(minute.time_since_epoch().count()) + ' ' +
-         stayer_->host;
-}
-
-void LectureLife::restore_stayer(Instant now, const std::string& text) {
-  std::istringstream words(text);
-  std::string lecture;
-  std::uint32_t minute = 0;
-  if (!(words >> lecture >> minute)) return;
-  const std::chrono::sys_seconds seen{std::chrono::minutes(minute)};
-  stayer_ = {LectureId{parse_hex_id(lecture).value_or(0)}, "", now - std::max<Duration>(wall() - seen, {}),
-             seen};
-  words >> stayer_->host;
+std::optional<LecturePlan> LectureLife::judge_vacancy(Instant now, const PlanExchange& plans,
+                                                      const Encoder& encoder) const {
+  LecturePlan plan = plans.plan();
+  ++plan.revision;
+  if (seems_vacated(now, plans)) {
+    plan.needs_new_source = false;
+    return plans.confirmed_at() > now - kConfirmationLasts ? std::optional(plan) : std::nullopt;
+  }
+  const bool is_stale = ends_after_ != Duration{} && now - plans.revised_at() >= renewal_period();
+  return encoder.has_source && is_stale ? std::optional(plan) : std::nullopt;
 }
 
 std::optional<LecturePlan> LectureLife::judge(Instant now, const PlanExchange& plans,
@@ -118,6 +99,7 @@ std::optional<LecturePlan> LectureLife::judge(Instant now, const PlanExchange& p
   const bool is_over = seems_over(now, plans);
   if (is_live && !is_over) live_at_ = now;
   if (!encoder.leads) live_at_ = kLongAgo;
+  if (awaits_start(plans.plan())) return judge_vacancy(now, plans, encoder);
   if (!encoder.leads) return std::nullopt;
   parted_since_ = is_over && !encoder.speaks_for_fleet ? std::min(parted_since_, now) : kNever;
   if (parted_since_ != kNever) earliest_end_ = now + std::min(now - parted_since_, kHealing);
@@ -135,7 +117,8 @@ std::optional<LecturePlan> LectureLife::judge(Instant now, const PlanExchange& p
     plan.phase = LecturePhase::kPlayedOut;
   const bool is_stale = is_live && ends_after_ != Duration{} && now - plans.revised_at() >= renewal_period();
   if (plan == plans.plan() && !is_stale) return std::nullopt;
-  ++plan.revision;
+  const bool follows_a_wait = plans.plan().phase == LecturePhase::kAwaited && plan.revision > 0;
+  plan.revision = follows_a_wait ? revision_of_start(plan) : plan.revision + 1;
   plan.revised_ms =
       static_cast<std::uint64_t>((clock_() + plans.clock_ahead(now, clock_())).time_since_epoch() / 1ms);
   return plan;

@@ -8,6 +8,12 @@ namespace holdfast::inline control {
 // The plan that ends the lecture of `plan`, which was on until `end`, and awaits its stream's next.
 LecturePlan successor_of(const LecturePlan& plan, bool is_cut_off, std::chrono::sys_seconds end);
 
+// After `lecture end`, no source is shown until `lecture start`, or until there has been none for the
+// timeout. Nothing else tells the last presenter from the next.
+bool awaits_start(const LecturePlan& plan);
+// Its next revision, once it awaits that no longer.
+std::uint64_t revision_of_start(const LecturePlan& plan);
+
 // How a lecture begins and ends when nobody says so. While its source is live, the leading encoder keeps
 // revising the plan. So the plan's age tells any encoder, also after a restart, how long the source has been
 // gone. It does no I/O.
@@ -17,6 +23,7 @@ class LectureLife {
     bool leads = false;
     bool speaks_for_fleet = false;  // no other encoder can be serving the lecture
     SourceState source{};
+    bool has_source = false;  // that is live, even if it is withheld
   };
 
   // With an `ends_after` of zero, no absence ends a lecture.
@@ -25,21 +32,16 @@ class LectureLife {
 
   // By what this server knows, which others have then to confirm.
   [[nodiscard]] bool seems_over(Instant now, const PlanExchange& plans) const;
-  // Whether all that the source has, or says of itself, is left over from an earlier lecture.
-  [[nodiscard]] bool is_left_over(const PlanExchange& plans, SourceState source, Instant presented_since,
-                                  const std::optional<SourceCaller>& caller = SourceCaller{}) const;
-  // To be called before that.
+  // Likewise, that the stream's source has been gone for the timeout since the last lecture was cut off.
+  [[nodiscard]] bool seems_vacated(Instant now, const PlanExchange& plans) const;
+  // Whether all that the source has, or says of itself, is left over from an earlier lecture. `called_at` is
+  // kNever for an input that nobody calls, such as a camera.
+  [[nodiscard]] bool is_left_over(const PlanExchange& plans, SourceState source, Instant called_at) const;
+  [[nodiscard]] bool has_called_since_the_end(Instant called_at) const {
+    return called_at != kNever && called_at >= last_ended_at_;
+  }
+  // To be called before those two.
   void follow(Instant now, const PlanExchange& plans);
-  // The same. A presenter who stays on after the end keeps their host's calls off the air, until one of those
-  // ends with a goodbye or none has come for some minutes.
-  void watch_caller(Instant now, const PlanExchange& plans, SourceState source, Instant presented_since,
-                    const SourceCaller& caller);
-  // Before that, for one of a pair. An encoder that was down at the end cannot tell a stayer's new call from
-  // the next presenter's, so it goes by whether the other knows of one. True while it waits to hear that.
-  bool consult_peer(Instant now, const PlanExchange& plans, std::optional<bool> knows_of_stayer);
-  // What watch_caller() has found, for the next process to restore.
-  [[nodiscard]] std::string stayer() const;
-  void restore_stayer(Instant now, const std::string& text);
   // When the lecture last had a live source. It errs on the late side, unless this encoder saw that.
   [[nodiscard]] std::chrono::sys_seconds last_live(Instant now, const PlanExchange& plans) const;
   // Gives the next plan, if one is due.
@@ -50,19 +52,10 @@ class LectureLife {
     return std::chrono::floor<std::chrono::seconds>(clock_());
   }
   [[nodiscard]] Duration renewal_period() const { return ends_after_ / 10; }
-  [[nodiscard]] bool is_abandoned(Instant now, const PlanExchange& plans) const;
+  [[nodiscard]] bool has_timed_out(Instant now, const PlanExchange& plans) const;
+  [[nodiscard]] std::optional<LecturePlan> judge_vacancy(Instant now, const PlanExchange& plans,
+                                                         const Encoder& encoder) const;
 
-  struct Stayer {
-    LectureId awaited{};
-    std::string host;
-    Instant seen_at;
-    std::chrono::sys_seconds seen_by_clock;
-  };
-
-  std::optional<Stayer> stayer_;
-  bool has_had_stayer_ = false;
-  bool takes_any_caller_for_stayer_ = false;
-  Instant withheld_call_ = kNever;  // when the stayer's latest began. Its last pictures follow its goodbye.
   Instant started_at_;
   Duration ends_after_;
   std::function<std::chrono::system_clock::time_point()> clock_;

@@ -79,9 +79,7 @@ BookingDesk::BookingDesk(sys_seconds now, const HeardHosts& hosts, const Bulleti
 std::string BookingDesk::refusal_of_room(const BookedLecture& booking) const {
   if (booking.room.empty()) return "";
   const RoomId id = room_id(booking.room);
-  const auto is_in_service = [](const auto& each) { return !each.second.is_removed; };
-  if (!rooms_.contains(id) && std::cmp_greater_equal(std::ranges::count_if(rooms_, is_in_service), kMaxRooms))
-    return fmt::format("room: the campus has {} rooms already", kMaxRooms);
+  if (!has_place_for(rooms_, id)) return kTooManyRooms;
   const auto taken = in_rooms_.find(id);
   if (taken == in_rooms_.end()) return "";
   const auto last = taken->second.upper_bound({booking.until + kChangeOfLectures, LectureId{}});

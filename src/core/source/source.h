@@ -37,6 +37,7 @@ struct EncodeRequest {
   std::uint8_t read_slot = kNoSlot;
   std::uint8_t refresh_slot = kNoSlot;
   std::optional<FrameRoom> room;  // in a dense lecture, but for a key
+  bool may_be_smaller = false;    // than the stream, if the source is short of cores
 };
 
 struct Encoded {
@@ -71,14 +72,6 @@ struct SourceFormat {
   std::optional<double> least_mbps;
 };
 
-// Who has called a source last.
-struct SourceCaller {
-  [[nodiscard]] std::string host() const { return place.substr(0, place.rfind(':')); }
-
-  std::string place;         // IP:PORT, or empty if the input does not tell
-  bool has_hung_up = false;  // with a goodbye, where a broken call may come back
-};
-
 // A screen and its codec, as the encoder core sees them. No call blocks. At most one encode() and one
 // encode_join_key() are unfinished at a time, and they do not delay each other.
 class Source {
@@ -96,8 +89,8 @@ class Source {
   [[nodiscard]] virtual Instant live_since() const { return kLongAgo; }
   // When its presenter connected. An outage does not change that.
   [[nodiscard]] virtual Instant presented_since() const { return live_since(); }
-  // An input with none may be a camera or an image that serves every lecture.
-  [[nodiscard]] virtual std::optional<SourceCaller> caller() const { return std::nullopt; }
+  // By presenters, or else it may be a camera or an image that serves every lecture.
+  [[nodiscard]] virtual bool is_called() const { return false; }
   // The lecture has had no presenter, so none can be on their way back to this encoder.
   virtual void await_nobody() {}
   // Its sender could still be reached at this time. A buffer goes on giving pictures after it is cut off.

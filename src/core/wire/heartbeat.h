@@ -173,7 +173,6 @@ struct EncoderHeartbeat {
   RecordingMark recording;
   bool has_other_recording = false;  // than the leader
   std::uint32_t generation = 0;
-  bool knows_of_stayer = false;  // a presenter who has stayed on after the last lecture's end
   Duration place{};              // in its recording
   std::uint32_t input_mark = 0;  // as in EncoderConfig
 
@@ -193,7 +192,7 @@ struct EncoderHeartbeat {
     io.tagged(50, self.recording);
     io.tagged(51, self.has_other_recording);
     io.tagged(52, self.generation);
-    io.tagged(53, self.knows_of_stayer);
+    // Release 0.7.0 sends the tag 53.
     io.tagged(54, self.place);
     io.tagged(135, self.input_mark);
   }

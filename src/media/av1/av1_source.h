@@ -41,10 +41,7 @@ class Av1Source : public Source {
   void hear(Instant sent_at) { heard_until_ = sent_at; }
   void set_presented_since(Instant since) { presented_since_ = since; }
   void set_paused(bool is_paused) { is_paused_ = is_paused; }
-  void set_caller(SourceCaller caller) {
-    const std::scoped_lock lock(caller_mutex_);
-    caller_ = std::move(caller);
-  }
+  void set_called() { is_called_ = true; }
   [[nodiscard]] bool may_await_presenter() const { return may_await_presenter_; }
   // A join key that replays a page is half the size, but its bytes hold earlier pictures. Call it first.
   void keep_the_past_out_of_keys() { may_replay_pages_ = false; }
@@ -66,10 +63,7 @@ class Av1Source : public Source {
   [[nodiscard]] bool is_paused() const override { return is_paused_; }
   [[nodiscard]] Instant live_since() const override { return capturer_.live_since(); }
   [[nodiscard]] Instant presented_since() const override { return presented_since_; }
-  [[nodiscard]] std::optional<SourceCaller> caller() const override {
-    const std::scoped_lock lock(caller_mutex_);
-    return caller_;
-  }
+  [[nodiscard]] bool is_called() const override { return is_called_; }
   void await_nobody() override { may_await_presenter_ = false; }
   [[nodiscard]] Instant heard_until() const override { return heard_until_; }
   [[nodiscard]] Duration played(Instant now) const override;
@@ -120,8 +114,7 @@ class Av1Source : public Source {
   std::atomic<bool> may_await_presenter_ = true;
   std::atomic<bool> is_still_image_ = false;
   std::atomic<bool> is_paused_ = false;
-  mutable std::mutex caller_mutex_;
-  std::optional<SourceCaller> caller_;
+  std::atomic<bool> is_called_ = false;
 
   RecordingStep step_;
   RecordingPrints prints_;

@@ -43,10 +43,9 @@ class SrtFeed final : public ByteFeed {
 
   [[nodiscard]] std::optional<Instant> heard_until() const override { return call_->heard_until(); }
   [[nodiscard]] std::optional<Instant> called_at() const override { return call_->called_at(); }
-  [[nodiscard]] std::string presenter() const override { return call_->presenter(); }
   [[nodiscard]] Duration latency() const override { return call_->latency(); }
-  [[nodiscard]] std::optional<bool> has_had_goodbye() const override {
-    return is_from_page() ? std::nullopt : std::optional(call_->has_hung_up().value_or(false));
+  [[nodiscard]] bool has_had_goodbye() const override {
+    return !is_from_page() && call_->has_hung_up().value_or(false);
   }
   [[nodiscard]] bool is_copy() const override { return call_->is_copy(); }
   [[nodiscard]] bool is_from_page() const override { return call_->kind().is_page(); }

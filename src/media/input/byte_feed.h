@@ -30,11 +30,9 @@ class ByteFeed {
   virtual int read(std::span<std::uint8_t> into) = 0;
   // If it can tell what has arrived beyond what it has given, a time since which something has.
   [[nodiscard]] virtual std::optional<Instant> heard_until() const { return std::nullopt; }
-  // Nothing if it could not tell of its sender's goodbye.
-  [[nodiscard]] virtual std::optional<bool> has_had_goodbye() const { return std::nullopt; }
-  // These four are as in SrtCall.
+  [[nodiscard]] virtual bool has_had_goodbye() const { return false; }
+  // These three are as in SrtCall.
   [[nodiscard]] virtual Duration latency() const { return {}; }
-  [[nodiscard]] virtual std::string presenter() const { return {}; }
   [[nodiscard]] virtual bool is_copy() const { return false; }
   [[nodiscard]] virtual std::optional<Instant> called_at() const { return std::nullopt; }
   // Each read then gives one PagePiece, and the page can be replied to.

@@ -96,11 +96,8 @@ class Demuxer {
   }
   [[nodiscard]] std::optional<Instant> called_at() const { return feed_ ? feed_->called_at() : std::nullopt; }
   [[nodiscard]] Duration longest_segment() const { return is_playlist() ? segments_->longest() : Duration{}; }
-  [[nodiscard]] std::string presenter() const { return feed_ ? feed_->presenter() : ""; }
   [[nodiscard]] Duration latency() const { return feed_ ? feed_->latency() : Duration{}; }
-  [[nodiscard]] std::optional<bool> has_had_goodbye() const {
-    return feed_ ? feed_->has_had_goodbye() : std::nullopt;
-  }
+  [[nodiscard]] bool has_had_goodbye() const { return feed_ && feed_->has_had_goodbye(); }
   [[nodiscard]] bool is_copy() const { return feed_ && feed_->is_copy(); }
   // Whether the last packet had arrived some time before it could be read.
   [[nodiscard]] bool was_held() const { return flushes_ || gate_.stop() != TsGate::Stop::kNone; }

@@ -5,16 +5,6 @@
 #include "transport/net/clock.h"
 
 namespace holdfast::inline media {
-namespace {
-
-// By then a lecture with no source has ended by itself.
-constexpr Duration kLongestOutage = 5min;
-constexpr Duration kStampSlack = 2s;
-constexpr Duration kSendersBacklog = 8s;
-constexpr std::int64_t kTsTicksASecond = 90'000;
-constexpr std::int64_t kLastTsStamp = (std::int64_t{1} << 33) - 1;
-
-}  // namespace
 
 OutputSwitch::Turn OutputSwitch::offer(Instant now, std::size_t output, const SharedPicture& picture,
                                        std::optional<Made> made, const SenderStamp& stamp) {
@@ -98,28 +88,9 @@ void Outlet::disconnect() {
   if (switch_->lose(output_)) source_.disconnect();
 }
 
-void Outlet::note_break(Instant heard_at, std::string presenter) {
-  broke_at_ = heard_at;
-  has_broken_ = true;
-  broken_presenter_ = SourceCaller{std::move(presenter)}.host();
-}
-
-void Outlet::note_first_stamp(Instant now, const std::string& presenter, std::int64_t stamp) {
-  const Instant broke_at = std::exchange(broke_at_, kLongAgo);
-  if (broke_at < now - kLongestOutage || SourceCaller{presenter}.host() != broken_presenter_) return;
-  const Duration step = Duration{1s} * ((stamp - last_stamp_) & kLastTsStamp) / kTsTicksASecond;
-  const Duration lag = now - broke_at - step;
-  if (step <= kStampSlack || (lag >= -kStampSlack && lag <= kSendersBacklog)) note_call(last_called_at_);
-}
-
 void Outlet::note_call(Instant at) {
-  if (at != kNever) last_called_at_ = std::exchange(called_at_, at);
   const Instant since = switch_->note_call(output_, at);
   if (since != kNever) source_.set_presented_since(since);
-  const bool has_broken = std::exchange(has_broken_, false);
-  // A sender closes the port of a broken call, so that tells nothing any more.
-  if (const auto caller = source_.caller(); caller && since == kNever)
-    source_.set_caller(has_broken ? SourceCaller{caller->host() + ':'} : SourceCaller{.has_hung_up = true});
 }
 
 void Outlet::note_damage() {

@@ -78,18 +78,11 @@ class Outlet {
   void hear(Instant sent_at);
   void note_call(Instant at);
   void note_sender(bool is_page) { gate_->note_sender(is_page); }
-  // Whether it is below the last that this reader had, even in an earlier opening.
-  bool note_stamp(std::int64_t stamp) { return stamp < std::exchange(last_stamp_, stamp); }
-  // Its call has ended with no goodbye.
-  void note_break(Instant heard_at, std::string presenter);
-  // For a call's first picture, before note_stamp(). One that carries on from a broken call is as old as
-  // that.
-  void note_first_stamp(Instant now, const std::string& presenter, std::int64_t stamp);
   void note_damage();
   SenderStamps& stamps() { return source_.stamps(); }
   SenderClock& sender_clock() { return *sender_clock_; }
   [[nodiscard]] bool is_on_air() const { return switch_->is_on_air(output_); }
-  void note_caller(std::string place) { source_.set_caller({std::move(place)}); }
+  void note_caller() { source_.set_called(); }
   [[nodiscard]] bool may_await_presenter() const { return source_.may_await_presenter(); }
   void end() { source_.end(); }
   void hold_still() { source_.hold_still(); }
@@ -105,12 +98,6 @@ class Outlet {
   std::shared_ptr<OutputSwitch> switch_ = std::make_shared<OutputSwitch>(source_.stamps());
   std::shared_ptr<SenderClock> sender_clock_ = std::make_shared<SenderClock>();
   std::size_t output_ = 0;
-  std::int64_t last_stamp_ = 0;
-  Instant called_at_ = kLongAgo;
-  Instant last_called_at_ = kLongAgo;
-  Instant broke_at_ = kLongAgo;
-  std::string broken_presenter_;
-  bool has_broken_ = false;  // its latest call
 };
 
 }  // namespace holdfast::inline media

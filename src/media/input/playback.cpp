@@ -124,10 +124,7 @@ Playback::~Playback() {
 
 tl::expected<void, std::string> Playback::run(const std::stop_token& stop) {
   auto ended = read_to_end(stop);
-  if (const Instant lately = monotonic_now() - kSilenceOfABreak;
-      woken_at_ > lately || !demuxer_->has_had_goodbye().value_or(read_at_ >= lately))
-    output_.note_break(pictures_.track ? read_at_ : kLongAgo, demuxer_->presenter());
-  if (demuxer_->has_had_goodbye().value_or(false)) output_.sender_clock().note_goodbye();
+  if (demuxer_->has_had_goodbye()) output_.sender_clock().note_goodbye();
   tell_of_lost_part();
   play_out(stop);
   if (!ended) return ended;
@@ -219,7 +216,6 @@ bool Playback::was_an_image() const {
 
 void Playback::notice_own_pause() {
   const Instant now = monotonic_now();
-  if (awake_at_ < now - kSilenceOfABreak) woken_at_ = now;
   if (std::exchange(awake_at_, now) < now - kShortestOwnPause && place_.kind == InputKind::kNetwork)
     timeline_.on_paused(now);
 }
@@ -304,21 +300,11 @@ tl::expected<void, std::string> Playback::deliver(const std::stop_token& stop, O
       place_.kind == InputKind::kNetwork) {
     return tl::unexpected<std::string>("it has sound but no video");
   }
-  if (is_video && demuxer_->is_transport_stream() && packet->dts != AV_NOPTS_VALUE) note_stamp(packet->dts);
   place_in_time(*packet, route);
   const std::optional<int> before = is_video ? std::exchange(joints_at_silence_, {}) : std::nullopt;
   const bool is_new_sender = before && *before != joints();
-  if (is_new_sender && (place_.takes_any_sender || place_.is_pipe)) output_.note_call(monotonic_now());
   route.track->push(stop, std::move(packet), std::move(decoder), is_new_sender);
   return {};
-}
-
-void Playback::note_stamp(std::int64_t stamp) {
-  const bool is_first = pictures_.track->packets() == 0;
-  if (is_first && place_.listens && !place_.takes_any_sender)
-    output_.note_first_stamp(monotonic_now(), demuxer_->presenter(), stamp);
-  // A server that was killed says no goodbye, but its next run counts from the start.
-  if (output_.note_stamp(stamp) && is_first && !place_.listens) output_.note_call(monotonic_now());
 }
 
 void Playback::place_in_time(AVPacket& packet, Route& route) {

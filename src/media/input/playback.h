@@ -59,7 +59,6 @@ class Playback {
   tl::expected<void, std::string> read_to_end(const std::stop_token& stop);
   tl::expected<Owned<AVPacket>, std::string> read(const std::stop_token& stop);
   tl::expected<void, std::string> deliver(const std::stop_token& stop, Owned<AVPacket> packet);
-  void note_stamp(std::int64_t stamp);
   void place_in_time(AVPacket& packet, Route& route);
   void date(Instant now, Duration stamp, bool is_video, bool is_joint);
   void note_picture(Instant now, const AVPacket& packet);
@@ -93,10 +92,9 @@ class Playback {
   Duration newest_picture_{};
   std::optional<Duration> before_long_loss_;  // the last picture before it, until the next key
   Instant awake_at_ = kNever;
-  Instant woken_at_ = kLongAgo;  // from a stall in which a sender may have given up
-  Instant read_at_;              // of the last packet that had a place in time
-  std::int64_t samples_ = 0;     // that a microphone has given
-  bool has_sound_ = false;       // even if it is not wanted
+  Instant read_at_;           // of the last packet that had a place in time
+  std::int64_t samples_ = 0;  // that a microphone has given
+  bool has_sound_ = false;    // even if it is not wanted
   bool is_silent_ = false;
   bool may_be_late_;                      // it is made elsewhere, as the lecture goes on
   int new_senders_ = 0;                   // up to the last packet

@@ -109,7 +109,7 @@ std::optional<Duration> Reader::play(const std::stop_token& stop, std::unique_pt
   const bool is_live_playlist = demuxer->is_live_playlist();
   if (wanted_.pictures && (place.listens || awaits_presenter_))
     output_.note_call(demuxer->called_at().value_or(monotonic_now()));
-  if (wanted_.pictures && place.listens && !place.takes_any_sender) output_.note_caller(demuxer->presenter());
+  if (wanted_.pictures && place.listens && !place.takes_any_sender) output_.note_caller();
   output_.note_sender(demuxer->is_page());
   Playback playback(std::move(demuxer), device_thread_.get(), place, wanted_, output_,
                     [this](const std::string& news) { tell(news); });

@@ -263,9 +263,8 @@ EncoderVerdict judge_encoders(const FleetWatch& watch, std::vector<RelayVerdict>
   }
   if (watch.encoders().status().is_call_in_doubt) {
     add(finding, kBad,
-        "It shows nothing, since the call comes from the address of the last presenter, who never hung up. "
-        "If it is the next presenter's, run `holdfast lecture start`, or have them stop and start their "
-        "stream.");
+        "It shows nothing of a call that has come since the last lecture was ended. If that is the next "
+        "presenter's, run `holdfast lecture start`.");
   }
   judge_keys(watch, finding);
   judge_stops(watch, finding);

@@ -256,7 +256,6 @@ bool HeartbeatCollector::on_datagram(Instant now, const Address& from, ByteView 
     }
     if (!answer(now, from, peer_, heartbeat, {})) return;
     prover_.note_peers_peak(heartbeat.peak_kbps);
-    peer_knows_of_stayer_ = heartbeat.knows_of_stayer;
     const bool has_this_input = may_be_one_input(heartbeat.input_mark, input_mark_);
     peers_place_ = has_this_input ? heartbeat.place : Duration{};
     leaders_recording_ = heartbeat.leads && has_this_input ? heartbeat.recording : RecordingMark{};
@@ -350,7 +349,6 @@ void HeartbeatCollector::on_turn(Instant now, const EncoderStatus& status, const
                                            .recording = status.recording,
                                            .has_other_recording = status.has_other_recording,
                                            .generation = generation_,
-                                           .knows_of_stayer = knows_of_stayer_,
                                            .place = place_,
                                            .input_mark = input_mark_};
     send_message(port_, *peer, SessionId{}, heartbeat);
@@ -363,10 +361,6 @@ void HeartbeatCollector::on_turn(Instant now, const EncoderStatus& status, const
   news_.lacks_link = lacks_link;
   news_.link_queue = queue;
   news_.sound = sound;
-}
-
-std::optional<bool> HeartbeatCollector::peer_knows_of_stayer(Instant now) const {
-  return peer_.heard_at > now - kLongestInterval ? std::optional(peer_knows_of_stayer_) : std::nullopt;
 }
 
 void HeartbeatCollector::set_admin_address(const std::string& address) {

@@ -153,7 +153,6 @@ class HeartbeatCollector {
   Instant try_link(Instant now);
   void set_admin_address(const std::string& address);
   void set_generation(std::uint32_t generation) { generation_ = generation; }
-  void set_knows_of_stayer(bool does) { knows_of_stayer_ = does; }
   void set_input_mark(std::uint32_t mark) { input_mark_ = mark; }
   void set_place(Duration place) { place_ = place; }
   void set_planned(const std::vector<PlannedRelay>& relays);
@@ -163,8 +162,6 @@ class HeartbeatCollector {
   // The same, whether it led or not, and only once.
   Duration take_peers_place() { return std::exchange(peers_place_, {}); }
   [[nodiscard]] Instant peer_heard_at() const { return peer_.heard_at.value_or(kLongAgo); }
-  // The same: nothing unless it has been heard lately.
-  [[nodiscard]] std::optional<bool> peer_knows_of_stayer(Instant now) const;
 
  private:
   struct Sender {
@@ -204,8 +201,6 @@ class HeartbeatCollector {
   std::uint32_t input_mark_ = 0;
   Duration place_{};
   Duration peers_place_{};
-  bool knows_of_stayer_ = false;
-  bool peer_knows_of_stayer_ = false;
   Sender peer_;
   std::map<RelayId, Sender> relays_;
   std::mutex mutex_;

@@ -26,7 +26,8 @@ namespace {
 constexpr mode_t kMode = 0640;
 
 constexpr std::string_view kTemplate =
-    R"(# One Holdfast fleet. Every server reads this same file. It holds secrets, so keep it from students.
+    R"(# A Holdfast fleet for one course. For a room that classes share, `holdfast init --host NAME` makes a campus.
+# Every server reads this same file. It holds secrets, so keep it from students.
 # HOLDFAST_SECTION_KEY variables and flags override it. A relative path starts from this file's folder.
 
 [fleet]

@@ -26,12 +26,13 @@ struct Lecture {
   LectureId id{};
   std::string phase;
   std::string not_stored;
+  bool awaits_start = false;
 };
 
 Lecture read_lecture(const AdminClient& encoder, const std::string& answer) try {
   const auto json = nlohmann::json::parse(answer);
   return {json.at("stream"), LectureId{parse_hex_id(json.at("lecture").get<std::string>()).value_or(0)},
-          json.at("phase"), json.value("not_stored", "")};
+          json.at("phase"), json.value("not_stored", ""), json.value("awaits_start", false)};
 } catch (const nlohmann::json::exception&) {
   throw ServerError(encoder.address() + " does not say which lecture it has");
 }
@@ -108,9 +109,10 @@ bool is_end_known(const Fleet& fleet, std::ostream& out) {
 void list_lectures(const Sources& sources, const std::string& admin, std::ostream& out) {
   const Lecture current = Fleet(sources, admin).current();
   out << current.title()
-      << (current.phase == "awaited" ? " has not begun.\n"
-          : current.phase == "begun" ? " has begun.\n"
-                                     : " has played to the end of its recording.\n");
+      << (current.awaits_start         ? " has not begun, and waits for `holdfast lecture start`.\n"
+          : current.phase == "awaited" ? " has not begun.\n"
+          : current.phase == "begun"   ? " has begun.\n"
+                                       : " has played to the end of its recording.\n");
 }
 
 bool end_lecture(const Sources& sources, const std::string& admin, const std::string& id, std::ostream& out) {
@@ -124,8 +126,9 @@ bool end_lecture(const Sources& sources, const std::string& admin, const std::st
   }
   const Lecture next = fleet.order("end", ended.id);
   out << ended.title() << " has ended.\n";
-  if (next.phase == "awaited")
-    out << "The next begins when a presenter connects anew, or with `holdfast lecture start`.\n";
+  if (next.awaits_start)
+    out << "Nothing is shown until `holdfast lecture start`, or until there has been no source for "
+           "encoder.ends_after_s.\n";
   if (!next.not_stored.empty()) {
     out << "But the encoder could not store that, and may forget it if every server restarts: "
         << next.not_stored << '\n';
@@ -135,7 +138,9 @@ bool end_lecture(const Sources& sources, const std::string& admin, const std::st
 
 void start_lecture(const Sources& sources, const std::string& admin, std::ostream& out) {
   const Fleet fleet(sources, admin);
-  out << fleet.order("start", fleet.current().id).title() << " has begun.\n";
+  const Lecture started = fleet.order("start", fleet.current().id);
+  out << started.title()
+      << (started.phase == "awaited" ? " begins as soon as it has a source.\n" : " has begun.\n");
 }
 
 LectureId find_lecture(const Sources& sources, const std::string& admin, const std::string& which) {

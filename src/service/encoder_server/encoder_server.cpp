@@ -116,8 +116,9 @@ EncoderServer::EncoderServer(const EncoderSettings& settings, ServerClock& clock
 void EncoderServer::on_datagram(const Address& from, ByteView datagram) {
   const auto [lecture, rest] = LectureDatagram::open(datagram).value_or(LectureDatagram{});
   lecture == LectureId{} ? revocations_.on_message(monotonic_now(), from, rest) : revocations_.hear(from);
-  const bool is_in_doubt =
-      lecture_.plans().confirmed_at() == kLongAgo || life_.seems_over(monotonic_now(), lecture_.plans());
+  const bool is_in_doubt = lecture_.plans().confirmed_at() == kLongAgo ||
+                           life_.seems_over(monotonic_now(), lecture_.plans()) ||
+                           life_.seems_vacated(monotonic_now(), lecture_.plans());
   const auto [message, is_foreign] = lecture_.sort(from, datagram, is_in_doubt);
   if (message.empty() || heartbeats_.on_datagram(monotonic_now(), from, message) || is_foreign ||
       is_core_stale_)
@@ -155,14 +156,7 @@ bool EncoderServer::follow_plan(Instant now) {
     source_->await_nobody();
   const SourceState source = source_->state();
   life_.follow(monotonic_now(), lecture_.plans());
-  const Instant since = source_->presented_since();
-  std::optional<SourceCaller> caller = source_->caller();
-  if (caller && sender_watch_.has_died(caller->place, source_->heard_until())) caller->has_hung_up = true;
-  const bool awaits_peer = caller && encoder_.peer() &&
-                           life_.consult_peer(monotonic_now(), lecture_.plans(),
-                                              heartbeats_.peer_knows_of_stayer(monotonic_now()));
-  if (caller) life_.watch_caller(monotonic_now(), lecture_.plans(), source, since, *caller);
-  if (awaits_peer || life_.is_left_over(lecture_.plans(), source, since, caller)) {
+  if (life_.is_left_over(lecture_.plans(), source, called_at())) {
     encoder_.withhold(Withholding::kSource);
   } else {
     // Not one frame of a new source may go out as part of the old lecture.
@@ -173,25 +167,14 @@ bool EncoderServer::follow_plan(Instant now) {
   return true;
 }
 
-bool EncoderServer::watch_stayer() {
-  if (stayer_) stayer_->keep(life_.stayer());
-  heartbeats_.set_knows_of_stayer(!life_.stayer().empty());
-  const std::optional<SourceCaller> caller = source_->caller();
-  const Instant since = source_->presented_since();
-  if (!caller || !life_.is_left_over(lecture_.plans(), SourceState::kLive, since, caller)) return false;
-  sender_watch_.probe(monotonic_now(), caller->place, source_->heard_until());
-  return source_->state() == SourceState::kLive && since > lecture_.plans().revised_at();
-}
-
 void EncoderServer::judge_lecture(const EncoderStatus& status) {
   if (is_core_stale_) return;
-  const LectureLife::Encoder encoder{status.leads, status.speaks_for_fleet, status.source};
+  const LectureLife::Encoder encoder{status.leads, status.speaks_for_fleet, status.source,
+                                     source_->state() == SourceState::kLive};
   if (const auto plan = life_.judge(monotonic_now(), lecture_.plans(), encoder)) lecture_.adopt(*plan);
 }
 
 EncoderHooks EncoderServer::admin_hooks(const EncoderSettings& settings) {
-  if (const std::filesystem::path file = state_file(settings, ".stayer"); !file.empty())
-    life_.restore_stayer(monotonic_now(), stayer_.emplace(basics_.loop(), file).kept());
   // The first answer must be true too.
   follow_plan(basics_.clock().now());
   keep_house(basics_.clock().now());
@@ -267,7 +250,9 @@ void EncoderServer::keep_house(Instant now) {
   status.has_begun = lecture_.plan().phase == LecturePhase::kBegun;
   status.is_source_in_doubt = status.leads && status.source == SourceState::kLive &&
                               life_.seems_over(monotonic_now(), lecture_.plans());
-  status.is_call_in_doubt = watch_stayer();
+  const bool is_live = source_->state() == SourceState::kLive;
+  const bool is_new_call = life_.has_called_since_the_end(called_at());
+  status.is_call_in_doubt = is_live && is_new_call && awaits_start(lecture_.plan());
   status.has_other_recording =
       source_->refuse_if_other_than(status.leads ? RecordingMark{} : heartbeats_.leaders_recording());
   status.recording = source_->recording();
@@ -287,11 +272,10 @@ void EncoderServer::keep_house(Instant now) {
   heartbeats_.on_turn(
       monotonic_now(), status, encoder_.peer(),
       sound_ ? sound_->read(monotonic_now(), status.source == SourceState::kLive) : SoundReading{});
-  published_.publish(
-      {std::move(status),
-       fleet_.refused_datagrams(),
-       {source_->state() == SourceState::kLive, life_.last_live(monotonic_now(), lecture_.plans()),
-        lecture_.plans().clock_ahead(monotonic_now(), basics_.clock().wall())}});
+  published_.publish({std::move(status),
+                      fleet_.refused_datagrams(),
+                      {is_live, is_new_call, life_.last_live(monotonic_now(), lecture_.plans()),
+                       lecture_.plans().clock_ahead(monotonic_now(), basics_.clock().wall())}});
 }
 
 }  // namespace holdfast::inline service

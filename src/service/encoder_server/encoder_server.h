@@ -12,11 +12,9 @@
 #include "service/encoder_server/kept_flag.h"
 #include "service/encoder_server/lecture_routes.h"
 #include "service/encoder_server/open_source.h"
-#include "service/encoder_server/sender_watch.h"
 #include "service/encoder_server/witness_book.h"
 #include "service/server/address_book.h"
 #include "service/server/fleet_socket.h"
-#include "service/server/kept_text.h"
 #include "service/server/lecture_keeper.h"
 #include "service/server/server_basics.h"
 #include "service/server/snapshot.h"
@@ -64,8 +62,10 @@ class EncoderServer {
   [[nodiscard]] std::vector<Address> dependants() const;
   // False while the core is still that of a lecture which has ended. It must then not be run.
   bool follow_plan(Instant now);
-  // True if it withholds a call that has come since the last lecture's end.
-  bool watch_stayer();
+  // As for LectureLife.
+  [[nodiscard]] Instant called_at() const {
+    return source_->is_called() ? source_->presented_since() : kNever;
+  }
   void judge_lecture(const EncoderStatus& status);
   EncoderHooks admin_hooks(const EncoderSettings& settings);
   // From the admin listener's thread.
@@ -79,8 +79,6 @@ class EncoderServer {
   RevocationKeeper revocations_{{}, fleet_};
   LectureKeeper lecture_;
   LectureLife life_;
-  std::optional<KeptText> stayer_;
-  SenderWatch sender_watch_;
   bool is_core_stale_ = false;
   std::optional<SoundMeter> sound_;  // of a real input
   std::unique_ptr<Source> source_;

@@ -20,6 +20,7 @@ HttpResponse describe(const LecturePlan& plan, const std::optional<std::string>&
   nlohmann::ordered_json body{{"stream", plan.stream},
                               {"lecture", format_lecture_id(plan.id)},
                               {"phase", kPhaseNames.at(raw(plan.phase))}};
+  if (awaits_start(plan)) body["awaits_start"] = true;
   if (why_not_stored) body["not_stored"] = *why_not_stored;
   return {.content_type = "application/json",
           .body = body.dump(-1, ' ', false, nlohmann::ordered_json::error_handler_t::replace)};
@@ -54,11 +55,11 @@ struct LectureRoutes {
       // The operator's word that this source is of this lecture.
       if (plan.phase == LecturePhase::kAwaited) plan.began = static_cast<std::uint64_t>(std::time(nullptr));
       plan.phase = LecturePhase::kBegun;
-      plan.needs_new_source = false;
-      ++plan.revision;
+      if (!seen.is_new_call) plan.needs_new_source = false;
+      plan.revision = revision_of_start(plan);
       plan.revised_ms = static_cast<std::uint64_t>(now.time_since_epoch() / 1ms);
-    } else if (plan.phase == LecturePhase::kAwaited) {
-      return plain(409, "it has no source; the lecture starts by itself when one comes");
+    } else if (awaits_start(plan)) {
+      plan.revision = revision_of_start(plan);
     }
     return describe(plan, keeper.commit(plan));
   }

@@ -19,7 +19,6 @@ class Contender {
   [[nodiscard]] bool goes_before(const Contender& other) const;
   // Students may be shown either's picture at any moment.
   [[nodiscard]] bool is_of_one_hall_with(const Contender& other) const;
-  [[nodiscard]] const std::string& presenter() const { return presenter_; }
   // For a direct call to a copier, at that time. `kept_wall_us` is from CallPlaces.
   void take_place(std::uint64_t wall_us, std::uint64_t kept_wall_us);
   // Learns from an earlier dial of this copy. Takes its place if that is the same page, through any copier.

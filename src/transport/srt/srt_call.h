@@ -50,9 +50,6 @@ class SrtCall {
   [[nodiscard]] const CallKind& kind() const { return kind_; }
   // When the presenter called, unless this end did.
   [[nodiscard]] virtual std::optional<Instant> called_at() const { return std::nullopt; }
-  // The presenter's IP:PORT, if they called. A backup at another address gives its first output's, with port
-  // 0.
-  [[nodiscard]] virtual std::string presenter() const { return {}; }
   // For how long SRT holds each packet back, on the whole way from the presenter.
   [[nodiscard]] virtual Duration latency() const;
   // A copy may begin with what has waited for this encoder.

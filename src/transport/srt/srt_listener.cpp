@@ -99,8 +99,6 @@ class SrtListener::Call final : public SrtCall {
       : SrtCall(caller.socket, caller.peer, listener.tell_, caller.kind),
         listener_(listener),
         label_(caller.label),
-        presenter_(format_address(
-            presenter_of_copy(caller.copy_name).value_or(caller.kind.backs.value_or(caller.peer)))),
         called_at_(caller.called_at),
         latency_to_copier_(caller.latency_to_copier),
         is_copy_(!caller.copy_name.empty()) {
@@ -135,7 +133,6 @@ class SrtListener::Call final : public SrtCall {
   }
 
   [[nodiscard]] std::optional<Instant> called_at() const override { return called_at_; }
-  [[nodiscard]] std::string presenter() const override { return presenter_; }
   [[nodiscard]] Duration latency() const override { return SrtCall::latency() + latency_to_copier_; }
   [[nodiscard]] bool is_copy() const override { return is_copy_; }
 
@@ -173,7 +170,6 @@ class SrtListener::Call final : public SrtCall {
 
   SrtListener& listener_;
   std::string label_;
-  std::string presenter_;
   Instant called_at_;
   Duration latency_to_copier_;
   bool is_copy_;

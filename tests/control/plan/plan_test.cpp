@@ -5,7 +5,6 @@
 #include "control/plan/lecture_life.h"
 #include "control/plan/plan_file.h"
 #include "core/wire/lecture_id.h"
-#include "kits/known_kit/known_issue.h"
 
 namespace holdfast {
 namespace {
@@ -172,105 +171,59 @@ TEST_F(Plans, AnEncoderWithNoDiskLearnsFromARelayThatItsSourceIsOfAnotherLecture
   EXPECT_FALSE(life.is_left_over(encoder, SourceState::kLive, now - 1s));
 }
 
-TEST_F(Plans, ASourceThatOutlastsAnEndIsLeftOverUntilItComesAnew) {
-  run(1s, kLive);
-  encoder.adopt(now, successor_of(encoder.plan(), true, {}));
-  EXPECT_TRUE(life.is_left_over(encoder, SourceState::kLive, kStart));
-  EXPECT_TRUE(life.is_left_over(encoder, SourceState::kDisconnected, kNever));
-  EXPECT_FALSE(life.is_left_over(encoder, SourceState::kLive, now + 1s));
-}
-
-TEST_F(Plans, ASourceThatOutlastsAnEndIsLeftOverAfterARestartToo) {
-  run(1s, kLive);
-  encoder.adopt(now, successor_of(encoder.plan(), true, {}));
-  now += 5s;
-  EXPECT_TRUE(life.is_left_over(encoder, SourceState::kLive, kStart));
-  life = LectureLife(now, kEndsAfter, wall);
-  EXPECT_TRUE(life.is_left_over(encoder, SourceState::kLive, kStart)) << "the last presenter is on the air";
-  EXPECT_FALSE(life.is_left_over(encoder, SourceState::kLive, kStart, /*caller=*/std::nullopt)) << "a camera";
-}
-
-class AStayer : public Plans {
+class AfterAnEnd : public Plans {
  protected:
-  AStayer() {
+  static constexpr LectureLife::Encoder kWithholding{.has_source = true};
+
+  AfterAnEnd() {
     run(1s, kLive);
-    encoder.adopt(now, successor_of(encoder.plan(), true, {}));
-    life.watch_caller(now, encoder, SourceState::kLive, kStart, {"desk"});
+    encoder.adopt(now, successor_of(encoder.plan(), true, wall()));
+    life.follow(now, encoder);
   }
 
-  bool withholds_new_call(const std::string& host) {
-    now += 1s;
-    life.watch_caller(now, encoder, SourceState::kLive, now, {host});
-    return life.is_left_over(encoder, SourceState::kLive, now, SourceCaller{host});
+  [[nodiscard]] bool withholds(Instant called_at) const {
+    return life.is_left_over(encoder, SourceState::kLive, called_at);
   }
 
-  // The other encoder says all along that it knows of a stayer.
-  bool withholds_second_call(const std::string& host) {
-    life.consult_peer(now, encoder, true);
-    life.watch_caller(now, encoder, SourceState::kLive, now, {.has_hung_up = true});
-    life.consult_peer(now, encoder, true);
-    return withholds_new_call(host);
-  }
-
-  void restart_after(Duration pause) {
-    const std::string kept = life.stayer();
-    now += pause;
-    life = LectureLife(now, kEndsAfter, wall);
-    life.restore_stayer(now, kept);
+  LecturePlan started() {
+    LecturePlan plan = encoder.plan();
+    plan.revision = revision_of_start(plan);
+    return plan;
   }
 };
 
-TEST_F(AStayer, IsWithheldThroughNewCallsAndRestartsUntilItsGoodbye) {
-  EXPECT_TRUE(withholds_new_call("desk"));
-  EXPECT_FALSE(withholds_new_call("laptop"));
-  restart_after(4min);
-  EXPECT_TRUE(withholds_new_call("desk"));
-  const SourceCaller gone{.has_hung_up = true};
-  life.watch_caller(now, encoder, SourceState::kLive, now, gone);
-  EXPECT_TRUE(life.is_left_over(encoder, SourceState::kLive, now, gone)) << "its last pictures";
-  restart_after(1s);
-  EXPECT_FALSE(withholds_new_call("desk"));
-}
-
-TEST_F(AStayer, IsWithheldByAnEncoderThatWasDownAtTheEndOnTheOthersWord) {
-  for (const bool other_knows : {false, true}) {
-    now += 10s;
+TEST_F(AfterAnEnd, NoSourceIsShownThroughNewCallsAndRestartsWhileOneKeepsComing) {
+  EXPECT_TRUE(life.is_left_over(encoder, SourceState::kDisconnected, kNever));
+  for (int round = 0; round < 3; ++round) {
+    for (const Instant called_at : {kStart, now, kNever}) EXPECT_TRUE(withholds(called_at));
+    run(1h, kWithholding);
+    run(kEndsAfter, {});
     life = LectureLife(now, kEndsAfter, wall);
-    EXPECT_TRUE(life.consult_peer(now, encoder, std::nullopt));
-    EXPECT_FALSE(life.consult_peer(now + 3s, encoder, std::nullopt)) << "the other may be down";
-    EXPECT_FALSE(life.consult_peer(now, encoder, other_knows));
-    EXPECT_EQ(withholds_new_call("desk"), other_knows);
+    life.follow(now, encoder);
   }
-  life.consult_peer(now, encoder, true);
-  life.watch_caller(now, encoder, SourceState::kLive, now, {.has_hung_up = true});
-  life.consult_peer(now, encoder, true);
-  EXPECT_FALSE(withholds_new_call("desk")) << "it has seen the goodbye itself";
 }
 
-TEST_F(AStayer, StaysGoneThoughAnEncoderThatMissedTheGoodbyeComesBack) {
-  LectureLife other(now, kEndsAfter, wall);
-  other.restore_stayer(now, life.stayer());
-  ASSERT_FALSE(withholds_second_call("desk"));
-  restart_after(10s);
-  life.consult_peer(now, encoder, !other.stayer().empty());
-  const KnownIssue issue("stale-last-presenter", "the next presenter is withheld");
-  EXPECT_FALSE(withholds_new_call("desk")) << "the next presenter is withheld";
-  EXPECT_FALSE(withholds_second_call("desk"));
+TEST_F(AfterAnEnd, AnOrderLetsInAnyCallButOneFromBeforeIt) {
+  run(1s, kWithholding);
+  encoder.adopt(now, started());
+  EXPECT_FALSE(withholds(now));
+  EXPECT_FALSE(withholds(kNever)) << "a camera";
+  EXPECT_TRUE(withholds(kStart));
 }
 
-TEST_F(AStayer, KeepsNobodyElseOffAtAnEncoderThatWasDownAtTheEnd) {
-  const bool leader_knows = !life.stayer().empty();
-  now += 10s;
-  life = LectureLife(now, kEndsAfter, wall);
-  life.consult_peer(now, encoder, leader_knows);
-  const KnownIssue issue("anyone-for-the-last-presenter", "the next presenter is withheld");
-  EXPECT_FALSE(withholds_new_call("laptop")) << "the next presenter is withheld";
-  EXPECT_FALSE(withholds_second_call("laptop"));
+TEST_F(AfterAnEnd, AnOrderOutranksTheWaitBeyondASplit) {
+  const LecturePlan other_sides = started();
+  run(24h, kWithholding);
+  EXPECT_TRUE(other_sides.is_newer_than(encoder.plan()));
 }
 
-TEST_F(AStayer, KeepsNobodyOffAfterALongSilence) {
-  restart_after(7min);
-  EXPECT_FALSE(withholds_new_call("desk"));
+TEST_F(AfterAnEnd, TheTimeoutLetsTheNextSourceInOnceAnotherServerHasConfirmedIt) {
+  now += kEndsAfter * 2;
+  EXPECT_EQ(life.judge(now, encoder, kWithholding), std::nullopt);
+  run(250ms, kWithholding);
+  EXPECT_FALSE(withholds(now));
+  run(250ms, kLive);
+  EXPECT_EQ(encoder.plan().phase, LecturePhase::kBegun);
 }
 
 TEST_F(Plans, AnEncoderThatSleptThroughAnEndWithholdsTheLastPresenter) {
@@ -282,7 +235,7 @@ TEST_F(Plans, AnEncoderThatSleptThroughAnEndWithholdsTheLastPresenter) {
   life.follow(now, encoder);
   EXPECT_TRUE(life.is_left_over(encoder, SourceState::kLive, now - 25s));
   EXPECT_FALSE(life.is_left_over(encoder, SourceState::kLive, now - 15s));
-  EXPECT_FALSE(life.is_left_over(encoder, SourceState::kLive, kStart, /*caller=*/std::nullopt));
+  EXPECT_FALSE(life.is_left_over(encoder, SourceState::kLive, kNever));
 }
 
 TEST_F(Plans, EveryServerKeepsToTheClockOfTheEncoderThatBeganTheLecture) {

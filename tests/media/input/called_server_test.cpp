@@ -24,10 +24,5 @@ TEST_F(CalledServer, HasANewPresenterOnceItHasHungUp) {
   expect_a_new_presenter(url, "-f flv -listen 1 " + url);
 }
 
-TEST_F(CalledServer, HasANewPresenterOnceItsStampsStartAnew) {
-  const std::string url = HeldPort().url;
-  expect_a_new_presenter(url + "?mode=caller", "-f mpegts '" + url + "?mode=listener'");
-}
-
 }  // namespace
 }  // namespace holdfast

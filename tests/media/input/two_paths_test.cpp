@@ -211,22 +211,6 @@ TEST(ACopysOpening, IsPlayedWholeOnlyIfItHasNotWaitedLong) {
   }
 }
 
-TEST(ABrokenCall, IsCarriedOnOnlyFromItsAddressAndWithItsStamps) {
-  const auto is_carried_on = [](const std::string& presenter, std::int64_t step_s) {
-    Av1Source source(8, [] {});
-    Outlet outlet(source);
-    outlet.note_call(kStart);
-    outlet.note_break(kStart + 1s, "first");
-    outlet.note_call(kStart + 31s);
-    outlet.note_first_stamp(kStart + 31s, presenter, step_s * 90'000);
-    return source.presented_since() == kStart;
-  };
-  EXPECT_TRUE(is_carried_on("first", 30));
-  EXPECT_TRUE(is_carried_on("first", 0));
-  EXPECT_FALSE(is_carried_on("first", 10));
-  EXPECT_FALSE(is_carried_on("second", 30));
-}
-
 TEST(TwoOutputs, AreInStepAgainAsSoonAsTheIdleOnesStallIsOver) {
   Timeline timeline(InputKind::kNetwork);
   timeline.on_read(0s, 0s, kStart, /*was_held=*/false);

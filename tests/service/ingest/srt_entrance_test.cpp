@@ -403,25 +403,6 @@ TEST(AnSrtCall, HasAGoodbyeOnAStillScreen) {
   EXPECT_TRUE(eventually([] { return is_goodbye_after({.is_silent = true}); }));
 }
 
-TEST(AnSrtCall, OfABackupIsFromItsHallsFirstAddress) {
-  const Address port = free_address();
-  const auto listener =
-      SrtListener::open({.place = {"127.0.0.1", port.port}}, [](const std::string& /*line*/) {}).value();
-  const Presenter backup(port, "backup-of-192.0.2.7", "");
-  EXPECT_EQ(listener->answer({})->presenter(), "192.0.2.7:0");
-}
-
-TEST(AnSrtCall, OfABackupNamesAPortAtWhichItsCrashShows) {
-  const Address port = free_address();
-  const auto listener =
-      SrtListener::open({.place = {"127.0.0.1", port.port}}, [](const std::string& /*line*/) {}).value();
-  const Presenter backup(port, "backup-of-192.0.2.7", "");
-  const std::unique_ptr<SrtCall> call = listener->answer({});
-  ASSERT_NE(call->peer().port, 0);
-  const KnownIssue issue("dead-backup", "no port to probe");
-  EXPECT_FALSE(call->presenter().ends_with(":0")) << "the encoder has no port to probe";
-}
-
 TEST(APresentersPlace, OutlastsARestartOfAHallsRelayAndOfItsEncoder) {
   std::string kept;
   for (const bool has_restarted : {false, true}) {
