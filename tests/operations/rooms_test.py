@@ -1,0 +1,114 @@
+"""A room's one call goes to each of its lectures for its hours, and nothing of one reaches another."""
+
+import time
+import unittest
+
+from archive_file import FRAME, entries
+from rig import until
+from room_rig import HIGH_HZ, LOW_HZ, RoomRig, RtmpOutput, SrtOutput, at
+
+BEFORE_S, AFTER_S = 40, 200
+
+
+def on_time(_made):
+    return 0
+
+
+def outputs_of(keys, **options):
+    return [SrtOutput(keys[each][0], **options) for each in ("presenter_urls", "backup_urls")]
+
+
+class RoomsTest(RoomRig):
+    def begin(self, *rooms, key_s=2):
+        """Each is its outputs, and how late it sends. Gives their lectures, once the early ones are recorded."""
+        clips = self.make_clips(len(rooms), BEFORE_S, AFTER_S, key_s)
+        self.hour = int(time.time()) + BEFORE_S + 2
+        turns = [self.book_turn(f"Hall {number}", number, self.hour) for number in range(len(rooms))]
+        self.send(self.hour, [(clip, *room) for clip, room in zip(clips, rooms)])
+        for early, _ in turns:
+            self.until_pictures(early)
+        return turns
+
+    def until_pictures(self, lecture):
+        until("its pictures", lambda: sum(kind == FRAME for kind, _, _ in entries(self.archive(1, lecture))) > 20)
+
+    def sleep_until(self, from_the_hour):
+        time.sleep(max(self.hour + from_the_hour - time.time(), 0))
+
+    def assert_nothing_crossed(self, turns):
+        for number, lectures in enumerate(turns):
+            self.until_pictures(lectures[1])
+            early, late = (self.got(each, BEFORE_S) for each in lectures)
+            print(f"room {number}: pictures until {max(early.pictures):.1f} s, and from {min(late.pictures):.1f} s")
+            self.assertEqual((early.rooms, late.rooms), ({number}, {number}))
+            self.assertLess(max(early.pictures), 0)
+            self.assertGreaterEqual(min(late.pictures), 0)
+            self.assertEqual((early.tones, late.tones), ({LOW_HZ}, {HIGH_HZ}))
+
+    def test_lectures_change_with_no_new_call_while_control_and_an_ingest_host_are_dead(self):
+        both = outputs_of(self.add_room("Hall 0"))
+        rtmp = [url for url in self.add_room("Hall 1")["presenter_urls"] if url.startswith("rtmp:")][0]
+        spared = next(number for number, ports in self.ingest_ports.items() if f":{ports[1]}/" in rtmp)
+        turns = self.begin((both, on_time), ([RtmpOutput(rtmp)], on_time), key_s=8)
+        tokens = [self.api(f"/lectures/{each}/keys", "")["caption_token"] for each in turns[0]]
+        self.kill(self.control)
+        self.sleep_until(-1)
+        self.kill(self.ingests[3 - spared])
+        self.sleep_until(4)
+        self.assertEqual(self.caption(tokens[0], "Of the late class."), 409)
+        self.assert_nothing_crossed(turns)
+        until("a caption", lambda: self.caption(tokens[1], "Of the late class.") == 202)
+        self.assertEqual([each.calls for each in both], [1, 1])
+
+    def test_nothing_crosses_from_a_sender_that_is_late(self):
+        def queue(made):
+            return min(max(made + 34, 0) * 0.8, 20)
+        self.assert_nothing_crossed(self.begin(
+            (outputs_of(self.add_room("Hall 0"), latency_ms=4000), on_time),
+            (outputs_of(self.add_room("Hall 1"))[:1], queue),
+            (outputs_of(self.add_room("Hall 2", delay_s=8))[:1], lambda _: 8),
+            (outputs_of(self.add_room("Hall 3"))[:1], lambda _: 2.2)))
+
+    def test_a_new_key_hangs_up_on_the_old_one_and_the_fleet_page_shows_it(self):
+        def row():
+            return next((each for each in self.api("/status")["rooms"] if each["name"] == "Main Hall"), {})
+        self.assertIn("no such room", self.holdfast("room", "keys", "Main Hall", code=1))
+        old = SrtOutput(self.holdfast("room", "add", "Main Hall").split()[1])
+        self.send(time.time(), [(self.make_clips(1, 0, AFTER_S)[0], outputs := [old], on_time)])
+        until("its picture and sound", lambda: row().get("state") == "good")
+        self.assertIn("picture, sound", self.holdfast("room", "list"))
+
+        lecture, _ = self.book("law", 600, 1200, "--room", "main-hall")
+        self.assertIn("is booked there", self.holdfast("room", "remove", "Main Hall", code=1))
+        new = SrtOutput(self.holdfast("room", "rekey", "Main Hall").split()[1])
+        until("its warning", lambda: (row()["state"], row()["level"]) == ("no call", "warning"))
+        self.assertIn("Main Hall (no call)", self.holdfast("status"))
+        outputs.append(new)
+        until("the new call", lambda: row()["state"] == "good")
+        self.assertEqual((old.calls, old.is_up, new.is_up), (1, False, True))
+
+        self.kill(self.ingests[1])
+        self.assertIn("ingest-1 has not heard", self.holdfast("room", "rekey", "Main Hall", code=1))
+        self.serve_ingest(1)
+        self.holdfast("lecture", "remove", lecture)
+        self.holdfast("room", "remove", "Main Hall")
+        until("its row to go", lambda: not row())
+
+    def test_a_lectures_own_key_goes_before_its_room_which_is_back_afterwards(self):
+        room = outputs_of(self.add_room("Hall 0"))
+        clips = self.make_clips(2, 0, AFTER_S)
+        start = int(time.time())
+        lecture = self.api("/lectures", {"stream": "law", "room": "Hall 0", "from": at(start - 60), "record": True,
+                                         "until": at(start + 600)})["lecture"]
+        self.send(start, [(clips[0], room, on_time), (clips[1], guests := [], on_time)])
+        self.until_pictures(lecture)
+        guests.append(SrtOutput(self.api(f"/lectures/{lecture}/keys", "")["presenter_urls"][0]))
+        until("the guest", lambda: 1 in self.got(lecture, 0).rooms)
+        guests.pop().close()
+        left_at = time.time() - start
+        until("the room", lambda: max(self.got(lecture, 0).pictures, default=0) > left_at + 2)
+        self.assertEqual([each.calls for each in room], [1, 1])
+
+
+if __name__ == "__main__":
+    unittest.main()
