@@ -9,7 +9,7 @@ namespace holdfast::inline control {
 void CalendarTable::create() {
   for (const char* statement : {"CREATE TABLE IF NOT EXISTS origins (lecture TEXT PRIMARY KEY, feed TEXT NOT "
                                 "NULL, event TEXT NOT NULL, "
-                                "due_at BIGINT NOT NULL)",
+                                "stream TEXT NOT NULL, due_at BIGINT NOT NULL)",
                                 "CREATE INDEX IF NOT EXISTS origins_by_feed ON origins (feed)",
                                 "CREATE INDEX IF NOT EXISTS origins_by_event ON origins (event)",
                                 "CREATE INDEX IF NOT EXISTS origins_by_time ON origins (due_at)"})
@@ -21,11 +21,11 @@ std::map<LectureId, CalendarOrigin> CalendarTable::coming(sys_seconds now, const
   std::map<LectureId, CalendarOrigin> found;
   const auto add = [&](const std::string& column, Database::Row keys) {
     std::erase(keys, "");
-    for (const Database::Row& row : database_.select_among(
-             "SELECT lecture, feed, event, stream, starts_at FROM origins JOIN bookings ON id = lecture "
-             "WHERE state = 0 AND starts_at + 0 > CAST($1 AS BIGINT) AND " +
-                 column,
-             {std::to_string(now.time_since_epoch().count())}, keys)) {
+    for (const Database::Row& row :
+         database_.select_among("SELECT lecture, feed, event, stream, due_at FROM origins WHERE due_at + 0 > "
+                                "CAST($1 AS BIGINT) AND " +
+                                    column,
+                                {std::to_string(now.time_since_epoch().count())}, keys)) {
       const LectureId id{parse_hex_id(row[0]).value_or(0)};
       found[id] = {id, row[1], row[2], row[3], sys_seconds(std::chrono::seconds(std::stoll(row[4])))};
     }
@@ -40,7 +40,7 @@ void CalendarTable::note(sys_seconds now, const std::map<LectureId, CalendarOrig
   database_.run("DELETE FROM origins WHERE due_at < $1", {text_of(now - kLongestLecture)});
   std::vector<Database::Row> rows;
   for (const auto& [id, origin] : origins)
-    rows.push_back({format_lecture_id(id), origin.feed, origin.event, text_of(origin.from)});
+    rows.push_back({format_lecture_id(id), origin.feed, origin.event, origin.stream, text_of(origin.from)});
   database_.insert("origins", std::move(rows),
                    "ON CONFLICT (lecture) DO UPDATE SET event = excluded.event, "
                    "feed = COALESCE(NULLIF(excluded.feed, ''), origins.feed)");

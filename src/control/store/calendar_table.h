@@ -14,13 +14,14 @@ struct CalendarOrigin {
   sys_seconds from;
 };
 
-// It needs no copy, since the next reading of a calendar fills it again.
+// It needs no copy, since the next reading of a calendar fills it again. It repeats a booking's stream and
+// start, which never change, because PostgreSQL plans a join badly just after a large booking.
 class CalendarTable {
  public:
   explicit CalendarTable(Database& database) : database_(database) {}
 
   void create();
-  // Of the bookings that are planned to start after `now`, those of that feed or of one of those events.
+  // Of the bookings that were to start after `now`, those of that feed or of one of those events.
   [[nodiscard]] std::map<LectureId, CalendarOrigin> coming(sys_seconds now, const std::string& feed,
                                                            const std::set<std::string>& events);
   // It also forgets those that are long past. A file leaves a booking with its feed.

@@ -130,6 +130,7 @@ class CalendarChange {
             called_off.contains({origin.event, origin.stream, origin.from})))
         continue;
       const BookedLecture booking = catalogue_.find(id).value();
+      if (booking.state != BookedLecture::State::kPlanned) continue;
       if (booking.orders.empty()) {
         catalogue_.withdraw(view_.now, booking);
         ++removed;
