@@ -40,4 +40,4 @@ A UID counts only together with its course, since two departments' files may bot
 
 - Control could fetch feeds itself, and show one that fails in `status`. Today a timer runs the command.
 - `RANGE=THISANDFUTURE`, and a list of a term's holidays.
-- Two lectures that swap rooms at one hour are each in the other's way.
+- In a CSV file, two lectures that swap rooms at one hour are each in the other's way. A calendar first takes both out of theirs.

@@ -210,7 +210,7 @@ class Sqlite(CourseTest):  # type: ignore[misc]
         longer = {"stream": "c500", "from": iso(self.first), "until": iso(self.first + 4000)}
         changes: tuple[tuple[str, str, Any, Callable[[Any], bool]], ...] = (
                 ("a revocation", "/revocations", {"students": ["ada"]},
-                 lambda got: got["revocations"].count(" ") == 4 * 99_001),
+                 lambda got: str(got["revocations"]).count(" ") == 4 * 99_001),
                 ("a longer lecture", "/lectures", longer,
                  lambda got: any(each["booking"]["until"] == self.first + 4000 for each in got["lectures"].values())),
                 ("an end", f"/lectures/{ended}/end", "", lambda got: ended not in got["lectures"]))

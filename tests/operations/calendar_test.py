@@ -71,6 +71,14 @@ class CalendarTest(ControlTest):
         self.read(event("p", "Another course with that UID", at(5)))
         self.assertEqual(list(self.booked()), [0, 48])
 
+    def test_a_lecture_leaves_its_room_even_if_it_gets_no_other(self):
+        def rooms(*places, code=0):
+            self.read(*(event(n, f"Law {n}", at(0), f"LOCATION:{each}") for n, each in enumerate(places)), code=code)
+            return [self.booked(f"Law-{n}")[0].get("room", "") for n in range(2)]
+        self.assertEqual(rooms("A", "B"), ["A", "B"])
+        self.assertEqual(rooms("B", "A"), ["B", "A"])
+        self.assertEqual(rooms("A", "A", code=1), ["", "A"])
+
     def test_a_feed_removes_what_it_no_longer_has_unless_it_fails(self):
         answer = {}
 

@@ -63,10 +63,7 @@ class CalendarChange {
     ordered_json answer{{"removed", 0}, {"kept", ordered_json::array()}};
     // First, so that what has moved is not in its own way.
     const std::map<LectureId, CalendarOrigin> known = withdraw_the_rest(answer);
-    std::vector<BookedLecture> bookings(calendar_.lectures.size());
-    std::ranges::transform(calendar_.lectures, bookings.begin(), &CalendarLecture::booking);
-    const std::vector<BookingOutcome> outcomes =
-        catalogue_.book(view_.now, view_.hosts, bookings, fields_other_than(stated_), Asker::kFile);
+    const std::vector<BookingOutcome> outcomes = book();
     Remarks overruled;
     std::map<LectureId, CalendarOrigin> origins;
     std::size_t unchanged = 0;
@@ -105,6 +102,34 @@ class CalendarChange {
           "the event of line " + std::to_string(first->second.line) + " has the same course and start");
     }
     return is_first;
+  }
+
+  // A lecture that cannot have its new room must yet leave the old one, where another class will be. That
+  // also lets two swap.
+  std::vector<BookingOutcome> book() {
+    const auto book_all = [this](const std::vector<BookedLecture>& bookings,
+                                 const std::vector<std::string>& stated) {
+      return catalogue_.book(view_.now, view_.hosts, bookings, fields_other_than(stated), Asker::kFile);
+    };
+    std::vector<BookedLecture> wanted(calendar_.lectures.size());
+    std::ranges::transform(calendar_.lectures, wanted.begin(), &CalendarLecture::booking);
+    std::vector<BookingOutcome> outcomes = book_all(wanted, stated_);
+    std::vector<std::size_t> refused;
+    std::vector<BookedLecture> again;
+    std::vector<BookedLecture> leaving;
+    for (std::size_t at = 0; at < outcomes.size(); ++at) {
+      if (outcomes[at].refusal.empty()) continue;
+      refused.push_back(at);
+      again.push_back(wanted[at]);
+      const std::optional<BookedLecture> old = catalogue_.find(outcomes[at].booking.id);
+      if (old && !old->room.empty() && !wanted[at].is_in(room_id(old->room)))
+        leaving.emplace_back(*old).room.clear();
+    }
+    if (leaving.empty()) return outcomes;
+    book_all(leaving, {"room"});
+    const std::vector<BookingOutcome> retried = book_all(again, stated_);
+    for (std::size_t at = 0; at < refused.size(); ++at) outcomes[refused[at]] = retried[at];
+    return outcomes;
   }
 
   // Gives the origins that it knew.
