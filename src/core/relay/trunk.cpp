@@ -52,6 +52,11 @@ Instant Trunk::poll(Instant now) {
   sections_.own().on_running(now);
   tree_.uplink().check_lease(now);
   publish(now);  // so that no other worker waits while this one sends
+  // A loan would shrink as the class fills, if its receipt left behind the frame's copies.
+  if (stream_.stream_status.rate().is_dense()) {
+    stream_.carried = std::min(admission_.carried(now), tree_.children().carried());
+    tree_.poll_upward(now);
+  }
   if (now >= tree_.children().deadline()) serve_children(now);
   const bool is_review_due = now >= next_review_at_;
   if (std::exchange(has_new_frame_, false) || is_review_due) {
@@ -62,8 +67,6 @@ Instant Trunk::poll(Instant now) {
   if (is_review_due) review(now);
   if (std::exchange(requests_changed_, false) || sections_.requests().key)
     tree_.request(now, sections_.requests());
-  if (stream_.stream_status.guaranteed_kbps != 0)
-    stream_.carried = std::min(admission_.carried(now), tree_.children().carried());
   tree_.poll_upward(now);
   if (now >= next_review_at_) review(now);  // it has just moved to another parent
   const Instant ask_at = publish(now);

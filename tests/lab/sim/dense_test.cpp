@@ -159,7 +159,6 @@ TEST(DenseLectures, KeepTheirPictureAsTheirClassesFillWhereAnswersLimitTheLoan) 
   Json json = five_lectures(90);
   const double full = made_bytes(play(json));
   leave_most_seats_empty(json);
-  const KnownIssue issue("smaller-loan-when-full", "difference between made_bytes");
   EXPECT_NEAR(made_bytes(play(json)) / full, 1, 0.035);
 }
 
