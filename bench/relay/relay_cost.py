@@ -28,6 +28,8 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--threads", type=int, default=1)
     parser.add_argument("--source-mbps", type=float, help="a steady stream, in place of the lecture's phases")
     parser.add_argument("--max-mbps", type=float, default=3.2, help="the stream's cap, which seats are counted for")
+    parser.add_argument("--dense", choices=["dense-gigabit", "dense-lecture"],
+                        help="that scenario's stream at the lowest guaranteed rate, with viewers in modelled time")
     parser.add_argument("--join-seconds", type=float, default=7)
     parser.add_argument("--seconds", type=float, default=70)
     parser.add_argument("--seed", type=int, default=1)
@@ -46,6 +48,9 @@ def write_scenario(options: argparse.Namespace, file: Path) -> None:
         frame_bytes = round(options.source_mbps * 1e6 / 8 / stream["fps"])
         stream["kinds"]["steady"]["change_bytes"] = frame_bytes - stream["floor_bytes"]
         stream["phases"] = stream["phases"][:1]
+    if options.dense:
+        scenario["stream"] = json.loads((ROOT / f"scenarios/{options.dense}.json").read_text())["stream"]
+        scenario["class_size"] = 10 * options.viewers
     planned = sum(cohort["count"] for cohort in scenario["cohorts"])
     for cohort in scenario["cohorts"]:
         cohort["count"] = count = max(1, cohort["count"] * options.viewers // planned)
@@ -91,7 +96,8 @@ def run(options: argparse.Namespace, folder: Path) -> int:
     os.sched_setaffinity(0, cores[:-options.threads])
     start = time.monotonic()
     with subprocess.Popen([options.program, "trial", folder / "scenario.json", "--report", folder / "report.json",
-                           f"--relay-threads={options.threads}"], stdout=sys.stderr) as trial:
+                           f"--relay-threads={options.threads}", *(["--viewer-time=modelled"] if options.dense else [])],
+                          stdout=sys.stderr) as trial:
         relay = find_relay(trial)
         for task in (relay / "task").iterdir():
             os.sched_setaffinity(int(task.name), cores[-options.threads:])
@@ -110,7 +116,7 @@ def run(options: argparse.Namespace, folder: Path) -> int:
           f"loop busy {loop_busy:.2f}, {seats:.0f} seats,",
           f"{report['relay_sent_bytes'] * 8e-9 / report['relay_cpu_s']:.2f} Gbit/s a core,",
           f"{(full - empty) / viewers:.0f} kB each, gap {figures['net_gap_ms']['max']:.0f} ms,",
-          f"delay p99 {figures['delay_ms']['p99']:.0f} ms, fails: {' '.join(failed) or 'none'}")
+          f"{figures['freezes']} freezes, delay p99 {figures['delay_ms']['p99']:.0f} ms, fails: {' '.join(failed) or 'none'}")
     return trial.returncode
 
 
