@@ -94,10 +94,10 @@ def run(options: argparse.Namespace, folder: Path) -> int:
     write_scenario(options, folder / "scenario.json")
     cores = sorted(os.sched_getaffinity(0))
     os.sched_setaffinity(0, cores[:-options.threads])
+    viewer_time = ["--viewer-time=modelled"] if options.dense else []
     start = time.monotonic()
     with subprocess.Popen([options.program, "trial", folder / "scenario.json", "--report", folder / "report.json",
-                           f"--relay-threads={options.threads}", *(["--viewer-time=modelled"] if options.dense else [])],
-                          stdout=sys.stderr) as trial:
+                           f"--relay-threads={options.threads}", *viewer_time], stdout=sys.stderr) as trial:
         relay = find_relay(trial)
         for task in (relay / "task").iterdir():
             os.sched_setaffinity(int(task.name), cores[-options.threads:])
@@ -116,7 +116,8 @@ def run(options: argparse.Namespace, folder: Path) -> int:
           f"loop busy {loop_busy:.2f}, {seats:.0f} seats,",
           f"{report['relay_sent_bytes'] * 8e-9 / report['relay_cpu_s']:.2f} Gbit/s a core,",
           f"{(full - empty) / viewers:.0f} kB each, gap {figures['net_gap_ms']['max']:.0f} ms,",
-          f"{figures['freezes']} freezes, delay p99 {figures['delay_ms']['p99']:.0f} ms, fails: {' '.join(failed) or 'none'}")
+          f"{figures['freezes']} freezes, delay p99 {figures['delay_ms']['p99']:.0f} ms,",
+          f"fails: {' '.join(failed) or 'none'}")
     return trial.returncode
 
 

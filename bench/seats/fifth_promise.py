@@ -129,8 +129,9 @@ def main() -> None:
     print("|---" * 8 + "|")
     runs = [(name, seed) for name in options.case or CASES for seed in options.seeds]
     with tempfile.TemporaryDirectory() as folder, ThreadPoolExecutor(8) as pool:
-        for row in pool.map(lambda run: play(options.program, *run, options.keep or Path(folder)), runs):
-            print(row, flush=True)
+        jobs = [pool.submit(play, options.program, name, seed, options.keep or Path(folder)) for name, seed in runs]
+        for job in jobs:
+            print(job.result(), flush=True)
 
 
 if __name__ == "__main__":
