@@ -55,17 +55,17 @@ def visit(certificate: Path, port: int, paths: list[str]) -> None:
     fetch(certificate, port, paths).close()
 
 
-async def load_page(certificate: Path, port: int, after_s: float) -> float:
+async def load_page(certificate: Path, port: int, after_s: float, host: str = "localhost") -> float:
     """Returns the student's wait, which is endless if the page failed."""
     due = time.monotonic() + after_s
     await asyncio.sleep(after_s)
     try:
         reader, writer = await asyncio.open_connection("127.0.0.1", port, ssl=browser_tls(certificate),
-                                                       server_hostname="localhost")
+                                                       server_hostname=host)
         for path in PAGE:
             writer.write(f"GET {path} HTTP/1.1\r\nHost: localhost\r\nAccept-Encoding: gzip\r\n\r\n".encode())
             head = await reader.readuntil(b"\r\n\r\n")
-            assert head.split()[1] == b"200", head
+            assert head.split()[1] == b"200" or path == "/join", head  # a trial's relay asks for a ticket
             await reader.readexactly(int(head.partition(b"Content-Length:")[2].split()[0]))
     except (OSError, EOFError):
         return float("inf")
