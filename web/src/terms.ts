@@ -49,6 +49,8 @@ export interface ViewerStatus {
   starved: boolean;
   /** Its relay says that the presenter has paused the lecture. */
   paused: boolean;
+  /** Only a campus's relay says. */
+  isRecorded?: boolean;
   relay: number;
   carrier: Carrier;
   roundTripMs: number;
@@ -182,6 +184,8 @@ export interface Invitation {
   contacts: string[];
   /** To show at each connection. An open fleet needs none. */
   ticket: string | null;
+  /** Handshakes wait at that relay. */
+  isBusy?: boolean;
 }
 
 /** Requests carry the ticket, so only a plain page may do without TLS, and only on loopback. */

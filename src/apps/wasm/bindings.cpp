@@ -143,7 +143,7 @@ FOR_HOST(gatherContact) void gather_contact(std::size_t size) {
 
 FOR_HOST(start)
 void start(double now, std::uint64_t id, std::uint64_t holder, std::uint64_t proof, std::uint64_t seed,
-           bool has_webtransport, bool has_websocket, bool takes_long_batches) {
+           bool has_webtransport, bool has_websocket, bool takes_long_batches, bool is_home_busy) {
   Module& self = module();
   self.config.id = ViewerId{id};
   self.config.pass = {ViewerId{holder}, proof};
@@ -151,6 +151,7 @@ void start(double now, std::uint64_t id, std::uint64_t holder, std::uint64_t pro
   self.config.has_webtransport = has_webtransport;
   self.config.has_websocket = has_websocket;
   self.config.takes_long_batches = takes_long_batches;
+  self.config.is_home_busy = is_home_busy;
   self.started.emplace(to_instant(now), self.config, self.host, self.recorder);
   self.config.contacts.clear();
 }
@@ -241,6 +242,7 @@ FOR_HOST(tellStatus) void tell_status(double now) {
   tell("hasSpare", status.has_spare);
   tell("starved", status.starved);
   tell("paused", status.paused);
+  tell("isRecorded", status.is_recorded ? int{*status.is_recorded} : -1);
   tell("relay", raw(status.relay));
   tell("carrier", raw(status.carrier));
   tell("roundTripMs", to_ms(status.round_trip));

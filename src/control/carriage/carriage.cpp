@@ -35,6 +35,7 @@ bool Carriage::is_call(ByteView datagram) {
 void Carriage::follow(const OpenLecture& lecture, const Bulletin& bulletin) {
   planned_ = lecture.plan;
   until_ = lecture.booking.until;
+  is_lit_ = lecture.is_lit();
   reserves_.clear();
   for (const RelayId reserve : planned_.reserves) {
     const auto listed = bulletin.hosts.find(host_of(reserve));

@@ -25,6 +25,8 @@ class Carriage {
   // Call it often while the relay carries the lecture, whose status and port these are.
   void keep_house(Instant now, const RelayStatus& status, ServerPort& port);
 
+  // The lecture is on the record.
+  [[nodiscard]] bool is_lit() const { return is_lit_; }
   // For the host to follow.
   [[nodiscard]] LecturePlan plan(Instant now) const;
   // Whether it must end the lecture without control's word. A clock can be wrong, and a control service that
@@ -35,6 +37,7 @@ class Carriage {
   RelayId self_;
   LecturePlan planned_;
   sys_seconds until_;
+  bool is_lit_ = false;
   std::vector<Address> reserves_;
   Instant call_reserves_at_ = kLongAgo;
   Instant wanted_at_ = kLongAgo;

@@ -71,6 +71,10 @@ void Relay::set_recording(RecordingState state) {
   trunk_->tree().set_recording(state);
 }
 
+void Relay::set_recording_sign(bool is_lit) {
+  trunk_->set_sign(is_lit ? wire::RecordingSign::kLit : wire::RecordingSign::kOff);
+}
+
 void Relay::set_encoders(const std::vector<Address>& named) {
   trunk_->tree().set_encoders(named);
 }

@@ -161,6 +161,8 @@ class Relay {
   // From a newer plan.
   void set_booked_seats(std::uint32_t here, std::uint32_t in_fleet);
   void set_recording(RecordingState state);
+  // Its viewers are told, so that their pages need not ask.
+  void set_recording_sign(bool is_lit);
   void set_voters(const wire::VoterRound& planned);
   [[nodiscard]] ThreadLoad own_load() const;
   // After their names have been resolved again.

@@ -74,8 +74,8 @@ Duration patience_in(const wire::StreamStatus& status) {
 
 auto standing(const wire::Notice& notice) {
   return std::tuple(notice.keyed, notice.epoch, notice.source, notice.starved, notice.cut_off, notice.leave,
-                    notice.too_slow, notice.member, notice.no_key, notice.paused, notice.statement.stage,
-                    notice.statement.tenure, notice.statement.credit.proof);
+                    notice.too_slow, notice.member, notice.no_key, notice.paused, notice.sign,
+                    notice.statement.stage, notice.statement.tenure, notice.statement.credit.proof);
 }
 
 }  // namespace
@@ -293,7 +293,8 @@ void Seat::notify(Instant now, bool is_idle) {
                       .no_key = feed_.lacks_key() || stream.is_stopped_by_fence(now),
                       .batches = sender_.sends_batches(),
                       .paused = stream.stream_status.paused,
-                      .patience = patience_in(stream.stream_status)};
+                      .patience = patience_in(stream.stream_status),
+                      .sign = stream.sign};
   const bool is_news = standing(notice) != standing(told_);
   if (!is_news && !is_idle && now < next_notice_at_) return;
   told_ = notice;

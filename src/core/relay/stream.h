@@ -4,6 +4,7 @@
 #include "core/fleet/frame_cache.h"
 #include "core/fleet/timing.h"
 #include "core/relay/timely_frames.h"
+#include "core/wire/notice.h"
 #include "core/wire/server_messages.h"
 
 namespace holdfast::inline core {
@@ -25,6 +26,7 @@ struct StreamState {
   std::uint64_t received_bytes = 0;
   FrameId carried{};                           // as in wire::Progress
   std::uint8_t deepest_level = kDeepestLevel;  // an overloaded relay sends viewers no deeper frame
+  wire::RecordingSign sign{};
 };
 
 // Fewer cannot fill a link or a door by all reacting at once.

@@ -23,6 +23,7 @@ class Trunk final : private TreeNode::Listener {
 
   [[nodiscard]] RelayStatus status(Instant now) const;
   [[nodiscard]] RelayConfig& config() { return config_; }
+  void set_sign(wire::RecordingSign sign) { stream_.sign = sign; }
   [[nodiscard]] const Stream& stream() const { return stream_; }
   [[nodiscard]] Admission& admission() { return admission_; }
   [[nodiscard]] TreeNode& tree() { return tree_; }

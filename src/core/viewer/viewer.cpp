@@ -158,6 +158,8 @@ class Viewer::Core {
       const wire::Notice& notice = link->seat.notice;
       status.starved = notice.cut_off || (notice.starved && notice.source == SourceState::kLive);
       status.paused = notice.paused;
+      if (notice.sign != wire::RecordingSign::kUntold)
+        status.is_recorded = notice.sign == wire::RecordingSign::kLit;
       status.relay = link->seat.notice.relay;
       status.contact = link->contact;
       status.carrier = link->carrier;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -19,6 +20,7 @@ struct ViewerConfig {
   bool has_webtransport = true;
   bool has_websocket = true;
   bool takes_long_batches = true;  // of datagrams, as Chromium does
+  bool is_home_busy = false;       // the join endpoint says that handshakes wait there
   // The wait after a refusal is drawn from this span. If it is zero, the relay's advice is taken.
   Duration retry_min{};
   Duration retry_max{};
@@ -43,9 +45,10 @@ struct ViewerStatus {
   Duration retry_in{};
   bool seated = false;
   bool member = false;
-  bool has_spare = false;  // a second relay is ready to send it frames
-  bool starved = false;    // its relay says that nothing reaches it from the encoder
-  bool paused = false;     // its relay says that the presenter has paused the lecture
+  bool has_spare = false;           // a second relay is ready to send it frames
+  bool starved = false;             // its relay says that nothing reaches it from the encoder
+  bool paused = false;              // its relay says that the presenter has paused the lecture
+  std::optional<bool> is_recorded;  // if its relay says
   RelayId relay{};
   std::string contact;  // of that relay
   Carrier carrier{};

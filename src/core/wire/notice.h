@@ -5,6 +5,9 @@
 // What a relay keeps telling a viewer.
 namespace holdfast::inline core::wire {
 
+// Whether the lecture is on the record. Only a campus's relay says.
+enum class RecordingSign : std::uint8_t { kUntold, kOff, kLit };
+
 // Welcomes a viewer, and then keeps it informed and shows that the relay lives.
 struct Notice {
   static constexpr std::uint8_t kType = 5;
@@ -30,6 +33,7 @@ struct Notice {
   bool batches = false;  // frames come two at a time
   bool paused = false;   // as in the stream status
   Duration patience{};   // frames may wait so much longer than usual for the relay's link, with no fault
+  RecordingSign sign{};
   std::vector<Offer> offers;
   Audience audience;  // it comes with offers
 
@@ -51,6 +55,7 @@ struct Notice {
     io.tagged(20, self.audience);
     io.tagged(40, self.batches);
     io.tagged(70, self.patience);
+    io.tagged(120, self.sign, RecordingSign::kLit);
     io.tagged(130, self.paused);
   }
 };

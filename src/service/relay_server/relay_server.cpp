@@ -23,14 +23,21 @@ constexpr std::uint32_t kDrawnIds = 900'000'000;
 constexpr double kLeastDownloadShare = 0.05;
 constexpr double kLeastDownloadMbps = 1;
 constexpr Duration kHungAfter = 2s;
+constexpr Duration kTellingBacklog = 20ms;
+constexpr double kNoTimeForTheDoor = 0.9;
+constexpr Duration kBusyLasts = 1s;
 // Measured, they are 60 MB, and 60 kB. The rest is for the lectures' caches, spare connections and the
 // kernel.
 constexpr std::size_t kOwnBytes = 64 << 20;
 constexpr std::size_t kBytesOfAViewer = 200'000;
+// A player with no UDP holds one to its relay and one to each spare.
+constexpr std::size_t kConnectionsOfAViewer = 3;
 
-std::uint32_t viewers_that_memory_holds() {
+std::uint32_t viewers_that_host_holds() {
   const std::size_t spare = std::max(measure_room().memory_bytes, kOwnBytes) - kOwnBytes;
-  return std::clamp<std::size_t>(spare / kBytesOfAViewer, 1, WebTransportLimits().max_sessions);
+  const std::size_t by_connections = most_websockets(tcp_connections_of_host()) / kConnectionsOfAViewer;
+  return std::clamp<std::size_t>(std::min(spare / kBytesOfAViewer, by_connections), 1,
+                                 WebTransportLimits().max_sessions);
 }
 
 // What a quota leaves to each of so many threads.
@@ -84,7 +91,7 @@ RelayServer::RelayServer(const RelaySettings& settings, ServerClock& clock, Rere
     : id_(RelayId{settings.id.value_or(kFirstDrawnId + draw_seed() % kDrawnIds)}),
       drain_timeout_(from_seconds(settings.drain_timeout_s)),
       egress_mbps_(own_egress_mbps(settings)),
-      max_viewers_(settings.max_viewers.value_or(viewers_that_memory_holds())),
+      max_viewers_(settings.max_viewers.value_or(viewers_that_host_holds())),
       threads_(settings.threads.value_or(
           default_threads(egress_mbps_, settings.max_viewers, measure_room().busy_threads()))),
       core_share_(core_share_of_each(threads_)),
@@ -205,6 +212,7 @@ void RelayServer::run() {
     due = std::min(due, clock.to_machine(std::min(host_->poll(now), housekeeping)));
     if (host_->drain().is_over()) stop_after_drain(now);
     fleet_.flush();
+    watch_door(machine_now);
     return std::min(due, ports_->flush(machine_now));
   });
   running.clear();
@@ -215,6 +223,13 @@ void RelayServer::run() {
     for (const Visit& visit : host_->relay(lecture)->open_visits(clock.now())) log_.visit_ended(visit);
   }
   log_event(LogLevel::kInfo, "relay stopped", {{"relay", raw(id_)}});
+}
+
+// Each thread is dealt as many handshakes, and the first has the least time for them.
+void RelayServer::watch_door(Instant machine_now) {
+  if (ports_->of(0).endpoint().door_backlog(machine_now) > kTellingBacklog ||
+      all_threads_.busy > kNoTimeForTheDoor)
+    streams_.switchboard().say_busy(machine_now + kBusyLasts);
 }
 
 void RelayServer::send_to_server(const Address& to, ByteView head, ByteView body) {

@@ -73,6 +73,7 @@ class RelayServer final : private HostDriver, private WorkerPorts::Listener, pri
   void use_new_certificate();
   void drain();
   void stop_after_drain(Instant now);
+  void watch_door(Instant machine_now);
   void measure_cpu(Instant now, const RelayStatus& status);
   void keep_house(Instant now);
   [[nodiscard]] HostReport report_of(const RelayStatus& status) const;

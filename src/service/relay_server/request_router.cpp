@@ -163,12 +163,12 @@ void RequestRouter::set_lecture(const LecturePlan& plan, std::optional<SourceSta
   lecture_.publish(lecture);
 }
 
-HttpResponse RequestRouter::answer(const HttpRequest& request) {
+HttpResponse RequestRouter::answer(const HttpRequest& request, bool is_busy) {
   if (request.path() == "/captions") return post_captions(request);
   if (request.method != "GET") {
     return {.status = 405, .body = "only GET and HEAD are served\n", .headers = {{"Allow", "GET, HEAD"}}};
   }
-  if (request.path() == "/join") return join(request);
+  if (request.path() == "/join") return join(request, is_busy);
   if (would_expose_ticket(request)) {
     return {
         .status = 403,
@@ -184,7 +184,7 @@ bool RequestRouter::would_expose_ticket(const HttpRequest& request) const {
          request.header("forwarded").find("proto=https") == std::string_view::npos;
 }
 
-HttpResponse RequestRouter::join(const HttpRequest& request) const {
+HttpResponse RequestRouter::join(const HttpRequest& request, bool is_busy) const {
   const CurrentLecture lecture = lecture_.get();
   if (auto refused = refuse_other_lecture(request, lecture.id); refused && !has_waited_for(request, lecture))
     return *std::move(refused);
@@ -215,6 +215,7 @@ HttpResponse RequestRouter::join(const HttpRequest& request) const {
   const SourceState source = source_;
   if (source == SourceState::kNotStarted) body["not_started"] = true;
   if (source == SourceState::kEnded) body["ended"] = true;
+  if (is_busy) body["busy"] = true;
   return json_response(200, body);
 }
 

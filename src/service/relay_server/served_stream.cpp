@@ -240,6 +240,7 @@ void ServedStream::keep_house(Instant now, const std::string& contact, bool has_
   if (relay_ == nullptr) return;
   due_at_ = kLongAgo;
   relay_->set_recording(recording_);
+  if (carriage_) relay_->set_recording_sign(carriage_->is_lit());
   if (carriage_) carriage_->keep_house(now, own, keeper_);
   tell_of_holders(now);
   heartbeats_->set_certificate_lapsed(has_lapsed_certificate);

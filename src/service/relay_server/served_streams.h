@@ -28,7 +28,7 @@ class ServedStreams {
   void keep_house(Instant now, HostReport report, bool has_lapsed_certificate);
   void use_keys(const Keyring& keys);
 
-  [[nodiscard]] const Switchboard& switchboard() const { return switchboard_; }
+  [[nodiscard]] Switchboard& switchboard() { return switchboard_; }
   [[nodiscard]] const TicketVerifier& verifier() const { return front_->verifier(); }
   // For the host.
   [[nodiscard]] std::shared_ptr<Ledger> ledger() const { return ledger_; }

@@ -71,7 +71,7 @@ HttpResponse Switchboard::answer(const HttpRequest& request) const {
     return router ? holding(router, router->answer(request)) : behind_response();
   }
   const Router router = request.path() == "/join" ? viewers_router(*lines, request) : lines->front;
-  return router ? holding(router, router->answer(request))
+  return router ? holding(router, router->answer(request, monotonic_now() < busy_until_.load()))
                 : lines->front->turn_away(request, *lines->bulletin);
 }
 

@@ -22,6 +22,8 @@ class Switchboard {
   void open_launch_door(HttpHandler door) { launch_door_ = std::move(door); }
   // While it may not know who has been revoked, /join waits and /watch is refused.
   void hold_viewers(bool holds) { holds_viewers_ = holds; }
+  // Until then /join says that handshakes wait, and players do not race theirs by TCP.
+  void say_busy(Instant until) { busy_until_ = until; }
   // For an encoder that looks for its twin.
   void tell_fleet_port(std::uint16_t port) { fleet_port_ = port; }
 
@@ -34,6 +36,7 @@ class Switchboard {
   Snapshot<std::shared_ptr<const Lines>> lines_;
   HttpHandler launch_door_;
   std::atomic<bool> holds_viewers_ = false;
+  std::atomic<Instant> busy_until_ = kLongAgo;
   std::atomic<std::uint16_t> fleet_port_ = 0;
 };
 

@@ -15,9 +15,16 @@ namespace {
 constexpr int kFreePortTries = 20;
 // Four serve pages faster than half of a 10 Gbit/s link takes them.
 constexpr unsigned kMostDoors = 4;
-constexpr std::size_t kMaxTcpConnections = 8192;
+// With the kernel's part. They may have half of the memory.
+constexpr std::size_t kBytesOfAConnection = 64'000;
+constexpr std::size_t kLeastTcpConnections = 8192;
 
 }  // namespace
+
+std::size_t tcp_connections_of_host() {
+  return std::min(files_for_connections(),
+                  std::max(measure_room().memory_bytes / 2 / kBytesOfAConnection, kLeastTcpConnections));
+}
 
 ViewerPorts::ViewerPorts(const std::vector<WorkerPorts::Thread>& threads, const ServerClock& clock,
                          const RelaySettings& settings, const ServedCertificate& served,
@@ -44,7 +51,7 @@ void ViewerPorts::listen(const std::vector<WorkerPorts::Thread>& threads, const 
           .handler = [this](const HttpRequest& request) { return commons_.router.answer(request); },
           .websockets = this,
           .identity = served.https,
-          .max_connections = kMaxTcpConnections,
+          .max_connections = tcp_connections_of_host(),
           .senders = threads.size(),
           .doors = std::min(measure_room().busy_threads(), kMostDoors)});
     } catch (const std::system_error&) {

@@ -9,6 +9,9 @@
 
 namespace holdfast::inline service {
 
+// How many the viewers' port takes, by this process's files and memory.
+std::size_t tcp_connections_of_host();
+
 // The two carriers by which viewers reach a relay, on one port number: WebTransport on UDP, and the page
 // and WebSocket on TCP. It belongs to the first worker's thread, which through it can reach any viewer.
 class ViewerPorts final : private WebSocketListener {

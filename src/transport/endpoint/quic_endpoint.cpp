@@ -75,6 +75,7 @@ Instant QuicEndpoint::flush(Instant now) {
   socket_.flush();
   post_parcels();
   now_ = kLongAgo;
+  door_full_from_ = server_.has_waiting_hellos() ? std::min(door_full_from_, now) : kNever;
   // Handshakes that wait take the time between rounds.
   loop_.set_round_spacing(server_.has_waiting_hellos() ? Duration{} : kRound);
   if (server_.has_waiting_hellos() || server_.counters().pending > 0) loop_.keep_pace({});

@@ -49,6 +49,9 @@ class QuicEndpoint final : PacketSink, SiblingServers {
   // the listener.
   Instant flush(Instant now);
 
+  // For how long every flush() has left handshakes waiting.
+  [[nodiscard]] Duration door_backlog(Instant now) const { return now - std::min(now, door_full_from_); }
+
   // For later handshakes. Nobody is dropped.
   void set_certificate(const Certificate& certificate) { server_.set_certificate(certificate); }
 
@@ -75,6 +78,7 @@ class QuicEndpoint final : PacketSink, SiblingServers {
   UdpSocket socket_;
   WebTransportServer server_;
   Instant now_ = kLongAgo;  // read once a turn; kLongAgo between turns
+  Instant door_full_from_ = kNever;
   std::vector<QuicEndpoint*> siblings_;
   std::vector<std::shared_ptr<Parcel>> parcels_;  // for each, if there is anything
   std::vector<Departure> departures_;

@@ -40,6 +40,11 @@ tcp::endpoint to_endpoint(const Address& address) {
 
 }  // namespace
 
+std::size_t files_for_connections() {
+  const std::size_t files = raise_file_limit();
+  return files - std::max(files / 8, std::min<std::size_t>(files / 2, 1024));
+}
+
 class HttpServer::Core {
  public:
   explicit Core(HttpServerConfig config)
@@ -47,9 +52,10 @@ class HttpServer::Core {
                    WebSocketThread& thread = thread_of(upgrade.id);
                    thread.take_over(std::move(upgrade));
                  }} {
-    // Half of the files are left for the rest of the process, and a download from disk holds one more.
+    // Half of the files are left for the rest of any other server, and a download from disk holds one more.
     std::size_t& cap = commons_.config.max_connections;
-    cap = std::min(cap, raise_file_limit() / (commons_.config.websockets != nullptr ? 2 : 3));
+    cap = std::min(cap,
+                   commons_.config.websockets != nullptr ? files_for_connections() : raise_file_limit() / 3);
     // No thread starts until it listens, since that may fail.
     asio::io_context unrun;
     tcp::acceptor listening = listen(unrun);

@@ -43,6 +43,13 @@ struct HttpServerConfig {
   int stalled_seconds = 60;        // a client that takes no byte of its answer for so long is dropped
 };
 
+// How many connections a server with WebSockets has files for.
+std::size_t files_for_connections();
+// The rest are kept for requests, so that a newcomer always gets the page.
+constexpr std::size_t most_websockets(std::size_t max_connections) {
+  return max_connections - max_connections / 16;
+}
+
 // HTTP/1.1 on threads of its own, and WebSockets on one more for each sender. No method waits for those,
 // except the destructor.
 class HttpServer {

@@ -16,6 +16,7 @@
 #include <utility>
 
 #include "transport/http/link.h"
+#include "transport/net/host_limits.h"
 
 namespace holdfast::inline transport {
 namespace {
@@ -188,6 +189,10 @@ class Session final : public RequestSession, public std::enable_shared_from_this
 
   void on_request(const Request& parsed) {
     const bool upgrades = commons_.config.websockets != nullptr && beast::websocket::is_upgrade(parsed);
+    if (upgrades && commons_.websockets >= most_websockets(commons_.config.max_connections)) {
+      note_reached(HostLimit::kConnections);
+      return respond({.status = 503, .body = "this server has no room for another WebSocket\n"}, false, true);
+    }
     const HttpResponse response = ask_owner([&] {
       HttpRequest request = to_request(parsed);
       request.is_exposed = link_->is_exposed();

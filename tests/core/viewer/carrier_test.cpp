@@ -122,6 +122,18 @@ TEST_F(Carriers, RaceAJoinsSlowWebTransportHandshake) {
   EXPECT_EQ(status().carrier, kWebTransport);
 }
 
+TEST_F(Carriers, RaceNoHandshakeForASecondAtARelayThatSaysItIsBusy) {
+  fleet.add_relay();
+  fleet.run(2s);
+  largest_datagram = 0;
+  fleet.add_viewer(1, true);
+  fleet.run(950ms);
+  EXPECT_EQ(dials(), 1U);
+  fleet.run(1s);
+  EXPECT_EQ(status().carrier, kWebSocket);
+  EXPECT_EQ(status().state, ViewerState::kLive);
+}
+
 TEST_F(Carriers, TryWebTransportAgainAtOnceWhenAJoinsWebSocketOvertakesIt) {
   fleet.answers = [this](const MiniFleet::Dial& dial) { return dial.at > fleet.dials.front().at; };
   fleet.add_relay();

@@ -289,10 +289,12 @@ void MiniFleet::set_decode_time(std::size_t viewer, Duration each) {
   viewers_[viewer]->decode_time = each;
 }
 
-std::size_t MiniFleet::add_viewer(std::size_t relay) {
+std::size_t MiniFleet::add_viewer(std::size_t relay, bool is_home_busy) {
   const std::size_t number = viewers_.size();
-  viewers_.push_back(std::make_unique<ViewerNode>(
-      *this, ViewerConfig{.id = ViewerId{number}, .seed = number, .contacts = {contact_of(relay)}}));
+  viewers_.push_back(std::make_unique<ViewerNode>(*this, ViewerConfig{.id = ViewerId{number},
+                                                                      .seed = number,
+                                                                      .contacts = {contact_of(relay)},
+                                                                      .is_home_busy = is_home_busy}));
   return number;
 }
 

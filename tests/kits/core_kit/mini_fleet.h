@@ -53,7 +53,7 @@ class MiniFleet final : private Recorder {
   // encoders.
   std::size_t add_relay(std::size_t parent = 0, const RelayConfig& limits = {.max_viewers = 100},
                         std::size_t slots = 2);
-  std::size_t add_viewer(std::size_t relay);
+  std::size_t add_viewer(std::size_t relay, bool is_home_busy = false);
 
   // Starts an encoder once more, at the next index and the next multiple of kSecondEncoder.
   void add_encoder_on_new_host(const ScreenModel& screen, const EncoderConfig& config = {.seed = 2});

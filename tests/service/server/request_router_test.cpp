@@ -70,6 +70,19 @@ TEST(RequestRouter, LetsAPageIntoNoOtherLectureThanItsOwn) {
   EXPECT_EQ(router.watch(get("/watch" + query + "&since=1001")).response.status, 410);
 }
 
+TEST(Switchboard, TellsNewcomersWhileTheRelayIsBusy) {
+  Switchboard switchboard;
+  switchboard.connect({std::make_shared<RequestRouter>(RelaySettings(), kClock)});
+  const auto is_busy = [&] {
+    return json::parse(switchboard.answer(get("/join")).body).value("busy", false);
+  };
+  EXPECT_FALSE(is_busy());
+  switchboard.say_busy(monotonic_now() + 1h);
+  EXPECT_TRUE(is_busy());
+  switchboard.say_busy(monotonic_now());
+  EXPECT_FALSE(is_busy());
+}
+
 TEST(Switchboard, CallsNoCaptionTokenWrongBeforeItHasABulletin) {
   RelaySettings settings;
   settings.access.caption_token = "the front desk's, which no captioner has";

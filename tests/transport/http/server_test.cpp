@@ -13,6 +13,7 @@
 #include <boost/beast/websocket/stream.hpp>
 #include <future>
 #include <map>
+#include <semaphore>
 #include <thread>
 
 #include "core/base/terms.h"
@@ -21,6 +22,7 @@
 #include "transport/net/addresses.h"
 #include "transport/net/certificate.h"
 #include "transport/net/clock.h"
+#include "transport/net/host_limits.h"
 
 namespace holdfast {
 namespace {
@@ -291,6 +293,27 @@ TEST_F(HttpServerTest, AtTheCapIdleConnectionsMakeRoomAndWebSocketsStay) {
   server->send(connection, Bytes{7}, {});
   server->flush();
   EXPECT_EQ(receive(), Bytes{7});
+}
+
+TEST_F(HttpServerTest, WebSocketsLeaveRoomForPages) {
+  struct Counter : Listener {
+    void on_opened(ConnectionId /*connection*/) override { opened.release(); }
+    void on_closed(ConnectionId /*connection*/) override {}
+    std::counting_semaphore<> opened{0};
+  } counter;
+  config.websockets = &counter;
+  config.max_connections = 32;
+  start();
+  const std::uint64_t before = times_reached(HostLimit::kConnections);
+  std::vector<WebSocket> sockets;
+  while (!last_error && sockets.size() <= 32) {
+    sockets.emplace_back(connect()).handshake("localhost", "/watch", last_error);
+    if (!last_error) counter.opened.acquire();
+  }
+  EXPECT_EQ(sockets.size(), 31U);
+  EXPECT_GT(times_reached(HostLimit::kConnections), before);
+  EXPECT_THAT(ask(kLastRequest), StartsWith("HTTP/1.1 200"));
+  server.reset();
 }
 
 TEST_F(HttpServerTest, NamesAPortThatIsTaken) {

@@ -81,7 +81,14 @@ async function ask(
       const pass = typeof body.ticket === "string" && body.ticket !== "" ? body.ticket : ticket;
       if (contacts.length > 0) {
         const id = typeof body.lecture === "string" ? body.lecture : undefined;
-        const invitation = { stream: body.stream, lecture: id, tab: recall().tab, contacts, ticket: pass };
+        const invitation = {
+          stream: body.stream,
+          lecture: id,
+          tab: recall().tab,
+          contacts,
+          ticket: pass,
+          isBusy: body.busy === true,
+        };
         const [hasStarted, hasEnded] = [body.not_started !== true, body.ended === true];
         return { outcome: "invited", invitation, hasStarted, hasEnded, time: String(body.time) };
       }

@@ -266,7 +266,7 @@ export class Player {
 
   private render(): void {
     const live = this.final ? { state: this.final, hasNext: this.hasNextLecture } : this.witness.situation();
-    const state = this.replay.update(live.state, this.invitation);
+    const state = this.replay.update(live.state, this.invitation, this.witness.status?.isRecorded);
     const situation = this.replay.withOffer(
       state === "live" ? this.describeLive() : state === live.state ? live : { state },
     );

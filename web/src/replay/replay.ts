@@ -69,9 +69,9 @@ export class Replay implements Moves {
   }
 
   /** Takes the live lecture's state, and gives the one to show. */
-  update(state: PlayerState, invitation: Invitation | undefined): PlayerState {
+  update(state: PlayerState, invitation: Invitation | undefined, isRecorded?: boolean): PlayerState {
     if (state === "ticketRevoked") this.leave();
-    this.shelf.update(state, invitation);
+    this.shelf.update(state, invitation, isRecorded);
     if (state !== "joining") void this.resume();
     // It may not have found the recording. A reload is then for the live lecture.
     if (isPlaying(state) && !this.watched && recall().place) remember({ place: undefined });

@@ -8,7 +8,7 @@ import type { Catalogue, Recording } from "./catalogue";
 
 const retryMs = 3000;
 const slowestRetryMs = 60_000;
-// A relay keeps an idle connection for 10 s, so this needs no new one.
+// For a page that no relay tells. A relay keeps an idle connection for 10 s, so this needs no new one.
 const signLastsMs = 6000;
 const statesBetweenLectures: PlayerState[] = ["ended", "notStarted", "ticketEarly", "ticketExpired"];
 const noRecordings: Catalogue = {
@@ -36,6 +36,7 @@ export class Shelf {
   private askAt = Infinity;
   private waitMs = retryMs;
   private checkSignAt = 0;
+  private toldSign: boolean | undefined;
 
   constructor(private readonly onChosen: (recording: Recording) => void) {
     this.earlier.onclick = () => {
@@ -53,12 +54,14 @@ export class Shelf {
       : undefined;
   }
 
-  update(state: PlayerState, invitation: Invitation | undefined): void {
+  /** `isRecorded` is what the stream says, if anything. */
+  update(state: PlayerState, invitation: Invitation | undefined, isRecorded?: boolean): void {
     this.invitation = invitation;
     const isOn = isPlaying(state) || state === "sourceDisconnected" || state === "full";
     const phase = isOn ? "during" : statesBetweenLectures.includes(state) ? "between" : this.phase;
     if (state === "ticketRevoked") this.catalogue = noRecordings;
     if (phase !== this.phase) Object.assign(this, { phase, askAt: 0, waitMs: retryMs });
+    if (phase === "during" && isRecorded !== undefined) this.takeSign(isRecorded);
     if (performance.now() >= this.askAt) void this.ask();
     else if (phase === "during" && this.catalogue.mayChange && performance.now() >= this.checkSignAt)
       void this.checkSign();
@@ -101,6 +104,17 @@ export class Shelf {
     return `${this.list.hasChildNodes() ? "Some recordings" : "Recordings"} cannot be reached just now.`;
   }
 
+  /** A whole class hears of a change at once, so each page waits a while before it asks for the copies. */
+  private takeSign(isRecording: boolean): void {
+    this.checkSignAt = performance.now() + spread(signLastsMs);
+    if (this.toldSign !== undefined && this.toldSign !== isRecording) {
+      this.waitMs = retryMs;
+      this.askAgain();
+    }
+    this.toldSign = isRecording;
+    if (this.catalogue.isRecording !== isRecording) this.catalogue = { ...this.catalogue, isRecording };
+  }
+
   private async checkSign(): Promise<void> {
     this.checkSignAt = performance.now() + spread(signLastsMs);
     const found = await findRecorders(this.invitation?.contacts ?? [], this.invitation?.lecture);
@@ -119,7 +133,8 @@ export class Shelf {
     );
     if (phase !== this.phase) return;
     this.catalogue = found ?? this.catalogue;
-    const isAwaited = !found || found.isPartial || (found.isRecording && phase === "during");
+    const isAwaited =
+      !found || found.isPartial || ((found.isRecording || this.toldSign === true) && phase === "during");
     if (isAwaited && !this.current()) this.askAt = performance.now() + spread(this.waitMs);
     this.waitMs = Math.min(1.3 * this.waitMs, slowestRetryMs);
     if (!this.choice) this.offer(this.catalogue.copies);

@@ -35,6 +35,7 @@ interface Exports {
     hasWebTransport: boolean,
     hasWebSocket: boolean,
     takesLongBatches: boolean,
+    isHomeBusy: boolean,
   ): void;
   addContacts(): void;
   supportCode(): number;
@@ -98,7 +99,7 @@ export class Core {
     if (former) this.gather([former.contact]);
     this.gather(invitation.contacts);
     const abilities = ["WebTransport" in self, "WebSocket" in self, takesLongBatches] as const;
-    this.wasm.start(performance.now(), id, holder, proof, seed, ...abilities);
+    this.wasm.start(performance.now(), id, holder, proof, seed, ...abilities, invitation.isBusy === true);
   }
 
   addContacts(contacts: string[]): void {
@@ -157,6 +158,7 @@ export class Core {
       hasSpare: fields.hasSpare !== 0,
       starved: fields.starved !== 0,
       paused: fields.paused !== 0,
+      isRecorded: fields.isRecorded < 0 ? undefined : fields.isRecorded !== 0,
       supportCode: this.text(this.wasm.mailbox(), this.wasm.supportCode()),
       seat: {
         holder: hex(this.wasm.passHolder()),

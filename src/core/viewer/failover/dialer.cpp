@@ -15,6 +15,8 @@ constexpr Duration kRace = 200ms;
 constexpr Duration kRecent = 1s;
 // At a relay that has just served the page, or been offered, a slow handshake is likely waiting its turn.
 constexpr Duration kLongestQueue = 3s;
+// At one that says so it is not raced for this long, which is all that it costs where UDP is blocked.
+constexpr Duration kBusyRace = 1s;
 constexpr Duration kLongestWait = 8s;
 constexpr std::ptrdiff_t kMaxLinks = 5;
 // A search holds a link to each relay of a fleet this small, and so dials no more and hears at once.
@@ -77,7 +79,7 @@ void Dialer::on_opened(Instant now, const Link& link) {
 // While nothing at all is heard, WebSocket does most of the trying, since browsers punish it less.
 void Dialer::search(Instant now) {
   race_first_handshake(now);
-  if (!alarm_.reached(now, search_.at)) return;
+  if (waits_in_line(now) || !alarm_.reached(now, search_.at)) return;
   const Link* feeder = links_.feeder();
   const bool udp_works = works(now, kWebTransport);
   const bool tcp_works = works(now, kWebSocket);
@@ -147,6 +149,13 @@ void Dialer::end_blind_probes(Instant now) {
       }))
     return;
   links_.close_if([&](const Link& link) { return !is_open(link) && alarm_.reached(now, link.dialed_until); });
+}
+
+// A crowd that raced its handshakes by TCP would take the core that they wait for.
+bool Dialer::waits_in_line(Instant now) {
+  if (!config_.is_home_busy || has_opened_any_ || links_.all().empty()) return false;
+  const Link& first = links_.all().front();
+  return first.carrier == kWebTransport && !alarm_.reached(now, first.since + kBusyRace);
 }
 
 // At 8% loss, one handshake in four loses a packet. A second costs nothing if the first was only far, since

@@ -89,6 +89,7 @@ class Dialer {
     Instant until = kLongAgo;
   };
 
+  bool waits_in_line(Instant now);
   void race_first_handshake(Instant now);
   void offset_failed_sockets(Instant now);
   [[nodiscard]] bool works(Instant now, Carrier carrier) const;
