@@ -1,6 +1,6 @@
 // A 1440p desktop that is shared from the presenter's page, or read from X11, as a student's display shows it.
-//   node bench/browser/presenting.mjs page|x11 [RTT_MS LOSS_PERCENT MBPS] [SECONDS]
-// The link is the presenter's.
+//   node bench/browser/presenting.mjs page|camera|x11 [RTT_MS LOSS_PERCENT MBPS] [SECONDS]
+// The link is the presenter's. `camera` is the page with the browser's test camera in a corner.
 import { execFileSync } from "node:child_process";
 import { readFileSync } from "node:fs";
 import { launch, Tab } from "../../web/tests/rig/browser.js";
@@ -27,7 +27,7 @@ const [way, rttMs = "0", lossPct = "0", mbps = "100", seconds = "30"] = process.
 async function share(scope, display, link) {
   const args = [
     "--auto-select-screen-capture-source",
-    "--use-fake-device-for-media-stream",
+    "--use-fake-device-for-media-stream=fps=30",
     "--auto-accept-camera-and-microphone-capture",
     `--window-position=${display.width - 1},${display.height - 1}`,
   ];
@@ -39,7 +39,25 @@ async function share(scope, display, link) {
   await presenter.untilState("ready");
   await presenter.page.click("#share");
   await presenter.untilState("live");
+  if (way === "camera") await presenter.page.select("#views", "right");
   await browser.newPage();
+}
+
+/**
+ * Runs in the student's page. The screen is still by then, so only the camera changes its corner.
+ * @returns {Promise<number>}
+ */
+function countCameraPictures() {
+  const pen = new OffscreenCanvas(128, 72).getContext("2d", { willReadFrequently: true });
+  let [count, last] = [0, ""];
+  addEventListener("holdfast:picture", ({ detail }) => {
+    pen.drawImage(detail.image, -512, -288, 640, 360);
+    const { data } = pen.getImageData(0, 0, 128, 72);
+    const corner = data.map((value) => value >> 6).join();
+    count += Number(corner !== last);
+    last = corner;
+  });
+  return new Promise((resolve) => setTimeout(() => resolve(count / 10), 10_000));
 }
 
 /**
@@ -98,7 +116,7 @@ await withScope(async (scope) => {
   const { link, presenterLink } = await campus.book("bench", {
     input: way === "x11" ? desktop.encoderArgs[1] : "",
   });
-  if (way === "page") await share(scope, desktop.display, presenterLink);
+  if (way !== "x11") await share(scope, desktop.display, presenterLink);
   const browser = await launch(scope, "chromium", fillDisplay(display));
   const student = await Tab.open(browser, link, { inPage: [watchSpeaker] });
   await student.watch();
@@ -115,6 +133,7 @@ await withScope(async (scope) => {
   const holes = holesIn(await student.page.evaluate(() => window.speaker.played), from, to);
   const sound_holes_ms = holes.map(({ ms }) => Math.round(ms)).join(" ");
   const code_db = await measureCode(desktop.page, [desktop.display, display]);
+  if (way === "camera") figures.camera_a_second = await student.page.evaluate(countCameraPictures);
   console.log(
     JSON.stringify({ way, link: [rttMs, lossPct, mbps].join(":"), ...figures, sound_holes_ms, code_db }),
   );

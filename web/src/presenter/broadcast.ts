@@ -1,6 +1,15 @@
-// One spell of presenting: the screen, the microphone, and the Worker that sends them.
+// One spell of presenting: the screen, the camera, the microphone, and the Worker that sends them.
 import { type MediaStreamTrackProcessor as Processor, Mixer } from "./mixer";
-import { framesPerSecond, largest, type Order, pictureConfig, type Report, soundConfig } from "./terms";
+import {
+  framesPerSecond,
+  largest,
+  type Order,
+  pictureConfig,
+  type Report,
+  soundConfig,
+  type Source,
+  type View,
+} from "./terms";
 
 declare const MediaStreamTrackProcessor: typeof Processor;
 
@@ -44,7 +53,17 @@ export function chooseScreen(): Promise<MediaStream> {
   return navigator.mediaDevices.getDisplayMedia(options);
 }
 
-function release(stream: MediaStream | undefined): void {
+export function openCamera(id?: string): Promise<MediaStream> {
+  // A camera that has gone since it was chosen gives way to another.
+  const video = { width: 1280, height: 720, frameRate: framesPerSecond, ...(id && { deviceId: id }) };
+  return navigator.mediaDevices.getUserMedia({ video });
+}
+
+function isOn(stream: MediaStream | undefined): boolean {
+  return stream?.getVideoTracks()[0]?.readyState === "live";
+}
+
+export function release(stream: MediaStream | undefined): void {
   for (const track of stream?.getTracks() ?? []) track.stop();
 }
 
@@ -54,7 +73,10 @@ export class Broadcast {
   isPaused = false;
   isMuted = false;
   screen: MediaStream | undefined;
+  camera: MediaStream | undefined;
+  view: View = "off";
   private microphone: MediaStream | undefined;
+  private isPauseChosen = false;
   private isMicrophoneAnswered = false;
   private readonly worker: Worker;
   private mixer = new Mixer("loudspeaker");
@@ -82,7 +104,16 @@ export class Broadcast {
   }
 
   get hasScreen(): boolean {
-    return this.screen?.getVideoTracks()[0]?.readyState === "live";
+    return isOn(this.screen);
+  }
+
+  get hasCamera(): boolean {
+    return isOn(this.camera);
+  }
+
+  /** Without it the lecture is paused. Nothing else takes its place, since the instructor did not choose that. */
+  get hasPicture(): boolean {
+    return this.view === "alone" ? this.hasCamera : this.hasScreen;
   }
 
   /** Undefined if none is heard. */
@@ -105,19 +136,23 @@ export class Broadcast {
     });
   }
 
+  /** Who shares a screen means it to be seen. But a pause that they chose outlasts a change of screen. */
   setScreen(screen: MediaStream): void {
-    // A pause that the instructor chose outlasts a change of screen.
-    const staysPaused = this.isPaused && this.hasScreen;
+    this.isPauseChosen &&= this.hasPicture;
     release(this.screen);
     this.screen = screen;
-    for (const track of screen.getVideoTracks()) {
-      track.contentHint = "text";
-      track.onended = () => this.setPaused(true);
-      const frames = new MediaStreamTrackProcessor<VideoFrame>({ track }).readable;
-      this.order({ kind: "screen", frames }, [frames]);
-    }
+    this.send("screen", screen);
     this.mixer.add("all", screen);
-    this.setPaused(staysPaused);
+    this.setView(this.view === "alone" ? "right" : this.view);
+  }
+
+  setCamera(camera: MediaStream | undefined, view: View): void {
+    if (camera !== this.camera) {
+      release(this.camera);
+      this.camera = camera;
+      this.send("camera", camera);
+    }
+    this.setView(view);
   }
 
   async setMicrophone(id?: string): Promise<void> {
@@ -131,10 +166,11 @@ export class Broadcast {
     else this.mixer.add("voice", microphone);
   }
 
-  setPaused(isPaused: boolean): void {
-    this.isPaused = isPaused;
-    this.mixer.setGates(isPaused, this.isMuted);
-    this.order({ kind: "pause", isPaused });
+  setPaused(isChosen: boolean): void {
+    this.isPauseChosen = isChosen;
+    this.isPaused = isChosen || !this.hasPicture;
+    this.mixer.setGates(this.isPaused, this.isMuted);
+    this.order({ kind: "pause", isPaused: this.isPaused });
   }
 
   setMuted(isMuted: boolean): void {
@@ -145,9 +181,32 @@ export class Broadcast {
   stop(): void {
     this.worker.terminate();
     release(this.screen);
+    release(this.camera);
     release(this.microphone);
     this.mixer.close();
     this.isStopped = true;
+  }
+
+  private setView(view: View): void {
+    this.view = view;
+    for (const track of this.screen?.getAudioTracks() ?? []) track.enabled = view !== "alone";
+    this.order({ kind: "view", view });
+    this.setPaused(this.isPauseChosen);
+  }
+
+  private send(source: Source, stream: MediaStream | undefined): void {
+    const [track] = stream?.getVideoTracks() ?? [];
+    if (!track) {
+      this.order({ kind: source });
+      return;
+    }
+    if (source === "screen") track.contentHint = "text";
+    track.onended = () => {
+      this.order({ kind: source });
+      this.setPaused(this.isPauseChosen);
+    };
+    const frames = new MediaStreamTrackProcessor<VideoFrame>({ track }).readable;
+    this.order({ kind: source, frames }, [frames]);
   }
 
   /** Its clock stops with a loudspeaker that hangs or goes away, and the browser reports only the latter. */

@@ -1,9 +1,10 @@
 // The presenter's page: what the instructor does, and the state that follows.
 import { element, sleep } from "../page/dom";
 import { WakeLock } from "../page/wake_lock";
-import { Broadcast, chooseScreen, findLack } from "./broadcast";
+import { Broadcast, chooseScreen, findLack, openCamera, release } from "./broadcast";
 import { Lecture } from "./lecture";
-import { button, draw, listMicrophones, microphones } from "./view";
+import type { View } from "./terms";
+import { button, cameras, draw, listCameras, listMicrophones, microphones, views } from "./view";
 import { endWarning, type State, warnings } from "./words";
 
 const newsMs = 1000;
@@ -25,6 +26,7 @@ interface Memory {
   isPresenting?: boolean;
   isMuted?: boolean;
   microphoneId?: string;
+  cameraId?: string;
 }
 
 const senderUrl = new URL("sender.js", (document.currentScript as HTMLScriptElement).src);
@@ -36,6 +38,7 @@ const question = element("question", HTMLDialogElement);
 let broadcast: Broadcast | undefined;
 let offAir: State = memory.isPresenting ? "reloaded" : "ready";
 let mishap = "";
+let cameraChoices = 0;
 let vacantLooks = 0;
 let presentedLooks = 0;
 /** When the presenter asked to start before the booked time. */
@@ -55,7 +58,7 @@ function state(): State {
   if (news?.state === "own-input") return news.state;
   if (!broadcast) return trouble ?? (news ? offAir : "loading");
   const { isLive, isSoundStalled } = broadcast.report;
-  const pause = broadcast.hasScreen ? "paused" : "unshared";
+  const pause = broadcast.hasPicture ? "paused" : broadcast.view === "alone" ? "no-camera" : "unshared";
   if (lecture.isEarly && !trouble) return broadcast.isPaused ? pause : startAskedAt ? "starting" : "early";
   if (isSoundStalled && !broadcast.isPaused && !trouble) return "silent";
   // A pause reaches the students only by way of an encoder.
@@ -78,6 +81,7 @@ function activeWarnings(): string[] {
     mishap,
     isAnotherPresenting() && warnings.presented,
     broadcast?.lacksMicrophone && warnings.noMicrophone,
+    broadcast?.camera && !broadcast.hasCamera && broadcast.view !== "alone" && warnings.cameraLost,
     state() === "early" && lecture.secondsToStart <= startWarningSeconds && warnings.startsSoon,
     isStartLate && warnings.notStarted,
     isEndNear && endWarning(lecture.secondsLeft),
@@ -107,18 +111,44 @@ async function useMicrophone(id?: string): Promise<void> {
   await listMicrophones(broadcast?.microphoneId);
 }
 
+function goOnAir(script: string, takesOver: boolean): Broadcast {
+  if (broadcast) return broadcast;
+  broadcast = new Broadcast(script, lecture.nowMs, takesOver, update);
+  broadcast.setHosts(lecture.hosts, lecture.query);
+  broadcast.setMuted(memory.isMuted ?? false);
+  remember({ isPresenting: true });
+  void useMicrophone(memory.microphoneId);
+  return broadcast;
+}
+
 async function share(script: string): Promise<void> {
   const takesOver = state() === "taken";
   const screen = await chooseScreen().catch(() => undefined);
-  mishap = (screen ?? broadcast?.hasScreen) ? "" : top === self ? warnings.noScreen : warnings.framed;
-  if (screen && !broadcast) {
-    broadcast = new Broadcast(script, lecture.nowMs, takesOver, update);
-    broadcast.setHosts(lecture.hosts, lecture.query);
-    broadcast.setMuted(memory.isMuted ?? false);
-    remember({ isPresenting: true });
-    void useMicrophone(memory.microphoneId);
+  mishap = (screen ?? broadcast?.hasPicture) ? "" : top === self ? warnings.noScreen : warnings.framed;
+  if (screen) goOnAir(script, takesOver).setScreen(screen);
+  update();
+}
+
+/** The view changes at once, so that a screen is hidden while the browser still asks about the camera. */
+async function useCamera(script: string, view: View, isAnother = false): Promise<void> {
+  const [choice, takesOver, asker] = [++cameraChoices, state() === "taken", broadcast];
+  const kept = view !== "off" && !isAnother && asker?.hasCamera ? asker.camera : undefined;
+  asker?.setCamera(kept, view);
+  mishap = "";
+  if (kept ?? view === "off") {
+    update();
+    return;
   }
-  if (screen) broadcast?.setScreen(screen);
+  const camera = await openCamera(memory.cameraId).catch(() => undefined);
+  if (choice !== cameraChoices || asker !== broadcast) {
+    release(camera);
+    return;
+  }
+  // A screen that was shared meanwhile has moved the camera to a corner.
+  if (camera) goOnAir(script, takesOver).setCamera(camera, asker?.view ?? view);
+  else if (asker?.view !== "alone") asker?.setCamera(undefined, "off");
+  mishap = camera ? "" : warnings.noCamera;
+  await listCameras(camera);
   update();
 }
 
@@ -133,6 +163,12 @@ async function end(): Promise<void> {
 
 function listen(script: string): void {
   button("share").onclick = button("change").onclick = () => void share(script);
+  button("film").onclick = () => void useCamera(script, "alone");
+  views.onchange = () => void useCamera(script, views.value as View);
+  cameras.onchange = () => {
+    remember({ cameraId: cameras.value });
+    void useCamera(script, views.value as View, true);
+  };
   button("start").onclick = () => {
     startAskedAt = performance.now();
     void lecture.askTo("start");
@@ -159,6 +195,7 @@ function listen(script: string): void {
   navigator.mediaDevices.ondevicechange = () => {
     const id = broadcast?.microphoneId;
     void (id === undefined ? useMicrophone() : listMicrophones(id));
+    void listCameras(broadcast?.camera);
   };
   addEventListener("beforeunload", (event) => {
     if (broadcast) event.preventDefault();

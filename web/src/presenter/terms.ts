@@ -1,8 +1,13 @@
 // What the presenter's page and its Worker tell each other.
 
+export type Source = "screen" | "camera";
+/** Where the camera is. */
+export type View = "off" | "right" | "left" | "alone";
+
 export type Order =
   | { kind: "hosts"; urls: string[] }
-  | { kind: "screen"; frames: ReadableStream<VideoFrame> }
+  | { kind: Source; frames?: ReadableStream<VideoFrame> }
+  | { kind: "view"; view: View }
   | { kind: "sound"; samples: ReadableStream<AudioData> }
   | { kind: "pause"; isPaused: boolean };
 

@@ -6,12 +6,14 @@ import { countdown, describeBooking, earlyAdvice, receptions, type State, states
 
 const quietestDb = -60;
 const statesBeforeSharing: State[] = ["ready", "reloaded", "slept", "taken"];
-const statesOnAir: State[] = ["live", "silent", "paused", "unshared"];
+const statesOnAir: State[] = ["live", "silent", "paused", "unshared", "no-camera"];
 const statesOfNoLecture: State[] = ["ended", "timed-out", "cancelled", "own-input", "bad-link", "revoked"];
 
 const part = (id: string): HTMLElement => element(id, HTMLElement);
 export const button = (id: string): HTMLButtonElement => element(id, HTMLButtonElement);
 export const microphones = element("microphones", HTMLSelectElement);
+export const views = element("views", HTMLSelectElement);
+export const cameras = element("cameras", HTMLSelectElement);
 
 function drawLecture(state: State, lecture: Lecture): void {
   const { news } = lecture;
@@ -30,18 +32,22 @@ function drawLecture(state: State, lecture: Lecture): void {
 
 function drawControls(state: State, broadcast: Broadcast | undefined, { news, isEarly }: Lecture): void {
   const focused = document.activeElement;
-  const mayShare = statesBeforeSharing.includes(state) || broadcast?.hasScreen === false;
+  const mayShare = statesBeforeSharing.includes(state) || broadcast?.hasPicture === false;
   button("share").hidden = !mayShare;
+  button("film").hidden = !mayShare || state === "taken";
   setText(
     button("share"),
     state === "taken" ? "Take over" : isEarly ? "Share screen" : "Share screen and go live",
   );
   button("start").hidden = state !== "early" || news?.held !== true || !broadcast?.report.hosts.length;
   part("desk").hidden = !mayShare && !broadcast;
-  for (const id of ["pause", "change"]) button(id).disabled = !broadcast?.hasScreen;
-  microphones.disabled = button("mute").disabled = !broadcast;
+  for (const id of ["pause", "change"]) button(id).disabled = !broadcast?.hasPicture;
+  microphones.disabled = views.disabled = button("mute").disabled = !broadcast;
+  if (views.value !== (broadcast?.view ?? "off")) views.value = broadcast?.view ?? "off";
+  cameras.hidden = views.value === "off" || cameras.length < 2;
+  setText(button("change"), broadcast?.view === "alone" ? "Share screen" : "Change screen");
   button("end").disabled = news?.state !== "open";
-  setText(button("pause"), broadcast?.isPaused && broadcast.hasScreen ? "Resume" : "Pause");
+  setText(button("pause"), broadcast?.isPaused && broadcast.hasPicture ? "Resume" : "Pause");
   setText(button("mute"), broadcast?.isMuted ? "Unmute" : "Mute");
   setText(part("sound-name"), broadcast?.isMuted ? "Microphone muted" : "Sound");
   if (focused instanceof HTMLButtonElement && (focused.hidden || focused.disabled))
@@ -52,7 +58,7 @@ function adviceFor(state: State, lecture: Lecture): string {
   const [, , , advice] = states[state];
   if (lecture.isEarly && (state === "early" || state === "ready"))
     return earlyAdvice(lecture, state === "early");
-  if (lecture.isEarly && (state === "paused" || state === "unshared"))
+  if (lecture.isEarly && ["paused", "unshared", "no-camera"].includes(state))
     return "Students get nothing yet, and the lecture will start paused.";
   if (state !== "reloaded" && state !== "slept") return advice;
   if (lecture.isEarly) return `${advice} ${earlyAdvice(lecture, false)}`;
@@ -77,6 +83,21 @@ function drawWarnings(warnings: string[]): void {
     list.append(Object.assign(document.createElement("p"), { textContent }));
 }
 
+function drawPreview(broadcast: Broadcast | undefined): void {
+  const view = broadcast?.view ?? "off";
+  const camera = broadcast?.hasCamera ? broadcast.camera : undefined;
+  const screen = broadcast?.hasScreen ? broadcast.screen : undefined;
+  const [preview, corner] = [element("preview", HTMLVideoElement), element("corner", HTMLVideoElement)];
+  const play = (video: HTMLVideoElement, stream: MediaStream | undefined): void => {
+    if (video.srcObject !== (stream ?? null)) video.srcObject = stream ?? null;
+  };
+  play(preview, view === "alone" ? camera : screen);
+  play(corner, view !== "alone" && screen ? camera : undefined);
+  corner.hidden = !corner.srcObject;
+  corner.dataset.view = view;
+  part("picture").style.setProperty("--shape", String(preview.videoWidth / preview.videoHeight || 16 / 9));
+}
+
 export function draw(
   state: State,
   broadcast: Broadcast | undefined,
@@ -95,9 +116,7 @@ export function draw(
   setText(part("advice"), state === "unable" ? warnings.join(" ") : adviceFor(state, lecture));
   drawWarnings(state === "unable" || statesOfNoLecture.includes(state) ? [] : warnings);
 
-  const preview = element("preview", HTMLVideoElement);
-  const screen = broadcast?.hasScreen ? (broadcast.screen ?? null) : null;
-  if (preview.srcObject !== screen) preview.srcObject = screen;
+  drawPreview(broadcast);
   const level = element("level", HTMLMeterElement);
   const loudness = 1 - (20 * Math.log10(broadcast?.report.peak ?? 0)) / quietestDb;
   level.value = broadcast ? Math.max(0, loudness, level.value - 0.06) : 0;
@@ -105,13 +124,22 @@ export function draw(
   drawControls(state, broadcast, lecture);
 }
 
+async function optionsOf(
+  wanted: MediaDeviceKind,
+  unnamed: string,
+  chosen?: string,
+): Promise<HTMLOptionElement[]> {
+  return (await navigator.mediaDevices.enumerateDevices())
+    .filter(({ kind }) => kind === wanted)
+    .map(({ label, deviceId }) => new Option(label || unnamed, deviceId, false, deviceId === chosen));
+}
+
 export async function listMicrophones(chosen: string | undefined): Promise<void> {
-  const devices = await navigator.mediaDevices.enumerateDevices();
-  const options = devices
-    .filter(({ kind }) => kind === "audioinput")
-    .map(
-      ({ label, deviceId }) =>
-        new Option(label || "Default microphone", deviceId, false, deviceId === chosen),
-    );
+  const options = await optionsOf("audioinput", "Default microphone", chosen);
   microphones.replaceChildren(...(chosen === undefined ? [new Option("No microphone", "")] : []), ...options);
+}
+
+export async function listCameras(chosen: MediaStream | undefined): Promise<void> {
+  const id = chosen?.getVideoTracks()[0]?.getSettings().deviceId;
+  cameras.replaceChildren(...(await optionsOf("videoinput", "Default camera", id)));
 }

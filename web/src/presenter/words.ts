@@ -49,6 +49,12 @@ export const states = {
     "You have stopped sharing",
     "Students are told that the lecture is paused, and get neither your screen nor your voice.",
   ],
+  "no-camera": [
+    "Paused",
+    "warn",
+    "The camera is not on",
+    "Students are told that the lecture is paused, and get neither your screen nor your voice.",
+  ],
   taken: [
     "Not live",
     "warn",
@@ -149,6 +155,9 @@ export const warnings = {
   framed: "A page inside another cannot share a screen. Open this link in a window of its own.",
   noMicrophone:
     "Students cannot hear you. Allow the microphone beside the address bar, and choose one below.",
+  noCamera:
+    "The camera did not open. Allow it beside the address bar, and close any other program that uses it.",
+  cameraLost: "The camera has stopped. Students see only your screen.",
   presented: "Someone else is presenting now. Once you have shared, you can choose to take over.",
   slow: "Your connection is slow, so the picture is late. Your voice goes first.",
   startsSoon: "Students will see your screen and hear you within a minute.",

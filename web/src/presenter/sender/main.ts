@@ -1,5 +1,5 @@
 // The Worker that codes and sends. A hidden tab's own timers would run twice a second at best.
-import type { Order, Report } from "../terms";
+import type { Order, Report, Source } from "../terms";
 import { PictureCoder } from "./picture_coder";
 import { SoundCoder } from "./sound_coder";
 import { StallWatch } from "./stall_watch";
@@ -10,6 +10,7 @@ const slowLagMs = 2000;
 
 let fault: string | undefined;
 let isPaused = false;
+const sources: Partial<Record<Source, ReadableStream<VideoFrame>>> = {};
 const stalls = new StallWatch();
 const fail = (cause: Error): void => void (fault = cause.message);
 const uplink: Uplink = new Uplink(() => pictures.work());
@@ -20,14 +21,25 @@ function drain<Item>(stream: ReadableStream<Item>, write: (item: Item) => void):
   stream.pipeTo(new WritableStream({ write })).catch(fail);
 }
 
+/** A source that has been let go may still have a picture on its way. */
+function turnTo(source: Source, frames: ReadableStream<VideoFrame> | undefined): void {
+  sources[source] = frames;
+  pictures.put(source);
+  if (frames)
+    drain(frames, (frame) => (sources[source] === frames ? pictures.put(source, frame) : frame.close()));
+}
+
 onmessage = ({ data: order }: MessageEvent<Order>) => {
   switch (order.kind) {
     case "hosts":
       uplink.setHosts(order.urls);
       break;
     case "screen":
-      pictures.forgetScreen();
-      drain(order.frames, (frame) => pictures.put(frame));
+    case "camera":
+      turnTo(order.kind, order.frames);
+      break;
+    case "view":
+      pictures.setView(order.view);
       break;
     case "sound":
       drain(order.samples, (samples) => {

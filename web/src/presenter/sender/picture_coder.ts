@@ -1,10 +1,13 @@
-// Codes the screen's newest picture whenever the uplink wants one.
-import { pictureConfig } from "../terms";
+// Codes the stage's newest picture whenever the uplink wants one.
+import { pictureConfig, type Source, type View } from "../terms";
 import { maxPictureBytes } from "./messages";
+import { Stage } from "./stage";
 import type { Uplink } from "./uplink";
 
 // Of AV1's 255 steps. The finest leaves the lecture's own encoder no blur to reproduce.
 const finest = 16;
+// A finer one would spend the uplink on a camera's noise.
+const finestForCamera = 72;
 const coarsest = 176;
 const step = 20;
 // A picture is heavy if it is over 20 Mbit/s at the full rate, or if the uplink takes this long for it.
@@ -16,25 +19,13 @@ const easeMs = 500;
 const mostFailures = 3;
 // An encoder cannot tell a still screen from pictures that are held up, and a recorder must know which it is.
 const repeatMs = 700;
-
-function drawPauseCard(width: number, height: number): VideoFrame {
-  const canvas = new OffscreenCanvas(width, height);
-  const pen = canvas.getContext("2d", { alpha: false });
-  if (!pen) throw new Error("the browser has no canvas");
-  pen.fillStyle = "#141b25";
-  pen.fillRect(0, 0, width, height);
-  pen.fillStyle = "#eef2f7";
-  pen.font = `${Math.round(width / 28)}px system-ui, sans-serif`;
-  pen.textAlign = "center";
-  pen.fillText("The instructor has paused the lecture", width / 2, height / 2);
-  return new VideoFrame(canvas, { timestamp: 0 });
-}
+// A screen and a camera each give pictures at the full rate, and at their own moments.
+const bothApartMs = 25;
 
 export class PictureCoder {
   private encoder: VideoEncoder | undefined;
   private size = { width: 1280, height: 720 };
-  private screen: VideoFrame | undefined;
-  private isPaused = false;
+  private readonly stage = new Stage();
   private hasNews = false;
   /** Of the picture that is being coded. */
   private stampMs: number | undefined;
@@ -51,21 +42,20 @@ export class PictureCoder {
     private readonly onFault: (cause: Error) => void,
   ) {}
 
-  put(frame: VideoFrame): void {
-    this.screen?.close();
-    this.screen = frame;
-    this.hasNews ||= !this.isPaused;
-    this.work();
+  /** With no frame it forgets the last, which must not be shown in place of the next source's. */
+  put(source: Source, frame?: VideoFrame): void {
+    this.stage.put(source, frame);
+    this.hasNews ||= this.stage.shows(source);
+    if (frame) this.work();
   }
 
-  /** The last screen's picture must not be shown in place of the next one's. */
-  forgetScreen(): void {
-    this.screen?.close();
-    this.screen = undefined;
+  setView(view: View): void {
+    this.stage.setView(view);
+    this.hasNews = true;
   }
 
   setPaused(isPaused: boolean): void {
-    this.isPaused = isPaused;
+    this.stage.isPaused = isPaused;
     this.hasNews = true;
   }
 
@@ -73,14 +63,17 @@ export class PictureCoder {
     if (this.stampMs !== undefined || !this.uplink.wantsPicture) return;
     this.fitQuantizer();
     const keyFrame = this.uplink.wantsKey;
-    if (!this.hasNews && !keyFrame && performance.now() - this.codedAt < repeatMs) return;
-    const source = this.isPaused ? drawPauseCard(this.size.width, this.size.height) : this.screen?.clone();
+    const restMs = !this.hasNews ? repeatMs : this.stage.showsBoth ? bothApartMs : 0;
+    const now = performance.now();
+    if (!keyFrame && now - this.codedAt < restMs) return;
+    const source = this.stage.draw(this.size);
     if (!source) return;
-    const frame = new VideoFrame(source, { timestamp: Math.round(1000 * performance.now()) });
-    const options = { keyFrame, av1: { quantizer: this.quantizer } };
+    const frame = new VideoFrame(source, { timestamp: Math.round(1000 * now) });
+    const quantizer = Math.max(this.quantizer, this.stage.view === "alone" ? finestForCamera : finest);
+    const options = { keyFrame, av1: { quantizer } };
     this.encoderFor(frame).encode(frame, options);
     this.hasNews = false;
-    this.codedAt = performance.now();
+    this.codedAt = now;
     this.stampMs = this.clockMs();
     source.close();
     frame.close();

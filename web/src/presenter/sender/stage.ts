@@ -1,0 +1,70 @@
+// What the class is to see: the screen, the camera, both of them, or the card of a pause.
+import type { Source, View } from "../terms";
+
+// Of the screen's width. The preview's style has the same.
+const cornerShare = 0.2;
+
+function penOf(canvas: OffscreenCanvas): OffscreenCanvasRenderingContext2D {
+  const pen = canvas.getContext("2d", { alpha: false });
+  if (!pen) throw new Error("the browser has no canvas");
+  return pen;
+}
+
+function drawCard(width: number, height: number, text: string): VideoFrame {
+  const pen = penOf(new OffscreenCanvas(width, height));
+  pen.fillStyle = "#141b25";
+  pen.fillRect(0, 0, width, height);
+  pen.fillStyle = "#eef2f7";
+  pen.font = `${Math.round(width / 28)}px system-ui, sans-serif`;
+  pen.textAlign = "center";
+  pen.fillText(text, width / 2, height / 2);
+  return new VideoFrame(pen.canvas, { timestamp: 0 });
+}
+
+export class Stage {
+  view: View = "off";
+  isPaused = false;
+  private readonly frames: Partial<Record<Source, VideoFrame>> = {};
+  /** It has the newest screen on it. */
+  private both: OffscreenCanvasRenderingContext2D | undefined;
+
+  get showsBoth(): boolean {
+    return this.shows("screen") && this.shows("camera") && this.frames.camera !== undefined;
+  }
+
+  shows(source: Source): boolean {
+    return !this.isPaused && this.view !== (source === "screen" ? "alone" : "off");
+  }
+
+  put(source: Source, frame: VideoFrame | undefined): void {
+    this.frames[source]?.close();
+    this.frames[source] = frame;
+    if (source === "screen" || !frame) this.both = undefined;
+  }
+
+  setView(view: View): void {
+    this.view = view;
+    this.both = undefined;
+  }
+
+  /** A card has the size that is given. The caller closes the picture. */
+  draw(size: { width: number; height: number }): VideoFrame | undefined {
+    const { screen, camera } = this.frames;
+    if (this.isPaused) return drawCard(size.width, size.height, "The instructor has paused the lecture");
+    if (this.view === "alone") return camera?.clone() ?? drawCard(size.width, size.height, "");
+    return screen && camera && this.view !== "off" ? this.drawBoth(screen, camera) : screen?.clone();
+  }
+
+  private drawBoth(screen: VideoFrame, camera: VideoFrame): VideoFrame {
+    const { displayWidth: width, displayHeight: height } = screen;
+    if (!this.both) {
+      this.both = penOf(new OffscreenCanvas(width, height));
+      this.both.drawImage(screen, 0, 0);
+    }
+    const cameraWidth = Math.round(width * cornerShare);
+    const cameraHeight = Math.round((cameraWidth * camera.displayHeight) / camera.displayWidth);
+    const left = this.view === "left" ? 0 : width - cameraWidth;
+    this.both.drawImage(camera, left, height - cameraHeight, cameraWidth, cameraHeight);
+    return new VideoFrame(this.both.canvas, { timestamp: 0 });
+  }
+}
