@@ -8,6 +8,12 @@ namespace {
 // By then the relays that the leader cannot hear are counted through others, if they can be.
 constexpr Duration kFleetMemory = 2s;
 
+Duration queue_to_most(std::vector<const Child*> relays) {
+  const auto middle = relays.begin() + (std::ssize(relays) - 1) / 2;
+  std::ranges::nth_element(relays, middle, {}, &Child::queue);
+  return (*middle)->queue();
+}
+
 }  // namespace
 
 void Roster::call(Instant now, const Run& led, Instant peer_heard_at) {
@@ -21,6 +27,9 @@ void Roster::call(Instant now, const Run& led, Instant peer_heard_at) {
       present_.back() = child.get();
     }
   }
+
+  // Their beacons are what keeps its turns close together.
+  if (!present_.empty()) lateness_.note(now, queue_to_most(present_));
 
   const bool has_news_of_peer = std::exchange(peer_heard_at_, peer_heard_at) != peer_heard_at;
   if (has_news_of_peer) size_with_peer_ = 0;

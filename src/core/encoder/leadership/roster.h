@@ -3,6 +3,7 @@
 #include <map>
 #include <vector>
 
+#include "core/encoder/leadership/lateness.h"
 #include "core/fleet/children.h"
 
 namespace holdfast::inline core {
@@ -27,6 +28,7 @@ class Roster {
   [[nodiscard]] bool hears(RelayId relay) const { return heard_.contains(relay); }
   // Every relay that there was when the other encoder was last heard of is on this side of any split.
   [[nodiscard]] bool hears_all() const;
+  [[nodiscard]] const Lateness& lateness() const { return lateness_; }
 
  private:
   struct Subtree {
@@ -35,6 +37,7 @@ class Roster {
   };
 
   const Children& children_;
+  Lateness lateness_;
   std::vector<const Child*> present_;
   std::map<RelayId, Subtree> heard_;
   std::uint64_t size_ = 0;

@@ -83,6 +83,7 @@ void Standby::take_survey(Instant now, const wire::Merit& own) {
     survey_.heard += its.relays;
     if (!is_witness(now, *child)) continue;
     survey_.witnesses += its.relays;
+    if (is_as_late(its, own)) continue;
     if (needs_leader(its, own)) survey_.leaderless += its.relays;
     if (is_starved(its)) {
       survey_.starved += its.relays;
@@ -94,6 +95,14 @@ void Standby::take_survey(Instant now, const wire::Merit& own) {
     if (needs_leader(its, own)) survey_.deserted += its.relays;
     if (wants_better_leader(its, own)) survey_.underfed += its.relays;
   }
+}
+
+// That relay has nothing against its leader but a lateness that this encoder shares.
+bool Standby::is_as_late(const wire::Progress& relay, const wire::Merit& own) const {
+  if (!candidate_.has_peer || relay.run == Run{} || own > relay.standing.merit) return false;
+  const Lateness& lateness = roster_.lateness();
+  return relay.silence < lateness.own_silence() &&
+         (lateness.has_queued() || (is_starved(relay) && !relay.cut_off));
 }
 
 // A relay that has just come back, or this encoder's successor, has had no time to be heard of. And a relay

@@ -38,6 +38,7 @@ class Standby {
 
  private:
   void take_survey(Instant now, const wire::Merit& own);
+  [[nodiscard]] bool is_as_late(const wire::Progress& relay, const wire::Merit& own) const;
   [[nodiscard]] bool is_witness(Instant now, const Child& child) const;
   [[nodiscard]] bool may_have_lost_source(Instant now, Instant heard_until) const;
   Spells time_spells(Instant now);
