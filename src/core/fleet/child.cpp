@@ -173,6 +173,7 @@ void Child::stop_feeding() {
 std::size_t Child::send_beacon(Instant now, const wire::StreamStatus& stream_status, const wire::Place& place,
                                const FleetMap& map) {
   next_beacon_at_ = now + (is_follower() ? kFollowerBeaconInterval : kBeaconInterval);
+  sender_.set_stream_rate(bytes_per_second_of(stream_status.rate().counted_mbps()));
   wire::Beacon beacon{.sequence = sender_.number_message(now),
                       .stamp = stamp(now),
                       .echo = its_stamp_,

@@ -80,6 +80,7 @@ class Child final : private PieceSink {
   [[nodiscard]] bool is_sending_key() const { return sender_.owes_only_key(); }
   [[nodiscard]] Duration backlog() const { return sender_.backlog(); }
   [[nodiscard]] Duration outward_queue() const { return sender_.outward_queue(); }
+  [[nodiscard]] Duration queue() const { return sender_.queue(); }
   [[nodiscard]] const FullQueue& full_queue() const { return sender_.full_queue(); }
   void inherit(const FullQueue& full_queue) { sender_.inherit(full_queue); }
   [[nodiscard]] const Path& path() const { return sender_.path(); }

@@ -231,15 +231,15 @@ void Children::poll(Instant now, const wire::StreamStatus& stream_status, const 
   for (const auto& child : children_) {
     if (child->is_beacon_due(now)) send_beacon(now, *child, stream_status, own);
   }
-  send_pieces(now);
+  send_pieces(now, stream_status.rate().counted_mbps());
   deadline_ = kNever;
   for (const auto& child : children_) deadline_ = std::min(deadline_, deadline_of(*child));
 }
 
 // A link that is short serves the first children in full. The rest have them as spares, and are fed by them.
 // Join keys use what live frames leave, except that the first child's goes in any case.
-void Children::send_pieces(Instant now) {
-  pace_.update(now, children_);
+void Children::send_pieces(Instant now, double stream_mbps) {
+  pace_.update(now, children_, stream_mbps);
   bool takes_key = true;
   const auto serve = [&](Child& child) {
     while (pace_.has_room(now) && child.pieces_due() <= now && (takes_key || !child.is_sending_key())) {

@@ -91,7 +91,7 @@ class Children {
   void on_stranger(Instant now, const Address& from, const Envelope& envelope);
   void send_beacon(Instant now, Child& child, const wire::StreamStatus& stream_status, wire::Place place);
   void note_full_queue(Instant now, const Child& child);
-  void send_pieces(Instant now);
+  void send_pieces(Instant now, double stream_mbps);
   [[nodiscard]] Instant deadline_of(const Child& child) const;
   [[nodiscard]] Placement placement_of(Instant now, const wire::Attach& attach) const;
 

@@ -373,7 +373,8 @@ Duration Sender::probe_spacing() const {
   if (!profile_.answers_leaves && rate_.queue() > kQueueAllowance)
     return std::min(rate_.queue() / 4, kOutage);
   const Duration usual =
-      std::clamp<Duration>(Duration{500'000'000 / (path_.round_trip().count() + 1)}, 4ms, 8ms);
+      std::max(std::clamp<Duration>(Duration{500'000'000 / (path_.round_trip().count() + 1)}, 4ms, 8ms),
+               from_seconds(kPacketBytes / stream_rate_));
   if (!is_in_outage()) return usual;
   // A probe saves the round trip that it would take to learn of the outage's end. That is worth little on a
   // short link, and nothing once the break is too long to be mended unseen.

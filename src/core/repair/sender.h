@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <cmath>
 #include <optional>
 #include <utility>
 #include <vector>
@@ -67,6 +68,8 @@ class Sender {
 
   // A join key goes no faster than this, whatever the link could carry.
   void limit_key_rate(Instant now, double bytes_per_second);
+  // Probes take no more than this. Many thin streams may share a link, and all be unanswered at once.
+  void set_stream_rate(double bytes_per_second) { stream_rate_ = bytes_per_second; }
   void set_need(Instant now, double bytes_per_second);
   // How long its last burst waited for the server's own link, which the receiver cannot tell.
   void set_own_queue(Duration queue) { own_queue_ = queue; }
@@ -96,6 +99,8 @@ class Sender {
   [[nodiscard]] bool is_slowed_by(Duration round) const;
 
   [[nodiscard]] Duration outward_queue() const { return rate_.queue(); }
+  // Both ways together.
+  [[nodiscard]] Duration queue() const { return rate_.queue() + rate_.backward_queue(); }
   [[nodiscard]] const FullQueue& full_queue() const { return full_queue_; }
   // From an earlier sender to the same receiver.
   void inherit(const FullQueue& full_queue) { full_queue_ = full_queue; }
@@ -167,6 +172,7 @@ class Sender {
   LatePackets late_;
   Duration own_queue_{};
   TokenBucket pacer_;
+  double stream_rate_ = HUGE_VAL;
   double key_rate_;
   TokenBucket key_pacer_;
   Instant late_from_ = kNever;  // when the pacers are full again, if the last burst left pieces owed

@@ -10,6 +10,7 @@ namespace {
 constexpr Duration kRepeatSpacing = 15ms;
 // A receiver that has been silent for this long is sent no repeats, which might only lengthen a queue.
 constexpr Duration kLongestSilence = 400ms;
+constexpr Duration kDeepQueue = 120ms;
 constexpr Duration kLongestBundle = 30ms;
 // The silence after which a viewer turns to its spare, which a bundle must leave time for.
 constexpr Duration kReserve = 120ms;
@@ -90,6 +91,8 @@ Instant SoundSender::due_at(Instant now, const SoundTrack::Entry& entry, bool is
   const Instant missed_after =
       held_from_here != 0 ? kLongAgo : entry.arrived_at + path.round_trip() + patience;
   const Duration queue = path.round_trip() - path.least_round_trip();
+  // Behind a deep queue a repeat would come too late as well, and only lengthen it.
+  if (std::min(queue, path.queue()) > kDeepQueue && now > last_chance(captured, path) - queue) return kNever;
   return std::max(sent_at_ + kRepeatSpacing,
                   std::min(missed_after, last_chance(captured, path) - queue - last_call(path)) + 1us);
 }
