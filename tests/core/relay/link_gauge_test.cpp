@@ -139,6 +139,22 @@ TEST_F(ALinkGauge, LetsNewcomersTryALinkThatServesEveryoneAgain) {
   EXPECT_FALSE(gauge.try_one_more(now, 9));
 }
 
+TEST_F(ALinkGauge, ForgetsASqueezeThatHasPassedAndIsSlowerToDoSoAgain) {
+  const LinkGauge::Sample jam = sample;
+  for (const int calm : {10, 40}) {
+    sample = jam;
+    hear(4);
+    sample = {.viewer_queues = {1ms, 1ms, 1ms, 1ms},
+              .arrived_bytes = 200'000,
+              .whole_viewers = 4,
+              .leaves_frames_out = true};
+    hear(calm - 1);
+    EXPECT_TRUE(gauge.mbps(now));
+    hear(1);
+    EXPECT_FALSE(gauge.mbps(now));
+  }
+}
+
 TEST_F(ALinkGauge, TakesAStillScreenForNoReasonToTry) {
   hear(4);
   sample = {.viewer_queues = {1ms, 1ms}, .arrived_bytes = 1000, .whole_viewers = 1};

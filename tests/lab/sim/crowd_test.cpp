@@ -70,7 +70,15 @@ TEST(AHost, ThatStallsSendsNothingMeanwhile) {
     EXPECT_GE(std::ranges::count(seconds, 0U, &CardSecond::offered_bytes), 3);
 }
 
-// Its cards are squeezed from 20 to 25 s.
+// Its hosts stall for up to 120 ms. Their cards are squeezed from 20 to 25 s.
+TEST(ACampusWhoseNetworkQueues, KeepsItsLeadersThroughStallsAndSeatsEveryoneAfterwards) {
+  const SimulatedRun run(load_scenario(HOLDFAST_SOURCE_DIR "/scenarios/cases/collapse.json"), 101);
+  EXPECT_EQ(count_from(run, EventKind::kLed, 5s), count_from(run, EventKind::kLed, 20s));
+  EXPECT_EQ(count_from(run, EventKind::kLed, 30s), 0);
+  EXPECT_EQ(count_from(run, EventKind::kRefused, 30s), 0);
+  EXPECT_GE(count_from(run, EventKind::kDisplayed, 30s), 240 * 12 * 28);
+}
+
 TEST(ACampusWhoseNetworkQueues, SendsLittleMoreThanWhenCalm) {
   const Scenario scenario = load_scenario(HOLDFAST_SOURCE_DIR "/scenarios/cases/collapse.json");
   const SimulationFigures figures = simulate(World(scenario, 1), *make_memory_store());

@@ -126,7 +126,7 @@ bool Admission::leaves_keys_no_room(std::size_t seated, bool is_watcher) const {
 // Only the figure for its link stands in the way, and the student has nowhere else to go.
 bool Admission::may_try_link(Instant now, const wire::Hello& hello, bool is_watcher, std::size_t seated) {
   if (!slow_link_mbps() || free_seats(seated) > 0 || hello.by_choice || has_seat_elsewhere(hello) ||
-      deepest_level() < kDeepestLevel || seats_elsewhere(seats_open_to(is_watcher)) > 0)
+      seats_elsewhere(seats_open_to(is_watcher)) > 0)
     return false;
   const auto as_told = [&](Ledger::Rank rank) {
     return capacity_on(config_.egress_mbps, children_, rank).seats;
@@ -137,7 +137,10 @@ bool Admission::may_try_link(Instant now, const wire::Hello& hello, bool is_watc
                        seated + reservations_.named() <
                            std::min(as_told(Ledger::Rank::kOwed),
                                     std::max(as_told(Ledger::Rank::kBooked), booked_.assured(now, seated)));
-  return has_room && link_->try_one_more(now, seated_on_host(seated));
+  // Those who had a seat when the link was found full would have kept it, had they not lost touch in that
+  // jam.
+  if (is_watcher && seated_on_host(seated) < link_->figure().viewers) return has_room;
+  return has_room && deepest_level() == kDeepestLevel && link_->try_one_more(now, seated_on_host(seated));
 }
 
 // It drains and is not full. No other relay serves, or the viewer cannot reach the seats that it was sent to.
@@ -196,7 +199,8 @@ bool Admission::must_newcomers_wait(Instant now) const {
   return (reservations_.is_blind() || stood_still) && open_seats_ == 0;
 }
 
-void Admission::measure_link(Instant now, const LinkGauge::Sample& sample) {
+void Admission::measure_link(Instant now, LinkGauge::Sample sample) {
+  sample.leaves_frames_out = deepest_level() < kDeepestLevel;
   if (!sample.viewer_queues.empty()) reservations_.on_seats_answered(now);
   // A queue at the parent would hold up no viewer.
   const auto is_long = [](Duration queue) { return queue > kJam; };

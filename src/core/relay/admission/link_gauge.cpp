@@ -20,6 +20,9 @@ constexpr std::size_t kShortageLag = 15;
 // A link that calmly carries this much more than its figure, for longer than a shaper's burst, has recovered.
 constexpr double kDisproof = 1.5;
 constexpr std::size_t kCalmSamples = 10;
+// Of the figure. With any less, the screen may only be still.
+constexpr double kMoreThanThen = 1.15;
+constexpr double kThinned = 0.4;
 constexpr std::size_t kFewestViewers = 4;
 // Seats leave this much of a link free, so one that is no further off changes nothing.
 constexpr double kNearlyAsTold = 0.8;
@@ -65,6 +68,7 @@ void LinkGauge::add(Instant now, const Sample& sample, double cpu_busy, const vo
   gathered_.arrived_bytes += sample.arrived_bytes;
   gathered_.short_viewers += sample.short_viewers;
   gathered_.whole_viewers += sample.whole_viewers;
+  gathered_.leaves_frames_out = gathered_.leaves_frames_out || sample.leaves_frames_out;
   if (readings_.empty() || now - readings_.back().at > 2 * kReportInterval) pacer_ = lecture;
   if (lecture == pacer_) judge(now, std::exchange(gathered_, {}), cpu_busy);
 }
@@ -91,17 +95,31 @@ void LinkGauge::judge(Instant now, const Sample& sample, double cpu_busy) {
   } else if (queued_ > 0 && is_trying(now) && arrived_mbps(kJamSamples) < kDisproof * figure_.mbps) {
     // The first queue is enough where one was expected, and it comes with a large frame, before any jam.
     note_full(now, figure_.mbps, sample.viewer_queues.size());
-  } else if (calm_ >= kCalmSamples && has_recovered(now, sample)) {
+  } else if (calm_ >= kCalmSamples && (has_recovered(now, sample) || may_have_passed(now, sample))) {
+    if (figure_.full_at != kLongAgo) passed_ = {now, now < passed_.at + kBelieved ? passed_.times + 1 : 1};
     figure_ = {};
     trial_ = {};
   }
 }
 
+// It serves the same viewers with no queue, and more than it then carried. While frames are left out for the
+// figure, it could never carry more. If the squeeze is not over after all, the next calm must be longer.
+bool LinkGauge::may_have_passed(Instant now, const Sample& sample) const {
+  const int times = now < passed_.at + kBelieved ? passed_.times : 0;
+  return figure_.failed_tries == 0 && was_full_lately(now) && have_most_stayed(sample) &&
+         static_cast<double>(served_) >= kCalmSamples * std::pow(kLongerBy, times) &&
+         arrived_mbps(kCalmSamples) > (sample.leaves_frames_out ? kThinned : kMoreThanThen) * figure_.mbps;
+}
+
+bool LinkGauge::have_most_stayed(const Sample& sample) const {
+  return 4 * sample.viewer_queues.size() >= 3 * figure_.viewers;
+}
+
 bool LinkGauge::try_one_more(Instant now, std::size_t viewers) {
   // A still screen is calm on any link.
-  const bool may_have_passed =
+  const bool is_served =
       served_ >= kServedSamples && arrived_mbps(kServedSamples) > kNearlyAsTold * figure_.mbps;
-  if (!figure_.may_be_viewers && !may_have_passed) return false;
+  if (!figure_.may_be_viewers && !is_served) return false;
   if (viewers < trial_.viewers && (figure_.may_be_viewers || figure_.full_at < trial_.at)) return true;
   const bool has_failed = trial_.at != kLongAgo && figure_.full_at > trial_.at;
   const int failures = std::min(trial_.failures + (has_failed ? 1 : 0), static_cast<int>(kMostDoublings));
@@ -134,11 +152,10 @@ bool LinkGauge::was_full_lately(Instant now) const {
 
 // A calm screen proves no rate. But a guess must not turn students away once those who were short are whole.
 bool LinkGauge::has_recovered(Instant now, const Sample& sample) const {
-  const bool have_most_stayed = 4 * sample.viewer_queues.size() >= 3 * figure_.viewers;
   const bool is_one_whole_among_as_many =
       sample.whole_viewers > 0 && sample.viewer_queues.size() > figure_.viewers;
   return (figure_.may_be_viewers &&
-          ((sample.short_viewers == 0 && have_most_stayed) || is_one_whole_among_as_many)) ||
+          ((sample.short_viewers == 0 && have_most_stayed(sample)) || is_one_whole_among_as_many)) ||
          arrived_mbps(kCalmSamples) > kDisproof * mbps(now).value_or(figure_.mbps);
 }
 

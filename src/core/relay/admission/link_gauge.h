@@ -21,6 +21,7 @@ class LinkGauge {
     std::size_t arrived_bytes = 0;        // at viewers and at the relays that it feeds
     std::size_t short_viewers = 0;        // of those that answered
     std::size_t whole_viewers = 0;        // they have had every frame, with no more than a usual loss
+    bool leaves_frames_out = false;
   };
 
   // What was carried when the link was last full. It may be kept across a restart.
@@ -68,6 +69,8 @@ class LinkGauge {
   void note_full(Instant now, double carried_mbps, std::size_t viewers);
   [[nodiscard]] bool is_trying(Instant now) const;
   [[nodiscard]] bool has_recovered(Instant now, const Sample& sample) const;
+  [[nodiscard]] bool may_have_passed(Instant now, const Sample& sample) const;
+  [[nodiscard]] bool have_most_stayed(const Sample& sample) const;
   [[nodiscard]] double arrived_mbps(std::size_t samples, std::size_t but_newest = 0) const;
 
   double told_mbps_;
@@ -82,6 +85,10 @@ class LinkGauge {
   std::size_t served_ = 0;  // calm, and with nobody who is seen to lack frames
   Figure figure_;
   Trial trial_;
+  struct {
+    Instant at = kLongAgo;
+    int times = 0;  // each within a minute of the last
+  } passed_;        // when a figure was last dropped
 };
 
 }  // namespace holdfast::inline core
