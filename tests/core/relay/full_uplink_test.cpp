@@ -71,9 +71,22 @@ TEST_F(EncodersUplink, DrainsSoonAfterAShortDip) {
   EXPECT_LT(free_at - fleet.now(), 30ms);
 }
 
-TEST_F(EncodersUplink, DrainsAfterADipThatOutlastsItsSessions) {
+TEST_F(EncodersUplink, KeepsItsSessionsThroughALongDipAndDrainsAfterIt) {
   const Instant began_at = fleet.now();
   dip(8.5, 12s);
+  EXPECT_TRUE(fleet.events(EventKind::kSessionGranted, began_at).empty());
+  fleet.run(22s);
+  EXPECT_GT(fps_over(3s), 29);
+  EXPECT_EQ(overflows, 0);
+}
+
+TEST_F(EncodersUplink, DrainsAfterADipThatOutlastsItsSessions) {
+  const Instant began_at = fleet.now();
+  dip(4, 5s);
+  loss = 1;
+  fleet.run(2s);
+  loss = 0;
+  dip(8.5, 5s);
   ASSERT_FALSE(fleet.events(EventKind::kSessionGranted, began_at).empty());
   fleet.run(22s);
   EXPECT_GT(fps_over(3s), 29);
