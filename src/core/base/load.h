@@ -54,10 +54,27 @@ constexpr std::string_view how_to_raise(RefusalReason limit) {
              : "raise relay.max_viewers";
 }
 
+// A relay's word that it has let a viewer go, who may not have heard so. The root has.
+struct Release {
+  std::uint32_t viewer = 0;  // the two halves of its id, joined by xor
+  std::uint32_t tenure = 0;
+  std::uint32_t serial = 0;  // of its credit, or zero if it was never counted
+
+  friend bool operator==(const Release&, const Release&) = default;
+
+  static void fields(auto& io, auto& self) {
+    io.fixed(self.viewer);
+    io.number(self.tenure);
+    io.number(self.serial);
+  }
+};
+
 // A relay and all its descendants, summed.
 struct Load {
   // How many claims a message carries.
   static constexpr std::size_t kMaxListed = 4;
+  static constexpr std::size_t kReleasesOfAReport = 2;
+  static constexpr std::size_t kMaxReleases = 8;
 
   std::uint32_t relays = 0;
   std::uint32_t members = 0;
@@ -79,6 +96,7 @@ struct Load {
   std::uint32_t overdrawn = 0;  // seats' worth of link that a lost relay's viewers need beyond their seats
   // Marks of passes that are counted in `displaced`. One that two relays name is counted once.
   std::vector<std::uint32_t> claims;
+  std::vector<Release> releases;
 };
 
 }  // namespace holdfast::inline core

@@ -48,6 +48,9 @@ inline Load& operator+=(Load& sum, const Load& more) {
   sum.missing = std::max(sum.missing, more.missing);
   sum.newcomers += more.newcomers;
   sum.overdrawn += more.overdrawn;
+  for (const Release& release : more.releases) {
+    if (sum.releases.size() < Load::kMaxReleases) sum.releases.push_back(release);
+  }
   for (const std::uint32_t mark : more.claims) {
     if (std::ranges::find(sum.claims, mark) == sum.claims.end()) {
       sum.claims.push_back(mark);

@@ -49,6 +49,7 @@ bool Section::has_members() {
 
 void Section::add_load(Load& load) const {
   load.freezes += context_.freezes;
+  membership_.releases().add_to(load);
   for (const Seat* seat : seats()) {
     ++(seat->attendee().is_member_anywhere() ? load.members : load.guests);
     if (seat->path().whole_loss() > 0.05) ++load.lossy;

@@ -100,6 +100,15 @@ void KeyLedger::on_key(Instant now) {
 }
 
 void KeyLedger::on_statement(Instant now, std::string_view contact, const wire::Statement& statement) {
+  const auto former = std::ranges::find(tenures_, statement.former.tenure, &Tenure::number);
+  if (former != tenures_.end()) {
+    hear(now, std::string(former->contact),
+         {.tenure = former->number, .stage = Stage::kReleased, .credit = statement.former.credit});
+  }
+  hear(now, contact, statement);
+}
+
+void KeyLedger::hear(Instant now, std::string_view contact, const wire::Statement& statement) {
   const wire::Credit& credit = statement.credit;
   if (credit.proof != 0 && !credit.is_handover() && credit.serial > spent_serial_ && !has_credit())
     credit_ = credit;

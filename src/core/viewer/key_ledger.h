@@ -66,6 +66,7 @@ class KeyLedger {
  private:
   [[nodiscard]] bool has_credit() const;
   [[nodiscard]] bool has_claim(wire::Claim claim) const;
+  void hear(Instant now, std::string_view contact, const wire::Statement& statement);
   void pay(wire::Credit credit);
   void settle(Instant now, Tenure& tenure);
   void follow_handover();

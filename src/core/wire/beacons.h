@@ -96,6 +96,7 @@ struct StreamStatus {
     io.tagged(70, self.guaranteed_kbps);
     io.tagged(130, self.paused);
     io.tagged(100, self.fleet.overdrawn);
+    io.tagged(101, self.fleet.releases, Load::kMaxReleases);
   }
 };
 

@@ -16,6 +16,9 @@ struct Holdings {
 
 struct Report {
   static constexpr std::uint8_t kType = 22;
+  // With any more, it has no room for releases.
+  static constexpr std::size_t kFramesBesideReleases = 11;
+
   std::uint32_t number = 0;
   Duration stamp{};
   Duration echo{};
@@ -36,6 +39,7 @@ struct Report {
     load_fields(io, self.load);
     io.list(self.load.claims, Load::kMaxListed, [&](auto& mark) { io.fixed(mark); });
     io.tagged(100, self.load.overdrawn);
+    io.tagged(101, self.load.releases, Load::kReleasesOfAReport);
   }
 };
 

@@ -54,18 +54,31 @@ constexpr bool is_counted(Stage stage) {
   return stage == Stage::kOnProbation || stage == Stage::kMember;
 }
 
+// Another relay's release of a tenure there, as that would have stated it. A tenure of zero is "none".
+struct PassedRelease {
+  std::uint64_t tenure = 0;
+  Credit credit;
+
+  static void fields(auto& io, auto& self) {
+    io.number(self.tenure);
+    Credit::fields(io, self.credit);
+  }
+};
+
 // The relay's side of a tenure.
 struct Statement {
   std::uint64_t tenure = 0;
   Stage stage{};
   Duration stamp{};  // the clock in which the viewer gives its lease
   Credit credit;
+  PassedRelease former;
 
   static void fields(auto& io, auto& self) {
     io.number(self.tenure);
     io.number(self.stage, Stage::kDropped);
     io.duration(self.stamp);
     Credit::fields(io, self.credit);
+    io.tagged(100, self.former);
   }
 };
 

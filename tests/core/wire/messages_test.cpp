@@ -96,28 +96,32 @@ TEST(Message, TheFullestReportOfAWeekLongStreamKeepsTo256Bytes) {
   const FrameId frame = frame_id(Term{7 * 86'400 * 20}, 7 * 86'400 * 60);
   constexpr std::uint32_t kRelays = 10'000;
   constexpr std::uint32_t kViewers = 1'000'000;
-  const wire::Report report{.number = 7 * 86'400 * 10,
-                            .stamp = 7 * 24h,
-                            .echo = 7 * 24h,
-                            .holdings = {.frames = std::vector(wire::Holdings::kMaxFrames, frame),
-                                         .slowest = frame,
-                                         .staleness = 2s},
-                            .load = {.relays = kRelays,
-                                     .members = kViewers,
-                                     .guests = kViewers,
-                                     .free_seats = 100 * kViewers,
-                                     .displaced = kViewers,
-                                     .seatless = kViewers,
-                                     .refusals = 100 * kViewers,
-                                     .freezes = 100 * kViewers,
-                                     .lossy = kViewers,
-                                     .egress_bound = kRelays,
-                                     .cpu_bound = kRelays,
-                                     .overloaded = kRelays,
-                                     .lent = kViewers,
-                                     .missing = kViewers,
-                                     .newcomers = kViewers,
-                                     .claims = std::vector<std::uint32_t>(Load::kMaxListed)}};
+  wire::Report report{.number = 7 * 86'400 * 10,
+                      .stamp = 7 * 24h,
+                      .echo = 7 * 24h,
+                      .holdings = {.frames = std::vector(wire::Holdings::kMaxFrames, frame),
+                                   .slowest = frame,
+                                   .staleness = 2s},
+                      .load = {.relays = kRelays,
+                               .members = kViewers,
+                               .guests = kViewers,
+                               .free_seats = 100 * kViewers,
+                               .displaced = kViewers,
+                               .seatless = kViewers,
+                               .refusals = 100 * kViewers,
+                               .freezes = 100 * kViewers,
+                               .lossy = kViewers,
+                               .egress_bound = kRelays,
+                               .cpu_bound = kRelays,
+                               .overloaded = kRelays,
+                               .lent = kViewers,
+                               .missing = kViewers,
+                               .newcomers = kViewers,
+                               .overdrawn = kViewers,
+                               .claims = std::vector<std::uint32_t>(Load::kMaxListed)}};
+  EXPECT_LE(kFleetIdsBytes + bytes_of(report).size(), 256U);
+  report.holdings.frames.resize(wire::Report::kFramesBesideReleases);
+  report.load.releases.assign(Load::kReleasesOfAReport, {UINT32_MAX, UINT32_MAX, UINT32_MAX});
   EXPECT_LE(kFleetIdsBytes + bytes_of(report).size(), 256U);
 }
 

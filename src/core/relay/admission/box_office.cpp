@@ -58,6 +58,8 @@ void BoxOffice::fill_in(Instant now, wire::Report& report) const {
   report.load = tree_.children().load(now);
   report.load += own_load(now);
   keep_lowest(report.load.claims);
+  const bool has_room = report.holdings.frames.size() <= wire::Report::kFramesBesideReleases;
+  report.load.releases.resize(has_room ? std::min(report.load.releases.size(), Load::kReleasesOfAReport) : 0);
   report.takes_children = !is_draining() && admission_.has_room_for_child(seated());
 }
 

@@ -85,7 +85,9 @@ wire::WaitAck Attendance::standing(Instant now, const wire::Hello& hello) {
     const bool hands_over = admission_.is_closed() && !ack.cut_off && unseated_.contains(hello.viewer);
     ack.statement = membership_.state(now, *attendee, hands_over);
   } else if (hello.report.claim != wire::Claim::kOpen) {
-    ack.statement = {.tenure = hello.report.tenure, .stage = wire::Stage::kDropped};
+    ack.statement = {.tenure = hello.report.tenure,
+                     .stage = wire::Stage::kDropped,
+                     .former = membership_.former_release(hello.viewer, hello.report)};
   }
   return ack;
 }

@@ -46,7 +46,8 @@ class Attendee {
   wire::Credit paid_;               // for this tenure
   std::uint64_t spent_serial_ = 0;  // no credit up to this one is taken again
   wire::Credit issued_;
-  FrameId credited_key_{};  // in this tenure
+  FrameId credited_key_{};    // in this tenure
+  bool was_invited_ = false;  // likewise
 };
 
 }  // namespace holdfast::inline core

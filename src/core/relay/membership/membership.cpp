@@ -13,6 +13,8 @@ using wire::Stage;
 constexpr Duration kOldestCommonForJoining = 3s;
 // A viewer speaks to the relay that counts it several times as often.
 constexpr Duration kSilent = 300ms;
+// It may have accepted, and would take a key at the end of its lease. Word of its release must come sooner.
+constexpr Duration kInvitationLasts = 1s;
 // A frame's way to a far viewer, and its confirmation's way back.
 constexpr Duration kLiveTrail = 200ms;
 // A viewer goes back to its counter once that has answered well for 1.9 s, or twice that if it has just
@@ -40,6 +42,7 @@ bool Membership::hear(Instant now, Attendee& viewer, const wire::ViewerReport& r
     move(now, viewer, report.claim == Claim::kOpen ? Stage::kGuest : Stage::kDropped);
     viewer.leased_until_ = kLongAgo;
     viewer.credited_key_ = {};
+    viewer.was_invited_ = false;
   }
   viewer.leased_until_ =
       std::max(viewer.leased_until_, std::min(viewer.met_at_ + report.lease, now + wire::kLease));
@@ -116,6 +119,8 @@ bool Membership::has_moved_away(Instant now, const Attendee& viewer) const {
 wire::Statement Membership::state(Instant now, const Attendee& viewer, bool hands_over) const {
   const wire::ViewerReport& report = viewer.gate().report();
   wire::Statement statement{report.tenure, viewer.stage(), now - viewer.met_at_, viewer.issued_};
+  if (viewer.stage() != Stage::kReleased && !viewer.is_member())
+    statement.former = former_release(viewer.viewer(), report);
   if ((hands_over || is_on_another_line(viewer) || has_moved_away(now, viewer)) &&
       viewer.stage() == Stage::kMember && stream_.reached_root_at != kLongAgo) {
     const SourceTime well_at = std::max<SourceTime>(stream_.clock.at(stream_.reached_root_at), 1us);
@@ -124,6 +129,13 @@ wire::Statement Membership::state(Instant now, const Attendee& viewer, bool hand
     recorder_.record({.kind = EventKind::kHandedOver, .viewer = viewer.viewer()});
   }
   return statement;
+}
+
+wire::PassedRelease Membership::former_release(ViewerId viewer, const wire::ViewerReport& report) const {
+  const Release* release = releases_.find(viewer);
+  if (release == nullptr || (report.tenure > release->tenure && report.claim != Claim::kOpen)) return {};
+  if (release->serial == 0) return {release->tenure};
+  return {release->tenure, notary_.signed_for(viewer, stream_.cache.epoch(), {.serial = release->serial})};
 }
 
 bool Membership::are_most_members_silent(Instant now, std::span<Attendee* const> viewers, Hearing others) {
@@ -160,6 +172,9 @@ wire::Holdings Membership::review(Instant now, std::span<Attendee* const> viewer
       move(now, *viewer, Stage::kReleased);
     // With no new frames nobody trails, but one whose lease is out may soon count elsewhere.
     if (now > viewer->leased_until_) let_go(now, *viewer);
+    if (viewer->is_candidate() && viewer->was_invited_ && !viewer->needs_key() &&
+        viewer->heard_at_ < now - kInvitationLasts)
+      move(now, *viewer, Stage::kReleased);
     const bool trails = !keeps_up(*viewer, live, source_now);
     const bool is_fit = !trails && may_count(now, *viewer, live);
     if (viewer->is_candidate()) move(now, *viewer, is_fit ? Stage::kInvited : Stage::kGuest);
@@ -186,6 +201,7 @@ wire::Holdings Membership::review(Instant now, std::span<Attendee* const> viewer
     FrameId& slowest = viewer->is_member() ? holdings.slowest : slowest_guest;
     if (slowest == FrameId{} || newest < slowest) slowest = newest;
   }
+  releases_.review(now, stream_.stream_status.fleet.releases);
   // Only the parent can tell how far they trail if it is this relay that lacks the frames.
   if (holdings.slowest == FrameId{}) holdings.slowest = slowest_guest;
 
@@ -314,6 +330,14 @@ void Membership::move(Instant now, Attendee& viewer, Stage stage) {
     viewer.issued_ =
         notary_.signed_for(viewer.viewer(), stream_.cache.epoch(), {.serial = viewer.gate().report().number});
   }
+  if (stage == Stage::kInvited) viewer.was_invited_ = true;
+  if (stage == Stage::kReleased) post_release(now, viewer, before == Stage::kClosing);
+}
+
+// When most members are silent the fault is this relay's, and they are too many for its reports.
+void Membership::post_release(Instant now, const Attendee& viewer, bool was_counted) {
+  if (viewer.heard_at_ >= now - kSilent || (was_counted && deaf_at_ > now - kCutOffAfter)) return;
+  releases_.post(viewer.viewer(), viewer.gate().report().tenure, was_counted ? viewer.issued_.serial : 0);
 }
 
 void Membership::change(const Attendee& viewer, bool member) {

@@ -5,6 +5,7 @@
 
 #include "core/relay/membership/attendee.h"
 #include "core/relay/membership/notary.h"
+#include "core/relay/membership/release_board.h"
 #include "core/relay/stream.h"
 
 namespace holdfast::inline core {
@@ -36,6 +37,9 @@ class Membership {
   void on_key_sent(Attendee& viewer, FrameId key);
   // With `hands_over`, a member is given what it needs to be counted elsewhere before it is let go here.
   wire::Statement state(Instant now, const Attendee& viewer, bool hands_over = false) const;
+  // For a viewer that is no member, and may not know that a relay has let it go.
+  [[nodiscard]] wire::PassedRelease former_release(ViewerId viewer, const wire::ViewerReport& report) const;
+  [[nodiscard]] const ReleaseBoard& releases() const { return releases_; }
 
   // Into the session that has just replaced the last, before its members could be dropped.
   void carry_over(std::span<Attendee* const> viewers);
@@ -71,6 +75,7 @@ class Membership {
   void forget_old_frames(Spine& live);
   void add_reported(const std::vector<FrameId>& frames);
   void move(Instant now, Attendee& viewer, wire::Stage stage);
+  void post_release(Instant now, const Attendee& viewer, bool was_counted);
   void change(const Attendee& viewer, bool member);
 
   const Stream& stream_;
@@ -87,6 +92,7 @@ class Membership {
   Instant shed_at_ = kLongAgo;  // when it last asked viewers to move
   Instant deaf_at_ = kLongAgo;  // when most members were last found silent
   Hearing hearing_;
+  ReleaseBoard releases_;
   std::vector<FrameId> reported_;
 };
 
