@@ -9,7 +9,7 @@ namespace holdfast::inline core {
 
 // In seconds, on one thread of a server of today. bench/relay/cost_fit.py fits them.
 inline constexpr double kViewerCost = 250e-6;  // each second
-inline constexpr double kSoundCost = 85e-6;  // more for each viewer, in messages too small to count as bytes
+inline constexpr double kSoundCost = 150e-6;  // more for each viewer, in messages too small to count as bytes
 inline constexpr double kByteCost = 1e-9;
 // The rest is for slide flips, handshakes, and a neighbour that slows a shared core down.
 inline constexpr double kTargetBusy = 0.8;
