@@ -6,7 +6,6 @@ import threading
 import unittest
 
 from control_rig import ControlTest
-from known_issue import known_issue
 
 HOST = {"host": "recorder-1", "state": "up", "retired": False, "site": "", "address": "", "lectures": 0, "viewers": 0}
 RETIRED = HOST | {"retired": True, "handed_over": False}
@@ -39,7 +38,6 @@ class RetireTest(ControlTest):
         said = self.holdfast("recording", "delete", "1d7c305300000001", code=1)
         self.assertIn("No recorder has confirmed the deletion.", said)
 
-    @known_issue("ready-at-one-recorder", r"\['ready', 'coding'\] != ")
     def test_a_recording_is_not_ready_while_either_recorder_still_codes_it(self):
         note = {"lecture": "1d7c305300000001", "stream": "law", "ended": True, "digest": 1, "bytes": 100}
         notes = [note | {"copy_state": state} for state in (1, 0, 0, 1)]

@@ -39,10 +39,16 @@ class OnACampus(WithOneCourse):
         self.holdfast("recording", "delete", lecture, code=1)
         for number in (2, 3):
             until("the deletion", lambda: os.listdir(self.archive(number, lecture)) == ["recording.json"])
-        self.kill(self.recorders[2])
-        shutil.copytree(self.archive(1, lecture), self.archive(2, lecture), dirs_exist_ok=True,
-                        ignore=shutil.ignore_patterns("copy-*"))
-        self.serve_recorder(2)
+
+        def put_back():
+            self.kill(self.recorders[2])
+            shutil.copytree(self.archive(1, lecture), self.archive(2, lecture), dirs_exist_ok=True,
+                            ignore=shutil.ignore_patterns("copy-*"))
+            self.serve_recorder(2)
+        put_back()
+        until("the deletion to hold", lambda: os.listdir(self.archive(2, lecture)) == ["recording.json"])
+        self.assertIn("lifted on recorder-3", self.holdfast("recording", "restore", lecture, code=1))
+        put_back()
         until_kept_by(3)
         until("a new copy", lambda: list(self.archive(2, lecture).glob("copy-*/index.m3u8")))
 

@@ -266,3 +266,32 @@ scopedTest("a watcher's sign follows the recording, and the slides outlast each 
   await record(false);
   await tab.page.waitForSelector("#recorded[hidden]");
 });
+
+for (const name of ["chromium", "firefox"]) {
+  scopedTest(`${name} plays on across a cut that is made while it watches`, async (scope) => {
+    const [campus, input, browser] = await Promise.all([
+      startCampus(scope, { recorders: 2, relays: 1 }),
+      makeLecture(scope),
+      launch(scope, name),
+    ]);
+    const { id, link } = await campus.book("physics", { input, record: true });
+    const tab = await Rewinder.open(browser, link);
+    await tab.watch(10);
+    await tab.untilLength(45);
+    await campus.run("recording", "cut", id, "0:14", "0:28");
+    await tab.page.$eval("#replay", (video) => {
+      window.places = [];
+      video.addEventListener("timeupdate", () => window.places.push(video.currentTime));
+    });
+    await tab.page.keyboard.press("Home");
+    await tab.untilAt(0, 12);
+    await tab.untilAt(31, Infinity);
+    await assertShowsItsPlace(tab);
+    const places = await tab.page.evaluate(() => window.places);
+    assert.deepEqual(
+      places.filter((atS) => atS > 20 && atS < 27),
+      [],
+    );
+    assert.deepEqual(await tab.seen("errors"), []);
+  });
+}

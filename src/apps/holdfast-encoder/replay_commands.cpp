@@ -2,10 +2,12 @@
 
 #include "apps/cli/commands.h"
 #include "media/archive/archive_writer.h"
+#include "media/replay/bridge.h"
 #include "media/replay/export.h"
 #include "media/replay/publish.h"
 #include "media/replay/replay_copy.h"
 #include "service/recorder/merged_folders.h"
+#include "service/recording_note/recording_note.h"
 #include "service/server/log.h"
 #include "transport/net/clock.h"
 
@@ -21,7 +23,10 @@ constexpr Duration kArchivePoll = 100ms;
 struct ReplayFlags {
   std::vector<std::filesystem::path> archives;
   std::filesystem::path output;
+  std::filesystem::path former;
+  std::vector<std::string> cuts;
   bool follows = false;
+  bool bridges = false;
 };
 
 void log_cause(const char* cause) {
@@ -45,8 +50,17 @@ int fail(const ReplayFlags& flags, const std::exception& error, int code) {
 }
 
 int replay(const ReplayFlags& flags) try {
+  Cuts cuts = MergedFolders(flags.archives).cuts();
+  for (const std::string& cut : flags.cuts) cuts.insert(parse_cut(cut));
+  if (flags.bridges) {
+    bridge_cuts(flags.archives[0], cuts);
+    return 0;
+  }
+  if (flags.output.empty()) throw std::invalid_argument("name a new folder for the copy");
   ArchiveReader reader(flags.archives, CodecId::kAv1);
-  ReplayCopy copy(flags.output);
+  ReplayCopy copy(flags.output, flags.former);
+  reader.mark_cuts(std::move(cuts));
+  reader.on_spare_checkpoint([&](const Frame& checkpoint) { copy.add_spare_checkpoint(checkpoint); });
   const Instant began = monotonic_now();
   for (Instant now = began;; now = monotonic_now()) {
     const bool is_whole = !flags.follows || has_archive_ended(flags.archives[0]);
@@ -55,7 +69,7 @@ int replay(const ReplayFlags& flags) try {
     } else {
       reader.follow(now);
     }
-    while (const std::optional<PlayedEntry> entry = reader.next()) copy.add(*entry);
+    while (std::optional<PlayedEntry> entry = reader.next()) copy.add(*std::move(entry));
     if (is_whole) copy.finish();
     const bool has_read = is_whole || now >= began + ArchiveReader::kSettledAfter;
     if (has_read && !std::filesystem::exists(flags.output / "caught-up"))
@@ -74,7 +88,12 @@ std::function<int()> declare_replay(CLI::App& app) {
   app.add_option("archive", flags->archives.emplace_back(), "A lecture's folder on a recorder")
       ->required()
       ->check(CLI::ExistingDirectory);
-  app.add_option("folder", flags->output, "A new folder for the copy")->required();
+  app.add_option("folder", flags->output, "A new folder for the copy");
+  app.add_option("--reuse", flags->former,
+                 "An earlier copy, whose first segments it takes over while they are right");
+  // These two are for a recorder.
+  app.add_option("--cut", flags->cuts)->group("");
+  app.add_flag("--bridge", flags->bridges)->group("");
   app.add_flag("--follow", flags->follows, "Go on as the archive grows, until the lecture ends");
   return [flags] {
     av_log_set_level(AV_LOG_ERROR);
@@ -92,7 +111,8 @@ std::function<int()> declare_export(CLI::App& app) {
   return [flags] {
     av_log_set_level(AV_LOG_ERROR);
     const MergedFolders folders(flags->archives);
-    std::vector<std::string> doubts = export_mp4(flags->archives, flags->output, folders.common_date());
+    std::vector<std::string> doubts =
+        export_mp4(flags->archives, flags->output, folders.common_date(), folders.cuts());
     if (doubts.empty() && folders.doubt() != nullptr) doubts.emplace_back(folders.doubt());
     for (const std::string& doubt : doubts)
       std::cerr << "holdfast: " << doubt << "; name the other recorder's folder too, if there is one\n";

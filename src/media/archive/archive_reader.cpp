@@ -38,9 +38,10 @@ void ArchiveReader::take_in(Instant now) {
       turn = raw(frame->header().id);
       is_a_copy = is_copy(frame->header().kind);
     } else if (entry.kind == EntryKind::kCaption) {
-      if (!captions_.insert(identity).second) return;
+      if (is_cut(cuts_, entry.kind, entry.epoch, entry.captured) || !captions_.insert(identity).second)
+        return;
       turn = captions_.size();
-    } else if (entry.kind != EntryKind::kSound) {
+    } else if (entry.kind != EntryKind::kSound && entry.kind != EntryKind::kStandIn) {
       return;
     }
     epochs_[entry.epoch].try_emplace({entry.captured, entry.kind, turn, is_a_copy, identity},
@@ -102,6 +103,7 @@ std::optional<PlayedEntry> ArchiveReader::next() {
       const bool is_wanted = frame && !is_of_other_codec_ && is_next(*frame);
       const bool is_stranded = is_wanted && lacks_reference(frame->header());
       if (is_stranded && waiting.found_at + kHopelessAfter > now_) break;
+      if (frame && !is_wanted && is_copy(frame->header().kind) && take_spare_) take_spare_(*frame);
       if (!is_wanted || is_stranded) entry.reset();
     }
     queue->erase(queue->begin());
@@ -113,7 +115,11 @@ std::optional<PlayedEntry> ArchiveReader::next() {
 }
 
 std::optional<PlayedEntry> ArchiveReader::play(ArchiveEntry entry, std::optional<Frame> frame) {
-  PlayedEntry played{.kind = entry.kind, .at = end_, .received = entry.received};
+  PlayedEntry played{.kind = entry.kind,
+                     .at = end_,
+                     .received = entry.received,
+                     .epoch = entry.epoch,
+                     .captured = entry.captured};
   if (entry.kind == EntryKind::kCaption) {
     if (entry.epoch == line_.epoch && line_.shift)
       played.at = std::clamp(entry.captured + *line_.shift, 0us, end_ + kShortPause);
@@ -123,13 +129,15 @@ std::optional<PlayedEntry> ArchiveReader::play(ArchiveEntry entry, std::optional
   if (entry.epoch != line_.epoch || !line_.shift)
     line_ = {.epoch = entry.epoch, .shift = end_ - entry.captured};
   if (entry.captured + *line_.shift > end_ + kLongestPause) line_.shift = end_ + kShortPause - entry.captured;
-  played.at = entry.captured + *line_.shift;
+  played.shift = *line_.shift;
+  played.at = entry.captured + played.shift;
+  played.is_cut = entry.kind == EntryKind::kStandIn || is_cut(cuts_, entry.kind, entry.epoch, entry.captured);
   if (frame) {
     line_.frame = frame->header();
     line_.slots.store(line_.frame.kind, line_.frame.refresh_slot, frame->picture_checksum());
     played.at = frame_at_ = std::max(played.at, frame_at_ + 1us);
     played.frame = std::move(frame);
-  } else {
+  } else if (entry.kind == EntryKind::kSound) {
     const std::int64_t number = entry.captured / kAudioPacketTime;
     if (number <= line_.sound || played.at <= sound_at_) return std::nullopt;
     line_.sound = number;

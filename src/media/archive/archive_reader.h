@@ -20,6 +20,10 @@ struct PlayedEntry {
   std::optional<Frame> frame;
   Bytes opus;  // 20 ms
   std::string caption;
+  std::uint32_t epoch = 0;
+  SourceTime captured{};
+  Duration shift{};     // from that epoch's clock to the lecture's
+  bool is_cut = false;  // it must not be shown or heard, but later frames may need its picture
 };
 
 // Gives the date of an entry of that copy on a clock that all the copies share, or nothing to leave it out.
@@ -37,6 +41,11 @@ class ArchiveReader {
   explicit ArchiveReader(std::vector<std::filesystem::path> copies,
                          std::optional<CodecId> codec = std::nullopt, CommonDate date_of = {})
       : files_(std::move(copies)), codec_(codec), date_of_(std::move(date_of)) {}
+
+  // Their captions are then left out.
+  void mark_cuts(Cuts cuts) { cuts_ = std::move(cuts); }
+  // For each that next() passes over, since the line is whole there.
+  void on_spare_checkpoint(std::function<void(const Frame&)> take) { take_spare_ = std::move(take); }
 
   // Takes in what has been written since. Of a lecture that goes on, next() then keeps each entry back for
   // 2 s, since one before it may still come.
@@ -75,6 +84,8 @@ class ArchiveReader {
   ArchiveFiles files_;
   std::optional<CodecId> codec_;
   CommonDate date_of_;
+  Cuts cuts_;
+  std::function<void(const Frame&)> take_spare_;
   bool is_of_other_codec_ = false;  // the last frame was
   std::map<std::uint32_t, Queue> epochs_;
   std::unordered_set<std::uint64_t> captions_;

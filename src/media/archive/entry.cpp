@@ -52,6 +52,13 @@ std::string ArchiveEntry::caption_text() const {
   return {text.begin(), text.end()};
 }
 
+bool is_cut(const Cuts& cuts, EntryKind kind, std::uint32_t epoch, SourceTime captured) {
+  const Duration lag = kind == EntryKind::kCaption ? Cut::kCaptionLag : 0s;
+  return kind != EntryKind::kStandIn && std::ranges::any_of(cuts, [&](const Cut& cut) {
+           return cut.epoch == epoch && cut.from <= captured && captured < cut.until + lag;
+         });
+}
+
 Bytes caption_body(std::uint64_t id, std::string_view text) {
   Bytes body(kCaptionIdBytes + text.size());
   std::memcpy(body.data(), &id, sizeof id);

@@ -3,6 +3,7 @@
 #include <optional>
 #include <string>
 
+#include "core/base/cut.h"
 #include "core/wire/frame.h"
 
 // The bytes of a lecture's archive, as docs/archive.md gives them.
@@ -16,8 +17,9 @@ inline constexpr std::uint8_t kEntryMarker = 0xff;
 
 using ArchiveWallTime = std::chrono::sys_time<Duration>;
 
-// Readers pass over a blank, which stands where an entry was taken back, and any other kind.
-enum class EntryKind : std::uint8_t { kBlank, kFrame, kSound, kCaption };
+// Readers pass over a blank, which stands where an entry was taken back, and any other kind. A stand-in
+// keeps the time of an entry that was cut.
+enum class EntryKind : std::uint8_t { kBlank, kFrame, kSound, kCaption, kStandIn = 5 };
 
 // Both ends are included.
 struct DateSpan {
@@ -41,6 +43,7 @@ struct ArchiveEntry {
   [[nodiscard]] std::string caption_text() const;
 };
 
+bool is_cut(const Cuts& cuts, EntryKind kind, std::uint32_t epoch, SourceTime captured);
 Bytes caption_body(std::uint64_t id, std::string_view text);
 
 struct ArchiveHead {

@@ -23,8 +23,10 @@ PacketCoder open_aac() {
 
 }  // namespace
 
-AacTrack::AacTrack()
-    : decoder_(opus_decoder_create(kSampleRate, 1, nullptr), opus_decoder_destroy), coder_(open_aac()) {}
+AacTrack::AacTrack(ReplayTime from)
+    : decoder_(opus_decoder_create(kSampleRate, 1, nullptr), opus_decoder_destroy),
+      coder_(open_aac()),
+      first_sample_(from * kSampleRate / 1s / kAacSamples * kAacSamples) {}
 
 void AacTrack::add(ByteView opus, ReplayTime at) {
   if (fill_with_silence(at) >= kPacketSamples) return;

@@ -10,7 +10,7 @@ namespace holdfast::inline media {
 // Turns a lecture's packets of Opus into unbroken AAC, which is silent wherever there are none.
 class AacTrack {
  public:
-  AacTrack();
+  explicit AacTrack(ReplayTime from);
 
   void add(ByteView opus, ReplayTime at);
   // All since the last cut. The encoder keeps up to 64 ms back, until the last cut.
@@ -25,7 +25,7 @@ class AacTrack {
   std::unique_ptr<OpusDecoder, void (*)(OpusDecoder*)> decoder_;
   PacketCoder coder_;
   std::vector<float> samples_;
-  std::int64_t first_sample_ = 0;
+  std::int64_t first_sample_;
 };
 
 }  // namespace holdfast::inline media

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <sstream>
 
 namespace holdfast::inline media {
 namespace {
@@ -57,10 +58,34 @@ std::vector<Cue> cues_of(const TimedTexts& lines) {
 }
 
 std::string write_webvtt(const TimedTexts& lines) {
+  std::vector<Cue> cues = cues_of(lines);
+  for (Cue& cue : cues) cue.text = escaped(cue.text);
+  return write_webvtt(cues);
+}
+
+std::string write_webvtt(const std::vector<Cue>& cues) {
   std::string file = "WEBVTT\n";
-  for (const Cue& cue : cues_of(lines))
-    file += fmt::format("\n{} --> {}\n{}\n", timestamp(cue.from), timestamp(cue.until), escaped(cue.text));
+  for (const Cue& cue : cues)
+    file += fmt::format("\n{} --> {}\n{}\n", timestamp(cue.from), timestamp(cue.until), cue.text);
   return file;
+}
+
+std::vector<Cue> read_webvtt(const std::string& file) {
+  const auto read_time = [](std::istream& words) {
+    std::array<std::uint16_t, 4> parts{};
+    for (std::uint16_t& part : parts) (words >> part).ignore();
+    return (parts[0] * 1h) + (parts[1] * 1min) + (parts[2] * 1s) + (parts[3] * 1ms);
+  };
+  std::vector<Cue> cues;
+  std::istringstream lines(file);
+  for (std::string line; std::getline(lines, line);) {
+    if (line.find(" --> ") == std::string::npos) continue;
+    std::istringstream words(line);
+    Cue& cue = cues.emplace_back(Cue{.from = read_time(words)});
+    cue.until = read_time(words.ignore(4));
+    std::getline(lines, cue.text);
+  }
+  return cues;
 }
 
 }  // namespace holdfast::inline media

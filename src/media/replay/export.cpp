@@ -25,19 +25,32 @@ struct Contents {
   std::uint64_t damaged_bytes = 0;
 };
 
-// Gives the number of damaged bytes.
-std::uint64_t read_all(const std::vector<fs::path>& archive, const CommonDate& date_of,
-                       const std::function<void(const PlayedEntry&)>& take) {
-  ArchiveReader reader(archive, CodecId::kAv1, date_of);
-  reader.read_to_end();
-  while (const std::optional<PlayedEntry> entry = reader.next()) take(*entry);
-  return reader.files().damaged_bytes();
-}
+struct Original {
+  // Gives the number of damaged bytes.
+  std::uint64_t read_all(const std::function<void(const PlayedEntry&)>& take) const {
+    ArchiveReader reader(archive, CodecId::kAv1, date_of);
+    reader.mark_cuts(cuts);
+    reader.read_to_end();
+    Duration newest{};
+    Duration cut_out{};
+    while (std::optional<PlayedEntry> entry = reader.next()) {
+      if (entry->is_cut) cut_out += std::max(entry->at - newest, 0us);
+      if (entry->kind != EntryKind::kCaption) newest = std::max(newest, entry->at);
+      entry->at = std::max(entry->at - cut_out, 0us);
+      take(*entry);
+    }
+    return reader.files().damaged_bytes();
+  }
 
-Contents survey(const std::vector<fs::path>& archive, const CommonDate& date_of) {
+  const std::vector<fs::path>& archive;
+  const CommonDate& date_of;
+  const Cuts& cuts;
+};
+
+Contents survey(const Original& original) {
   Contents contents;
   Dav1dDecoder decoder;
-  contents.damaged_bytes = read_all(archive, date_of, [&](const PlayedEntry& entry) {
+  contents.damaged_bytes = original.read_all([&](const PlayedEntry& entry) {
     if (entry.kind == EntryKind::kCaption)
       contents.captions.emplace(std::chrono::floor<ReplayTime>(entry.at), entry.caption);
     if (!entry.frame || !is_key(entry.frame->header().kind)) return;
@@ -73,8 +86,7 @@ Packets timed_text(const TimedTexts& captions) {
   return packets;
 }
 
-void write_mp4(const std::vector<fs::path>& archive, const CommonDate& date_of, const Contents& contents,
-               const fs::path& path) {
+void write_mp4(const Original& original, const Contents& contents, const fs::path& path) {
   const PacketCoder text = open_timed_text();
   std::optional<Mp4Writer> writer;
   Transcoder transcoder({.clip_length = kKeySpacingOfAnExport, .size = contents.largest}, [&](Clip clip) {
@@ -83,7 +95,7 @@ void write_mp4(const std::vector<fs::path>& archive, const CommonDate& date_of, 
     if (!writer) writer.emplace(path, clip, "faststart");
     writer->write(clip);
   });
-  read_all(archive, date_of, [&](const PlayedEntry& entry) { transcoder.add(entry); });
+  original.read_all([&](const PlayedEntry& entry) { transcoder.add(entry); });
   transcoder.finish();
   writer->finish();
 }
@@ -91,7 +103,7 @@ void write_mp4(const std::vector<fs::path>& archive, const CommonDate& date_of, 
 }  // namespace
 
 std::vector<std::string> export_mp4(const std::vector<fs::path>& archive, const fs::path& output,
-                                    const CommonDate& date_of) {
+                                    const CommonDate& date_of, const Cuts& cuts) {
   if (output.extension() != ".mp4") throw std::runtime_error("the name of the output must end in .mp4");
   const fs::path captions = fs::path(output).replace_extension(".vtt");
   const fs::path draft = output.string() + ".draft";
@@ -104,8 +116,8 @@ std::vector<std::string> export_mp4(const std::vector<fs::path>& archive, const 
   try {
     for (const fs::path& path : {output, captions})
       if (fs::exists(path)) throw std::runtime_error(path.string() + " exists, and nothing is overwritten");
-    contents = survey(archive, date_of);
-    write_mp4(archive, date_of, contents, draft);
+    contents = survey({archive, date_of, cuts});
+    write_mp4({archive, date_of, cuts}, contents, draft);
   } catch (const std::exception&) {
     fs::remove(draft);
     throw;

@@ -10,13 +10,20 @@ constexpr ReplayTime kSoundDelay{43};
 
 }  // namespace
 
+void Transcoder::go_on_from(const PictureChains& chains) {
+  chains.restore(decoder_);
+  if (const auto shown = chains.picture()) show(fit_picture(shown->first, shown->second)->view(), cut_at_);
+}
+
 void Transcoder::add(const PlayedEntry& entry) {
   if (entry.kind == EntryKind::kCaption) return;
   const auto at = std::chrono::floor<ReplayTime>(entry.at);
   newest_ = std::max(newest_, at);
   if (former_ && at >= former_->until + kSoundDelay) add_sound_to_former();
   while (video_ && cut_at_ + settings_.clip_length <= at) cut(cut_at_ + settings_.clip_length);
-  if (entry.kind == EntryKind::kSound) {
+  if (entry.is_cut) {
+    if (entry.frame) decoder_.show(entry.frame->payload());
+  } else if (entry.kind == EntryKind::kSound) {
     sound_.add(entry.opus, at);
   } else if (is_dispensable(*entry.frame)) {
     return;

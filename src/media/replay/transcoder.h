@@ -6,6 +6,7 @@
 #include "media/av1/dav1d_decoder.h"
 #include "media/replay/aac_track.h"
 #include "media/replay/h264_track.h"
+#include "media/replay/picture_chains.h"
 
 namespace holdfast::inline media {
 
@@ -33,12 +34,15 @@ class Transcoder {
     int threads = 0;
     // With none, a change of size begins a new clip.
     std::optional<PictureSize> size;
+    ReplayTime from{};
   };
 
   Transcoder(const Settings& settings, std::function<void(Clip)> take)
       : settings_(settings), take_(std::move(take)) {}
 
-  // Its frames must be in AV1.
+  // For one that begins in mid-lecture.
+  void go_on_from(const PictureChains& chains);
+  // Its frames must be in AV1. In a cut the picture stands, and the sound is silent.
   void add(const PlayedEntry& entry);
   // Throws NoRealPictures.
   void finish();
@@ -59,8 +63,8 @@ class Transcoder {
   // The last clip of another size, which waits for the sound up to its end.
   std::unique_ptr<H264Track> former_video_;
   std::optional<Clip> former_;
-  AacTrack sound_;
-  ReplayTime cut_at_{};
+  AacTrack sound_{settings_.from};
+  ReplayTime cut_at_ = settings_.from;
   ReplayTime newest_{};
 };
 

@@ -26,6 +26,11 @@ struct NoAnswer : std::runtime_error {
   using std::runtime_error::runtime_error;
 };
 
+LectureId id_in(const std::string& lecture) {
+  if (!parse_hex_id(lecture)) throw std::invalid_argument("a lecture's id is 16 hexadecimal digits");
+  return LectureId{parse_hex_id(lecture).value_or(0)};
+}
+
 // Each one's address, by its name.
 std::map<std::string, std::string> recorders_of(const Settings& settings) {
   std::map<std::string, std::string> recorders;
@@ -75,12 +80,12 @@ bool ask_all(const Settings& settings, std::ostream& errors, const Errand& erran
   return have_all_answered;
 }
 
-const char* state_of(const RecordingNote& note, const std::vector<RecordingNote>& damaged) {
+const char* state_of(const RecordingNote& note, const std::vector<RecordingNote>& damaged, bool is_coding) {
   if (!note.has_ended) return note.is_paused ? "paused" : "recording";
   if (note.lacks_end ||
       !std::ranges::all_of(damaged, [&](const auto& each) { return note.makes_up_for(each); }))
     return "damaged";
-  if (note.copy_state == RecordingNote::Copy::kUnfinished) return "coding";
+  if (is_coding) return "coding";
   return note.copy_state == RecordingNote::Copy::kWhole ? "ready" : "unplayable";
 }
 
@@ -91,6 +96,8 @@ bool list_recordings(const Sources& sources, std::ostream& out, std::ostream& er
     RecordingNote longest;
     std::vector<RecordingNote> damaged;
     std::vector<std::string> recorders;
+    bool is_coding = false;
+    bool is_hidden = false;
   };
   std::map<std::pair<std::string, LectureId>, Row> rows;
   const auto worth = [](const RecordingNote& note) {
@@ -107,24 +114,46 @@ bool list_recordings(const Sources& sources, std::ostream& out, std::ostream& er
           if (row.recorders.empty() || worth(note) > worth(row.longest)) row.longest = note;
           if (note.is_damaged()) row.damaged.push_back(note);
           row.recorders.push_back(recorder);
+          row.is_coding =
+              row.is_coding || note.copy_state == RecordingNote::Copy::kUnfinished || note.needs_erasing();
+          row.is_hidden = row.is_hidden || note.orders.is_hidden();
         }
       });
   for (const auto& [key, row] : rows) {
     const RecordingNote& note = row.longest;
     const auto seconds = (note.until - note.from).count();
-    out << fmt::format("{}  {:10}  {}  {}:{:02}:{:02}  {:7.1f} MB  {}  {}  {}\n",
-                       format_lecture_id(note.lecture), state_of(note, row.damaged), format_time(note.from),
-                       seconds / 3600, seconds / 60 % 60, seconds % 60, static_cast<double>(note.bytes) / 1e6,
-                       fmt::join(row.recorders, ","), note.stream, note.title);
+    out << fmt::format("{}  {:10}  {}  {}:{:02}:{:02}  {:7.1f} MB  {}  {}  {}{}\n",
+                       format_lecture_id(note.lecture), state_of(note, row.damaged, row.is_coding),
+                       format_time(note.from), seconds / 3600, seconds / 60 % 60, seconds % 60,
+                       static_cast<double>(note.bytes) / 1e6, fmt::join(row.recorders, ","), note.stream,
+                       note.title, row.is_hidden ? " (hidden)" : "");
   }
   if (rows.empty() && is_whole) out << "There is no recording.\n";
   return is_whole;
 }
 
+bool order_recording(const Sources& sources, const std::string& lecture, RecordingOrder order,
+                     std::ostream& out, std::ostream& errors) {
+  constexpr std::array kDone{"Cut", "Hidden", "Shown", "Its deletion is lifted"};
+  order.lecture = id_in(lecture);
+  const Settings settings = load_settings(sources);
+  const OrderOutcome outcome = give_order(recorders_of(settings), settings.recorder.server, order);
+  for (const std::string& recorder : outcome.confirmed)
+    out << kDone.at(static_cast<std::size_t>(order.kind)) << " on " << recorder << ".\n";
+  for (const auto& [recorder, cause] : outcome.waiting)
+    errors << fmt::format("holdfast: {} did not confirm it: {}\n", recorder, cause);
+  if (outcome.confirmed.empty()) {
+    out << "No recorder has confirmed it. Run this again when they are back.\n";
+  } else if (!outcome.waiting.empty()) {
+    out << "The others will follow when they reach one of these.\n";
+  }
+  return outcome.waiting.empty();
+}
+
 bool delete_recording(const Sources& sources, const std::string& lecture, std::ostream& out,
                       std::ostream& errors) {
-  if (!parse_hex_id(lecture)) throw std::invalid_argument("a lecture's id is 16 hexadecimal digits");
-  if (is_being_recorded(load_settings(sources), lecture)) throw ServerError(kBeingRecorded);
+  if (is_being_recorded(load_settings(sources), format_lecture_id(id_in(lecture))))
+    throw ServerError(kBeingRecorded);
   bool is_deleted = false;
   const bool is_whole =
       ask_all(load_settings(sources), errors, [&](const std::string& recorder, const Ask& ask) {

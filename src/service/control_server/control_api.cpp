@@ -10,6 +10,7 @@
 #include "service/access/secrets.h"
 #include "service/control_server/lent_secret.h"
 #include "service/control_server/open_changes.h"
+#include "service/control_server/recording_routes.h"
 #include "service/control_server/requests.h"
 #include "service/control_server/routes.h"
 #include "service/control_server/student_routes.h"
@@ -168,6 +169,8 @@ HttpResponse ControlApi::operator()(const HttpRequest& request) {
   }
   if (request.method == "POST" && request.path() == "/reports") return hear(request);
   if (request.method == "POST" && request.path() == "/launches") return pass_to_sign_in(request);
+  if (request.method == "POST" && request.path().starts_with("/recordings/"))
+    return route_recordings(settings_.server, *board_.view().bulletin, request);
   if (request.method == "POST" && request.path() == "/copies")
     return copies_ != nullptr ? copies_->answer(request) : plain(404, "its database is PostgreSQL");
   return pass_to_clerk(request);

@@ -1,3 +1,3 @@
 find_package(nlohmann_json REQUIRED)
-holdfast_library(holdfast_archive holdfast_control_link holdfast_fetch holdfast_recording_note holdfast_server holdfast_tape
+holdfast_library(holdfast_archive holdfast_control_link holdfast_fetch holdfast_recording_note holdfast_replay holdfast_server holdfast_tape
   PRIVATE nlohmann_json::nlohmann_json)

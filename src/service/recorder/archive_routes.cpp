@@ -1,9 +1,7 @@
 #include "service/recorder/archive_routes.h"
 
-#include <fstream>
-#include <sstream>
-
 #include "core/wire/lecture_id.h"
+#include "media/replay/copy_clock.h"
 #include "service/access/secrets.h"
 #include "service/admin/answers.h"
 #include "service/server/log.h"
@@ -39,15 +37,15 @@ HttpResponse list(const Library& library, const HttpRequest& request) {
   return answer(kJson, write_notes(notes));
 }
 
-// Gives one file of the copy that is served, or else their names.
-HttpResponse give_copy(const Recording& recording, const HttpRequest& request) {
-  const std::filesystem::path folder = recording.copy_folder(recording.note().copy);
-  if (const std::filesystem::path name = request.query("file"); !name.empty())
-    return answer(kBinary, (std::ostringstream() << std::ifstream(folder / name.filename()).rdbuf()).str());
-  std::string names;
-  for (const auto& each : std::filesystem::directory_iterator(folder))
-    names += each.path().filename().string() + '\n';
-  return answer(kBinary, names);
+HttpResponse give_note(Library& library, LectureId id) {
+  RecordingNote note = library.note_of(id);
+  if (note.lecture != id || note.is_deleted) note.orders = library.book().add(id, {});
+  return answer(kJson, write_notes({note}));
+}
+
+HttpResponse give_orders(const OrderBook& book, const HttpRequest& request) {
+  const std::string edition = book.edition();
+  return answer(kBinary, request.query("known") == edition ? "" : edition + '\n' + write_orders(book.all()));
 }
 
 }  // namespace
@@ -61,6 +59,15 @@ HttpResponse answer_for_archives(Library& library, const std::string& fleet_secr
   if (request.path() == "/archives/room")
     return answer(200, std::to_string(std::filesystem::space(library.folder()).available));
   const LectureId id{parse_hex_id(request.query("lecture")).value_or(0)};
+  const auto number = [&](const char* name) {
+    return std::strtoll(request.query(name).c_str(), nullptr, 10);
+  };
+  if (request.path() == "/archives/note") return give_note(library, id);
+  if (request.path() == "/archives/orders") return give_orders(library.book(), request);
+  if (request.path() == "/archives/obey") {
+    library.obey(read_orders(request.body));
+    return answer(200, "obeyed");
+  }
   // It keeps a deletion for those that have the recording, and are down.
   const bool is_for_others = !request.query("elsewhere").empty() && id != LectureId{} && news.has_ended(id);
   const std::shared_ptr<Recording> recording =
@@ -68,7 +75,19 @@ HttpResponse answer_for_archives(Library& library, const std::string& fleet_secr
   if (!recording) return answer(404, "It has no recording of that lecture.");
   if (request.path() == "/archives/summary") return answer(kBinary, recording->summary());
   if (request.path() == "/archives/holds") return answer(kBinary, recording->holds(request.body) ? "1" : "0");
-  if (request.path() == "/archives/copy") return give_copy(*recording, request);
+  if (request.path() == "/archives/files") {
+    const auto copy = static_cast<std::uint32_t>(number("copy"));
+    if (copy != 0 && !recording->offers_copy(copy)) return answer(404, "It has replaced that copy.");
+    if (copy == 0) recording->touch();
+    return answer(kBinary, give_files(copy == 0 ? recording->folder() : recording->copy_folder(copy),
+                                      copy != 0, request.body));
+  }
+  if (request.path() == "/archives/cuts") {
+    const CopyClock clock = CopyClock::find(recording->copy_folder(recording->note().copy));
+    return answer(
+        kJson,
+        write_orders({{id, {.cuts = clock.cuts_of({Duration(number("from")), Duration(number("until"))})}}}));
+  }
   if (request.path() == "/archives/entries") {
     const Bytes entries = recording->answer(request.body);
     return answer(kBinary, std::string(entries.begin(), entries.end()));
@@ -81,6 +100,7 @@ HttpResponse answer_for_archives(Library& library, const std::string& fleet_secr
   log_event(LogLevel::kInfo, "recording deleted",
             {{"lecture", format_lecture_id(id)}, {"cause", "an operator"}});
   has_ended ? recording->erase(life_after(note.life)) : recording->erase_through(*last);
+  library.obey({{id, {}}});
   return answer(200, "deleted");
 }
 

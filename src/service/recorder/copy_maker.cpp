@@ -1,49 +1,54 @@
 #include "service/recorder/copy_maker.h"
 
-#include <fcntl.h>
 #include <sys/wait.h>
 
 #include <csignal>
 
 #include "core/wire/lecture_id.h"
-#include "service/recorder/copy_files.h"
+#include "media/replay/copy_folder.h"
 #include "service/server/log.h"
 #include "service/server/spawn.h"
 
 namespace holdfast::inline service {
 namespace {
 
-namespace fs = std::filesystem;
 using Copy = RecordingNote::Copy;
+using Verdict = CopyCourier::Verdict;
 
 constexpr int kExitImpossible = 3;
-constexpr Duration kFormerCopyStays = 1min;
 constexpr Duration kJustBegun = 30s;
 constexpr Duration kFailureMemory = 10min;
 constexpr Duration kProvenAfter = 5s;
 
-// Or a power cut could leave a copy that is called whole, and is not.
-void sync_files(const fs::path& folder) {
-  const Descriptor opened(check_system(::open(folder.c_str(), O_RDONLY | O_CLOEXEC), folder));
-  for (const fs::directory_entry& each : fs::directory_iterator(folder)) {
-    const Descriptor file(check_system(::open(each.path().c_str(), O_RDONLY | O_CLOEXEC), each.path()));
-    check_system(::fdatasync(file.get()), each.path());
-  }
-  check_system(::fsync(opened.get()), folder);
-}
-
 }  // namespace
 
-CopyMaker::Process::Process(const fs::path& program, const Recording& recording, std::uint32_t copy,
-                            bool has_share)
-    : copy_(copy), repairs_(recording.repairs()) {
-  const fs::path folder = recording.copy_folder(copy);
-  fs::remove_all(folder);
-  fs::create_directory(folder);
-  pid_ = spawn({"setpriv", "--pdeathsig", "KILL", "nice", "-n", has_share ? "3" : "19", "ionice", "-t", "-n",
-                "7", program, "replay", recording.folder(), folder, "--follow"});
-  log_event(LogLevel::kInfo, "copy begun",
-            {{"lecture", format_lecture_id(recording.note().lecture)}, {"copy", copy}, {"pid", pid_}});
+CopyMaker::Process::Process(const CopyMaker& maker, std::shared_ptr<const Recording::Draft> its_draft)
+    : draft(std::move(its_draft)), cuts(maker.recording_->note().orders.cuts) {
+  const Recording& recording = *maker.recording_;
+  const RecordingNote note = recording.note();
+  std::vector<std::string> words{"setpriv",
+                                 "--pdeathsig",
+                                 "KILL",
+                                 "nice",
+                                 "-n",
+                                 maker.has_share_ && !note.has_ended ? "3" : "19",
+                                 "ionice",
+                                 "-t",
+                                 "-n",
+                                 "7",
+                                 maker.program_,
+                                 "replay",
+                                 recording.folder(),
+                                 draft ? draft->folder : "--bridge",
+                                 "--follow",
+                                 "--reuse",
+                                 recording.copy_folder(note.copy)};
+  // On a full disk the stored note may lack them.
+  for (const Cut& cut : cuts) words.insert(words.end(), {"--cut", format_cut(cut)});
+  pid_ = spawn(words);
+  log_event(
+      LogLevel::kInfo, draft ? "copy begun" : "erasing begun",
+      {{"lecture", format_lecture_id(note.lecture)}, {"copy", draft ? draft->number : 0}, {"pid", pid_}});
 }
 
 CopyMaker::Process::~Process() {
@@ -58,53 +63,73 @@ std::optional<Copy> CopyMaker::Process::outcome() {
   return status == 0 ? Copy::kWhole : Copy::kUnfinished;
 }
 
-bool CopyMaker::poll(Instant now, bool may_start) {
-  const RecordingNote before = recording_->note();
-  for (std::unique_ptr<Process>* slot : {&served_, &next_}) {
-    if (*slot && !recording_->may_serve((*slot)->repairs())) slot->reset();
+bool CopyMaker::poll(Instant now, bool may_start, std::uint32_t self, TwinPorts twins) try {
+  follow_processes(now);
+  const bool has_former_copy = recording_->remove_unused_copies();
+  const RecordingNote note = recording_->note();
+  const bool is_unfinished = note.needs_copy();
+  may_start = may_start && now >= start_at_;
+  if (!is_unfinished || twins.empty() || (note.has_ended && !may_start && !served_)) {
+    courier_.reset();
+  } else if (!courier_) {
+    courier_.emplace(recording_, self, twins);
   }
-  if (before.copy == 0) former_copy_ = 0;
+  const Verdict verdict = courier_ ? courier_->poll(std::move(twins)) : Verdict::kCode;
+  if (verdict == Verdict::kFetch) served_ = nullptr, next_ = nullptr;
+  const bool is_to_code = is_unfinished && verdict == Verdict::kCode;
+  recording_->set_coding(is_to_code && (served_ || (may_start && failures_ == 0)));
+  const bool is_in_hand = next_ || (served_ && served_->draft->repairs == recording_->repairs());
+  if (!may_start || bridger_ || is_in_hand) return true;
+  // Nothing may be reading the archive while a cut is blanked in it.
+  if (note.needs_erasing()) {
+    served_.reset();
+    bridger_ = std::make_unique<Process>(*this, nullptr);
+  } else if (is_to_code) {
+    start_at_ = now;
+    next_ = std::make_unique<Process>(*this, recording_->begin_copy(recording_->repairs()));
+  }
+  return is_unfinished || bridger_ || has_former_copy;
+} catch (const std::runtime_error&) {
+  // Another recorder must not wait for it.
+  if (!served_ && now >= start_at_) note_failure(now);
+  recording_->set_coding(served_ != nullptr);
+  throw;
+}
+
+void CopyMaker::follow_processes(Instant now) {
+  if (const std::optional<Copy> outcome = bridger_ ? bridger_->outcome() : std::nullopt) {
+    const Cuts cuts = std::exchange(bridger_, nullptr)->cuts;
+    outcome == Copy::kWhole ? recording_->erase_cuts(cuts) : note_failure(now);
+  }
+  for (std::unique_ptr<Process>* slot : {&served_, &next_}) {
+    if (*slot && !recording_->may_serve((*slot)->draft->repairs)) slot->reset();
+  }
   // A recorder that comes back begins a copy just before it has filled its hole.
-  if (next_ && next_->repairs() != recording_->repairs() && now < start_at_ + kJustBegun) next_.reset();
-  if (next_ && has_caught_up(*next_)) {
+  if (next_ && next_->draft->repairs != recording_->repairs() && now < start_at_ + kJustBegun) next_.reset();
+  // Its reader also comes to rest for a while at an old hole, long before the archive's end.
+  if (next_ && exists(next_->draft->folder / "caught-up") &&
+      seconds_of_copy(next_->draft->folder) >=
+          seconds_of_copy(recording_->copy_folder(recording_->note().copy))) {
     served_ = std::move(next_);
     served_since_ = now;
   }
   for (std::unique_ptr<Process>* slot : {&served_, &next_}) {
     if (!*slot) continue;
     const std::optional<Copy> outcome = (*slot)->outcome();
-    const std::uint32_t copy = (*slot)->copy();
-    const std::uint32_t repairs = (*slot)->repairs();
+    const std::shared_ptr<const Recording::Draft> draft = (*slot)->draft;
     if (outcome) slot->reset();
     if (outcome == Copy::kUnfinished) {
       note_failure(now);
     } else if (outcome) {
       served_.reset();
       failures_ = 0;
-      sync_files(recording_->copy_folder(copy));
-      seal_copy(recording_->copy_folder(copy));
-      recording_->serve_copy(outcome == Copy::kWhole ? copy : 0, *outcome, repairs);
+      seal_copy(draft->folder);
+      recording_->serve_copy(outcome == Copy::kWhole ? draft->number : 0, *outcome, draft->repairs);
     } else if (slot == &served_) {
-      recording_->serve_copy(copy, Copy::kUnfinished, repairs);
+      recording_->serve_copy(draft->number, Copy::kUnfinished, draft->repairs);
     }
   }
-  const RecordingNote note = recording_->note();
-  if (note.copy != before.copy) {
-    former_copy_ = before.copy;
-    former_goes_at_ = now + kFormerCopyStays;
-  }
-  if (now >= former_goes_at_) former_copy_ = 0;
   if (served_ && now > start_at_ + kFailureMemory) failures_ = 0;
-  recording_->remove_copies_but({recording_->copy_folder(note.copy), recording_->copy_folder(former_copy_),
-                                 recording_->copy_folder(served_ ? served_->copy() : 0),
-                                 recording_->copy_folder(next_ ? next_->copy() : 0)});
-  const bool is_unfinished = note.copy_state == Copy::kUnfinished && !note.is_deleted;
-  const bool is_in_hand = next_ || (served_ && served_->repairs() == recording_->repairs());
-  if (is_unfinished && !is_in_hand && may_start && now >= start_at_ && note.bytes > 0) {
-    start_at_ = now;
-    next_ = std::make_unique<Process>(program_, *recording_, recording_->number_next_copy(), has_share());
-  }
-  return is_unfinished || former_copy_ != 0;
 }
 
 void CopyMaker::note_failure(Instant now) {
@@ -114,14 +139,9 @@ void CopyMaker::note_failure(Instant now) {
 }
 
 bool CopyMaker::keeps_failing(Instant now) const {
-  return failures_ >= 3 && (!served_ || now < served_since_ + kProvenAfter);
-}
-
-// Its reader also comes to rest for a while at an old hole, long before the archive's end.
-bool CopyMaker::has_caught_up(const Process& process) const {
-  const fs::path folder = recording_->copy_folder(process.copy());
-  return fs::exists(folder / "caught-up") &&
-         seconds_of_copy(folder) >= seconds_of_copy(recording_->copy_folder(recording_->note().copy));
+  const RecordingNote note = recording_->note();
+  return failures_ >= 3 && (note.needs_copy() || note.needs_erasing()) &&
+         (!served_ || now < served_since_ + kProvenAfter);
 }
 
 }  // namespace holdfast::inline service

@@ -48,7 +48,8 @@ const Inventory::Totals& Inventory::refresh() {
     Items& items = stretches_[entry.kind == EntryKind::kCaption ? kCaptions : stretch];
     const std::uint64_t identity = entry.identity();
     const auto later = std::ranges::lower_bound(items.sorted, identity, {}, &Item::identity);
-    const Item item{identity, place, entry.received, entry.made(), entry.take()};
+    const Item item{identity,       place,       entry.received, entry.made(),
+                    entry.captured, entry.epoch, entry.take(),   entry.kind};
     items.takes.insert(item.take);
     totals_.has_seals = totals_.has_seals || item.take != Take::kUnsealed;
     latest_input_ = std::max(latest_input_, item.date - item.made.from);
@@ -157,16 +158,31 @@ std::optional<ArchiveWallTime> Inventory::earliest_in(const Pauses& pauses) cons
 }
 
 void Inventory::blank(const Pauses& pauses) {
+  blank_with_changes([&](const Item& item) { return item.is_in(pauses); });
+}
+
+void Inventory::blank(const Cuts& cuts) {
+  Pauses dates;
+  blank_with_changes([&](const Item& item) {
+    if (!is_cut(cuts, item.kind, item.epoch, item.captured)) return false;
+    dates[item.date.time_since_epoch() / 1s] = {item.date - 1s, item.date + 1s};
+    return true;
+  });
+  blank_scraps(std::move(dates));
+}
+
+void Inventory::blank_with_changes(const std::function<bool(const Item&)>& goes) {
   const auto header_of = [this](const Item& item) -> std::optional<FrameHeader> {
     std::optional<ArchiveEntry> entry = files_.load(item.place);
     if (!entry || entry->kind != EntryKind::kFrame) return std::nullopt;
     const std::optional<Frame> frame = Frame::verify(std::move(entry->body));
     return frame ? std::optional(frame->header()) : std::nullopt;
   };
-  const ArchiveWallTime earliest = earliest_in(pauses).value_or(ArchiveWallTime::max());
+  ArchiveWallTime earliest = ArchiveWallTime::max();
   std::set<std::pair<Epoch, FrameId>> hidden;
   blank_if([&](const Item& item) {
-    if (!item.is_in(pauses)) return false;
+    if (!goes(item)) return false;
+    earliest = std::min(earliest, item.date);
     if (const auto header = header_of(item)) hidden.emplace(header->epoch, header->id);
     return true;
   });

@@ -54,6 +54,7 @@ class Inventory {
   [[nodiscard]] std::optional<ArchiveWallTime> earliest_in(const Pauses& pauses) const;
   // Overwrites those entries on the disk, and the frames that were coded as changes of their pictures.
   void blank(const Pauses& pauses);
+  void blank(const Cuts& cuts);
   // The same for what a crash has left of such entries.
   void blank_scraps(Pauses pauses);
 
@@ -63,7 +64,10 @@ class Inventory {
     EntryPlace place;
     ArchiveWallTime date;
     DateSpan made;
+    SourceTime captured{};
+    std::uint32_t epoch = 0;
     Take take{};
+    EntryKind kind{};
 
     [[nodiscard]] bool is_in(const Pauses& pauses) const {
       return is_off_the_record(pauses, take, made.from, made.until);
@@ -80,6 +84,7 @@ class Inventory {
   };
 
   void note_origin(const ArchiveEntry& entry);
+  void blank_with_changes(const std::function<bool(const Item&)>& goes);
   void blank_if(const std::function<bool(const Item&)>& goes);
 
   ArchiveFiles files_;

@@ -8,7 +8,7 @@ namespace holdfast::inline service {
 namespace {
 
 // Each takes all the CPU that it can get. A lecture that is on never waits for these.
-constexpr std::ptrdiff_t kOldCopiesAtOnce = 2;
+constexpr std::ptrdiff_t kOldCopiesAtOnce = 3;
 constexpr std::size_t kOldRecordingsInATurn = 500;
 // By then every other recorder knows its age, and so does not give it back.
 constexpr double kExpiredNoteDays = 30;
@@ -46,6 +46,7 @@ Librarian::Report Librarian::tidy(const RecorderNews& news) {
   attempt([&] { library_->grow_older(now - std::exchange(tidied_at_, now)); });
   for (const std::shared_ptr<Recording>& recording : choose_work())
     attempt([&] { tend(recording, news, report); });
+  attempt([&] { library_->book().store(); });
   report.recordings = kept_.size();
   attempt([&] { report.free_bytes = std::filesystem::space(library_->folder()).available; });
   return report;
@@ -65,10 +66,11 @@ std::set<std::shared_ptr<Recording>> Librarian::choose_work() {
 
 std::ptrdiff_t Librarian::room_for_old_copies() const {
   return kOldCopiesAtOnce -
-         std::ranges::count_if(makers_, [](const auto& each) { return each.second.is_catching_up(); });
+         std::ranges::count_if(makers_, [](const auto& each) { return each.second.is_busy(); });
 }
 
 void Librarian::tend(const std::shared_ptr<Recording>& recording, const RecorderNews& news, Report& report) {
+  recording->obey();
   RecordingNote note = recording->note();
   const LectureId id = note.lecture;
   if (note.is_deleted) {
@@ -102,19 +104,21 @@ void Librarian::tend(const std::shared_ptr<Recording>& recording, const Recorder
   if ((note.bytes > 0 || note.is_damaged()) && note.is_older_than(keep_days_)) {
     log_event(LogLevel::kInfo, "recording deleted",
               {{"lecture", format_lecture_id(id)}, {"cause", "recorder.keep_days"}});
-    return recording->expire();
+    return library_->expire(*recording);
   }
-  if (note.has_ended && note.is_blank()) return recording->expire();
+  if (note.has_ended && note.is_blank()) return library_->expire(*recording);
   recording->review();
-  make_copy(recording, report);
+  make_copy(recording, news, report);
 }
 
-void Librarian::make_copy(const std::shared_ptr<Recording>& recording, Report& report) {
+void Librarian::make_copy(const std::shared_ptr<Recording>& recording, const RecorderNews& news,
+                          Report& report) {
   const RecordingNote note = recording->note();
   const LectureId id = note.lecture;
   const bool is_in_hand = makers_.contains(id);
-  if (!is_in_hand && (note.copy_state != RecordingNote::Copy::kUnfinished || note.bytes == 0)) return;
-  const bool may_start = !note.has_ended || room_for_old_copies() > 0;
+  if (!is_in_hand && !note.needs_copy() && !note.needs_erasing()) return;
+  const bool may_start =
+      !note.has_ended || (is_in_hand && makers_.at(id).is_busy()) || room_for_old_copies() > 0;
   if (!is_in_hand && !may_start) {
     waiting_.insert(id);
     return;
@@ -128,7 +132,9 @@ void Librarian::make_copy(const std::shared_ptr<Recording>& recording, Report& r
     report.fault =
         "It cannot make the copy of " + format_lecture_id(id) + " that students play. Its log says why.";
   }
-  if (!maker.poll(monotonic_now(), may_start)) makers_.erase(id);
+  TwinPorts twins = news.ports;
+  std::erase_if(twins, [&](const auto& each) { return !note.recorders.contains(each.first); });
+  if (!maker.poll(monotonic_now(), may_start, self_, std::move(twins))) makers_.erase(id);
 }
 
 }  // namespace holdfast::inline service

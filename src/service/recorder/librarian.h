@@ -14,6 +14,8 @@ struct RecorderNews {
   std::vector<RecordingNote> taped;  // the lectures that it is taking
   std::function<bool(LectureId)> has_ended = [](LectureId /*lecture*/) { return false; };
   std::vector<ListedRecorder> others;
+  TwinPorts ports;            // of those
+  bool knows_nobody = false;  // it has had no bulletin
   std::set<std::uint32_t> retired;
   std::map<LectureId, Timekeeper> times;        // of those that it takes, and those that have had a pause
   std::map<LectureId, Instant> fed_to_the_end;  // and when that was
@@ -34,20 +36,22 @@ class Librarian {
   };
 
   // `program` is holdfast-encoder.
-  Librarian(std::shared_ptr<Library> library, std::filesystem::path program, double keep_days)
-      : library_(std::move(library)), program_(std::move(program)), keep_days_(keep_days) {}
+  Librarian(std::shared_ptr<Library> library, std::filesystem::path program, double keep_days,
+            std::uint32_t self = 0)
+      : library_(std::move(library)), program_(std::move(program)), keep_days_(keep_days), self_(self) {}
 
   Report tidy(const RecorderNews& news);
 
  private:
   void tend(const std::shared_ptr<Recording>& recording, const RecorderNews& news, Report& report);
-  void make_copy(const std::shared_ptr<Recording>& recording, Report& report);
+  void make_copy(const std::shared_ptr<Recording>& recording, const RecorderNews& news, Report& report);
   std::set<std::shared_ptr<Recording>> choose_work();
   [[nodiscard]] std::ptrdiff_t room_for_old_copies() const;
 
   std::shared_ptr<Library> library_;
   std::filesystem::path program_;
   double keep_days_;
+  std::uint32_t self_;
   Instant tidied_at_ = monotonic_now();
   std::map<LectureId, CopyMaker> makers_;
   LectureId cursor_{};

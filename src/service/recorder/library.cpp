@@ -7,7 +7,8 @@
 
 #include "control/plan/durable_file.h"
 #include "core/wire/lecture_id.h"
-#include "service/recorder/copy_files.h"
+#include "media/replay/copy_folder.h"
+#include "media/replay/publish.h"
 #include "service/recorder/entry_list.h"
 #include "service/server/log.h"
 
@@ -23,9 +24,10 @@ constexpr Duration kAgesPeriodForEach = 5ms;
 constexpr int kAgesTriesInAPeriod = 30;  // while that fails
 constexpr Duration kPausesHeardWithin = 7 * 24h;
 
-// An age is of one life.
+// An age is of one life. By the mark of an expiry, it knows a backup that is put over the note.
 std::string name_in_ages(const RecordingNote& note) {
-  return format_lecture_id(note.lecture) + (note.life == 0 ? "" : '.' + std::to_string(note.life));
+  return format_lecture_id(note.lecture) + (note.life == 0 ? "" : '.' + std::to_string(note.life)) +
+         (note.has_expired ? "-" : "");
 }
 
 // In seconds.
@@ -93,42 +95,29 @@ void keep_last_copy(const fs::path& folder, RecordingNote& note) {
 }
 
 // The title comes back from another recorder, if there is one.
-RecordingNote rebuild_note(const fs::path& folder, LectureId lecture,
-                           const std::optional<Ledger::Mark>& mark) {
+RecordingNote rebuild_note(const fs::path& folder, LectureId lecture) {
   log_event(LogLevel::kWarn, "recording's note rebuilt", {{"folder", folder.string()}});
-  const bool is_deleted = mark && mark->is_deleted && !has_archive(folder);
-  // Whether it was deleted or had expired is not known, and only a deletion may spread.
-  RecordingNote note{.lecture = lecture,
-                     .stream = mark ? mark->stream : "",
-                     .has_ended = is_deleted || has_archive_ended(folder),
-                     .is_deleted = is_deleted,
-                     .has_expired = is_deleted,
-                     .life = mark ? mark->life : 0};
-  if (note.has_ended && !is_deleted) keep_last_copy(folder, note);
+  RecordingNote note{
+      .lecture = lecture, .stream = content_of(folder / kStreamFile), .has_ended = has_archive_ended(folder)};
+  if (!are_of_one_stream(lecture, first_lecture_of(note.stream))) note.stream.clear();
+  if (note.has_ended) keep_last_copy(folder, note);
   return note;
-}
-
-bool is_restored(const fs::path& folder, const RecordingNote& note, const std::optional<Ledger::Mark>& mark) {
-  // A tool that overwrites nothing leaves the deletion's note among the backup's files.
-  if (note.is_deleted) return has_archive_ended(folder) && has_archive(folder);
-  return !mark || mark->is_deleted || mark->life > note.life;
 }
 
 }  // namespace
 
-Library::Library(fs::path folder) : folder_(std::move(folder)), lock_(open_folder(folder_)) {
+Library::Library(fs::path folder, const fs::path& spare_book)
+    : folder_(std::move(folder)),
+      lock_(open_folder(folder_)),
+      commons_(std::make_shared<LibraryCommons>(spare_book.empty()
+                                                    ? std::vector{folder_ / "orders"}
+                                                    : std::vector{spare_book, folder_ / "orders"})) {
   if (flock(lock_.get(), LOCK_EX | LOCK_NB) != 0)
     throw std::runtime_error("another recorder is running with " + folder_.string());
-  read_folders();
-}
-
-void Library::read_folders() {
-  auto ages = read_ages(folder_ / kAgesFile);
-  const std::optional<Ledger::Marks> ledger = commons_->ledger.read();
-  Ledger::Marks marks;
+  const auto ages = read_ages(folder_ / kAgesFile);
   for (const fs::directory_entry& each : fs::directory_iterator(folder_)) {
     try {
-      if (each.is_directory()) read_folder(each.path(), ledger, ages, marks);
+      if (each.is_directory()) read_folder(each.path(), ages);
     } catch (const std::runtime_error& error) {
       log_event(LogLevel::kError, "recording not read",
                 {{"folder", each.path().string()}, {"cause", error.what()}});
@@ -137,15 +126,17 @@ void Library::read_folders() {
     }
   }
   try {
-    if (ledger != marks) commons_->ledger.replace(marks);
+    AllOrders all = book().all();
+    for (const auto& [lecture, recording] : recordings_) all[lecture];
+    obey(all);
   } catch (const std::runtime_error& error) {
-    log_event(LogLevel::kError, "ledger not stored", {{"cause", error.what()}});
+    log_event(LogLevel::kError, "orders not stored", {{"cause", error.what()}});
   }
 }
 
-void Library::read_folder(const fs::path& folder, const std::optional<Ledger::Marks>& ledger,
-                          std::map<std::string, std::int32_t>& ages, Ledger::Marks& marks) {
-  const LectureId id{parse_hex_id(folder.filename().string()).value_or(0)};
+void Library::read_folder(const fs::path& folder, const std::map<std::string, std::int32_t>& ages) {
+  const std::string name = folder.filename();
+  const LectureId id{parse_hex_id(name).value_or(0)};
   if (folder != folder_of(id)) {
     if (std::error_code closed; fs::exists(folder / kNoteFile, closed)) {
       log_event(LogLevel::kError, "recording not read",
@@ -153,39 +144,32 @@ void Library::read_folder(const fs::path& folder, const std::optional<Ledger::Ma
     }
     return;
   }
-  std::optional<Ledger::Mark> mark;
-  if (ledger && ledger->contains(id)) mark = marks[id] = ledger->at(id);
   close_to_others(folder);
   const std::optional<RecordingNote> stored = read_note(folder, id);
-  if (!stored && !mark && !has_archive(folder)) return;
-  RecordingNote note = stored ? *stored : rebuild_note(folder, id, mark);
-  // Release 0.6.0 kept no ledger. But it kept ages, so on a disk with neither, a whole recording is a backup.
-  if (note.format == 0 && !ledger && (!note.has_ended || fs::exists(folder_ / kAgesFile)))
-    mark = Ledger::Mark{};
-  // If it has run here since the ledger was written, its ages list its own recordings, which have lost their
-  // lives.
-  const auto age = ages.find(format_lecture_id(id));
-  if (note.format == 0 && ledger && (note.is_deleted || (age != ages.end() && !(mark && mark->is_deleted)))) {
-    if (age != ages.end()) note.age = std::max<Duration>(note.age, age->second * 1s);
-    mark = mark.value_or(Ledger::Mark{});
-    note.life = mark->life;
-  }
-  // It called a lecture unplayable for one frame of the test picture.
+  if (!stored && !has_archive(folder) && !has_archive_ended(folder)) return;
+  RecordingNote note = stored ? *stored : rebuild_note(folder, id);
+  const auto found = ages.lower_bound(name);
+  const auto [listed, age] = found != ages.end() && found->first.starts_with(name)
+                                 ? std::pair(found->first, found->second * 1s)
+                                 : std::pair(name, 0s);
+  // Release 0.6.0 called a lecture unplayable for one frame of the test picture.
   if (note.format == 0 && note.copy_state == RecordingNote::Copy::kImpossible) note.copy_state = {};
-  if (note.format == 0 && ages[format_lecture_id(id)] * 1s < kPausesHeardWithin && has_archive(folder))
+  if (note.format == 0 && age < kPausesHeardWithin && has_archive(folder))
     note.upgraded_at = std::chrono::ceil<std::chrono::seconds>(archive_wall_now());
-  // With neither a note nor an end, it is one that a full disk or a crash kept out of the ledger.
-  if ((stored || mark || note.has_ended) && is_restored(folder, note, mark)) {
-    log_event(LogLevel::kInfo, "recording restored", {{"lecture", format_lecture_id(id)}});
-    note.life = life_after(std::max(note.life, mark ? mark->life : 0));
-    if (note.is_deleted) note.pauses.clear();
+  // A backup undoes an expiry, in a life that is still below any order's. A tool that overwrites nothing
+  // leaves the expiry's note among its files.
+  if (note.is_deleted ? note.has_expired && has_archive_ended(folder) && has_archive(folder)
+                      : listed.ends_with('-')) {
+    log_event(LogLevel::kInfo, "recording restored", {{"lecture", name}});
+    note.life =
+        std::max<std::uint64_t>(
+            note.life, std::strtoull(&listed[std::min(name.size() + 1, listed.size())], nullptr, 10)) +
+        1;
     note.is_deleted = note.has_expired = false;
     note.age = {};
-  } else {
-    marks[id] = {note.life, note.is_deleted, note.stream};
   }
   const bool is_stored = stored == note;
-  note.age = std::max<Duration>(note.age, std::chrono::seconds(ages[name_in_ages(note)]));
+  if (listed == name_in_ages(note)) note.age = std::max<Duration>(note.age, age);
   recordings_[id] = std::make_shared<Recording>(folder, note, is_stored, commons_);
   // A backup may leave it out, and the scrubber's round takes days.
   if (note.copy_state == RecordingNote::Copy::kWhole &&
@@ -253,6 +237,20 @@ std::shared_ptr<Recording> Library::adopt(const RecordingNote& other) {
   return recording;
 }
 
+void Library::obey(const AllOrders& all) {
+  std::exception_ptr failure;
+  for (const auto& [lecture, orders] : all) {
+    try {
+      book().add(lecture, orders);
+      if (const std::shared_ptr<Recording> recording = find(lecture)) recording->obey();
+    } catch (const std::runtime_error&) {
+      failure = std::current_exception();
+    }
+  }
+  book().store();
+  if (failure) std::rethrow_exception(failure);
+}
+
 void Library::forget(LectureId lecture) {
   const fs::path folder = folder_of(lecture);
   std::error_code absent;
@@ -269,6 +267,11 @@ void Library::grow_older(Duration by) {
   until_ages_are_stored_ -= by;
   if (until_ages_are_stored_ <= 0s) store_ages();
   if (!ages_fault_.empty()) throw std::runtime_error(ages_fault_);
+}
+
+void Library::expire(Recording& recording) {
+  until_ages_are_stored_ = 0s;
+  recording.expire();
 }
 
 void Library::store_ages() {

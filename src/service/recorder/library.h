@@ -9,8 +9,9 @@ class Library {
  public:
   using Recordings = std::vector<std::shared_ptr<Recording>>;
 
-  // Throws if the folder cannot be made, or another recorder has it.
-  explicit Library(std::filesystem::path folder);
+  // Throws if the folder cannot be made, or another recorder has it. The orders are also kept in
+  // `spare_book`.
+  explicit Library(std::filesystem::path folder, const std::filesystem::path& spare_book = {});
 
   [[nodiscard]] const std::filesystem::path& folder() const { return folder_; }
   [[nodiscard]] std::filesystem::path folder_of(LectureId lecture) const;
@@ -32,22 +33,23 @@ class Library {
   std::shared_ptr<Recording> open(const RecordingNote& other);
   // Makes it if need be, and has it learn from `other`.
   std::shared_ptr<Recording> adopt(const RecordingNote& other);
+  [[nodiscard]] OrderBook& book() { return commons_->orders; }
+  // Follows them as far as its disk lets it, and throws if that is not all the way.
+  void obey(const AllOrders& all);
   // Removes the note of one that has expired.
   void forget(LectureId lecture);
   // For one thread alone. All the ages are stored in one file now and then. It throws while the last try has
   // failed.
   void grow_older(Duration by);
+  void expire(Recording& recording);
 
  private:
   void store_ages();
-  void read_folders();
-  // Adds to `marks` what the ledger is to say of it from now on.
-  void read_folder(const std::filesystem::path& folder, const std::optional<Ledger::Marks>& ledger,
-                   std::map<std::string, std::int32_t>& ages, Ledger::Marks& marks);
+  void read_folder(const std::filesystem::path& folder, const std::map<std::string, std::int32_t>& ages);
 
   const std::filesystem::path folder_;
   Descriptor lock_;
-  const std::shared_ptr<LibraryCommons> commons_ = std::make_shared<LibraryCommons>(folder_);
+  const std::shared_ptr<LibraryCommons> commons_;
   std::string fault_;
   Duration until_ages_are_stored_ = 1min;
   std::string ages_fault_;

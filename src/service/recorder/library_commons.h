@@ -4,7 +4,7 @@
 #include <mutex>
 #include <vector>
 
-#include "service/recorder/ledger.h"
+#include "service/recorder/order_book.h"
 #include "transport/net/clock.h"
 
 namespace holdfast::inline service {
@@ -36,9 +36,9 @@ class LivelySet {
 
 // What a library's recordings share.
 struct LibraryCommons {
-  explicit LibraryCommons(const std::filesystem::path& folder) : ledger(folder / "ledger") {}
+  explicit LibraryCommons(std::vector<std::filesystem::path> books) : orders(std::move(books)) {}
 
-  const Ledger ledger;
+  OrderBook orders;
   LivelySet lively;
   std::atomic<Duration> uptime{};         // by which they age
   std::atomic<std::uint64_t> losses = 0;  // rises whenever one turns out to have lost entries

@@ -1,9 +1,9 @@
 #include "service/recorder/merged_folders.h"
 
-#include <fstream>
-
 #include "media/archive/archive_writer.h"
+#include "media/replay/publish.h"
 #include "service/recorder/inventory.h"
+#include "service/recorder/order_book.h"
 #include "service/recording_note/recording_note.h"
 
 namespace holdfast::inline service {
@@ -13,9 +13,7 @@ namespace fs = std::filesystem;
 
 // An empty one if it has none.
 RecordingNote note_in(const fs::path& folder) try {
-  std::string text;
-  std::getline(std::ifstream(folder / kNoteFile), text, '\0');
-  return read_notes(text).at(0);
+  return read_notes(content_of(folder / kNoteFile)).at(0);
 } catch (const std::logic_error&) {
   return {};
 }
@@ -66,6 +64,10 @@ MergedFolders::MergedFolders(const std::vector<fs::path>& paths) {
   std::vector<Contents> all;
   for (const fs::path& path : paths) {
     all.push_back({note_in(path), Inventory(path)});
+    const fs::path folder = is_directory(path) ? path : path.parent_path();
+    // A backup's note may be from before a cut.
+    const RecordingNote note = note_in(folder);
+    cuts_.merge(OrderBook({folder / "../orders"}).add(note.lecture, note.orders).cuts);
     folders_.push_back({.doubt = doubt_of(path, all.back().note)});
   }
   if (all.size() < 2) return;

@@ -14,6 +14,7 @@ class MergedFolders {
 
   // It leaves out what one folder has from a pause that only another knows of.
   [[nodiscard]] CommonDate common_date() const;
+  [[nodiscard]] const Cuts& cuts() const { return cuts_; }
   // Why something may be missing, or null if one of them has the whole lecture.
   [[nodiscard]] const char* doubt() const;
 
@@ -25,6 +26,7 @@ class MergedFolders {
   };
 
   std::vector<Folder> folders_;
+  Cuts cuts_;
 };
 
 }  // namespace holdfast::inline service

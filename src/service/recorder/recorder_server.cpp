@@ -12,6 +12,7 @@
 #include "service/recorder/scrubber.h"
 #include "service/recorder/twins.h"
 #include "service/server/log.h"
+#include "service/server/once_ready.h"
 #include "service/server/own_address.h"
 #include "transport/net/places.h"
 #include "transport/net/renewal.h"
@@ -35,6 +36,12 @@ constexpr Duration kCertificatePeriod = 1min;
 constexpr int kMostErrands = 64;
 constexpr std::size_t kMostStudentConnections = 8192;
 
+// There it outlasts a restore of the recordings' whole disk.
+std::filesystem::path spare_book(const RecorderSettings& settings) {
+  const std::filesystem::path state = settings.server.state_dir;
+  return state.empty() ? state : state / ("recorder-" + std::to_string(settings.id.value()) + ".orders");
+}
+
 // It throws for one that would shut out students whom `served` lets in.
 std::optional<Certificate> certificate_of(const RecorderSettings& settings,
                                           const std::optional<Certificate>& served = {}) {
@@ -45,11 +52,6 @@ std::optional<Certificate> certificate_of(const RecorderSettings& settings,
   if (const auto setback = served ? find_setback(*served, *certificate, {host}) : std::nullopt)
     throw std::runtime_error("recorder.certificate: " + *setback);
   return *certificate;
-}
-
-HttpResponse once_ready(const std::shared_future<HttpResponse>& response) {
-  if (response.wait_for(0s) == std::future_status::ready) return response.get();
-  return {.later = [response] { return once_ready(response); }};
 }
 
 }  // namespace
@@ -86,7 +88,7 @@ RecorderServer::RecorderServer(const RecorderSettings& settings, ServerClock& cl
                 if (signal == SIGTERM) basics_.loop().stop();
                 if (signal == SIGHUP) side_threads_.back().ask();
               }),
-      library_(std::make_shared<Library>(std::filesystem::absolute(settings.dir))),
+      library_(std::make_shared<Library>(std::filesystem::absolute(settings.dir), spare_book(settings))),
       fleet_(basics_.loop(), offer_.address, settings.server.fleet_secret,
              [this](const Address& from, ByteView datagram) { on_datagram(from, datagram); }) {
   desk_.publish(std::make_shared<ReplayDesk>(settings, *library_));
@@ -122,12 +124,14 @@ RecorderServer::RecorderServer(const RecorderSettings& settings, ServerClock& cl
     return same_secret(request.header("x-holdfast-command"), proof);
   };
   operators_.emplace(std::move(config));
+  publish_news();
   start_side_threads(program, std::move(reload));
 }
 
 void RecorderServer::start_side_threads(const std::filesystem::path& program, Reload reload) {
   using Sequel = SideThread::Sequel;
-  const auto librarian = std::make_shared<Librarian>(library_, program, settings_.keep_days);
+  const auto librarian =
+      std::make_shared<Librarian>(library_, program, settings_.keep_days, offer_.id.number);
   side_threads_.emplace_back(basics_.loop(), kTidyPeriod, [this, librarian, news = news_](bool /*is_asked*/) {
     return [this, report = librarian->tidy(news->get())] { shelves_ = report; };
   });
@@ -135,6 +139,7 @@ void RecorderServer::start_side_threads(const std::filesystem::path& program, Re
   side_threads_.emplace_back(basics_.loop(), kTwinPeriod, [this, twins, news = news_](bool /*is_asked*/) {
     return [this, report = twins->visit_all([&] { return news->get(); })] {
       filled_ += report.filled;
+      has_asked_for_orders_ = report.has_asked_for_orders;
       lone_recordings_ = report.lone_recordings;
       handed_over_with_ = report.handed_over_with;
     };
@@ -269,7 +274,8 @@ void RecorderServer::skip_taken_ids() {
       if (note.has_ended) next.id = std::max(next.id, next_lecture(note.lecture));
     }
   }
-  while (is_new && library_->note_of(next.id).has_ended) next.id = next_lecture(next.id);
+  while (is_new && (library_->note_of(next.id).has_ended || library_->book().add(next.id, {}).is_deleted))
+    next.id = next_lecture(next.id);
   if (next.id == current) return;
   // A count of its own must lose against that of a fleet which has kept its state, so it needs an older one.
   const std::uint64_t count = keeper_->plan().counted_since;
@@ -344,9 +350,14 @@ void RecorderServer::publish_news() {
     news.others = settings_.listed;
   }
   std::erase_if(news.others, [this](const ListedRecorder& other) { return other.id == offer_.id.number; });
+  for (const ListedRecorder& other : news.others) {
+    news.ports.emplace(other.id,
+                       ports_.try_emplace(other.address, other.address, settings_.server).first->second);
+  }
+  const bool knows_nobody = news.knows_nobody = control_ && control_->bulletin().revision == 0;
   news_->publish(std::move(news));
-  const bool knows_nobody = control_ && control_->bulletin().revision == 0;
-  if (!knows_nobody && !revocations_.is_behind(monotonic_now())) revoked_.publish(revocations_.all());
+  if (!knows_nobody && has_asked_for_orders_ && !revocations_.is_behind(monotonic_now()))
+    revoked_.publish(revocations_.all());
 }
 
 void RecorderServer::keep_time(Instant now) {

@@ -79,9 +79,11 @@ class RecorderServer {
   std::map<LectureId, Instant> fed_to_the_end_;
   std::optional<ControlLink> control_;
   bool has_heard_control_ = false;
-  std::optional<LectureKeeper> keeper_;  // with no campus
-  std::map<Address, Instant> callers_;   // the same: when each relay was last heard
-  LectureId checked_lecture_{};          // the same: the last whose id it has found free
+  bool has_asked_for_orders_ = false;      // its disk may be from before a cut or a deletion
+  std::map<std::string, TwinPort> ports_;  // by address
+  std::optional<LectureKeeper> keeper_;    // with no campus
+  std::map<Address, Instant> callers_;     // the same: when each relay was last heard
+  LectureId checked_lecture_{};            // the same: the last whose id it has found free
   Librarian::Report shelves_;
   std::string reading_fault_;
   std::uint32_t lone_recordings_ = 0;

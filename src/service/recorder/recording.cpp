@@ -3,7 +3,7 @@
 #include "control/plan/durable_file.h"
 #include "core/wire/lecture_id.h"
 #include "media/archive/archive_reader.h"
-#include "service/recorder/copy_files.h"
+#include "media/replay/copy_folder.h"
 #include "service/recorder/entry_list.h"
 #include "service/server/log.h"
 
@@ -18,8 +18,6 @@ using Copy = RecordingNote::Copy;
 constexpr Duration kWrittenWithin = 3s;
 constexpr seconds kClockError{30};
 constexpr Duration kRestAfter = 1min;
-// A fifth of a second of sound or inner frames is not worth coding a lecture again.
-constexpr std::size_t kTrifle = 10;
 
 // Each recorder asks for checkpoints of its own, and a copy has no need of the other's.
 std::size_t weight_of(const ArchiveEntry& entry) {
@@ -44,7 +42,7 @@ Duration way_out(const Pauses& pauses, const DateSpan& made) {
 // While the source is live the disk's note has no such time, so that it need not be written each second.
 RecordingNote as_stored(RecordingNote note) {
   if (!note.has_ended && note.live_until + kWrittenWithin >= note.until) note.live_until = {};
-  note.is_unreadable = false;
+  note.is_unreadable = note.is_coding = false;
   return note;
 }
 
@@ -62,48 +60,32 @@ std::size_t hash_of(RecordingNote note) {
 
 }  // namespace
 
-// The date orders what two recorders did without knowing of each other.
-std::uint64_t life_after(std::uint64_t life) {
-  return std::max(life + 1, static_cast<std::uint64_t>(archive_wall_now().time_since_epoch() / 1ms));
-}
-
 Recording::Recording(fs::path folder, const RecordingNote& note, bool is_stored,
                      std::shared_ptr<LibraryCommons> commons)
     : folder_(std::move(folder)),
       commons_(std::move(commons)),
       note_(note),
       last_copy_(note.copy),
+      is_burying_(note.is_deleted && !note.has_expired),
       was_live_(is_stored && !note.has_ended && note.live_until == std::chrono::sys_seconds{}) {
   set_age(std::exchange(note_.age, {}));
   note_.format = RecordingNote::kFormat;
   if (!note.has_ended) note_.seconds = seconds_of_copy(copy_folder(note.copy));
   published_.publish(note_);
   if (!is_stored || !note.has_ended) commons_->lively.add(note.lecture);
-  if (!is_stored) return;
-  stored_ = hash_of(as_stored(note_));
-  marked_ = {note.life, note.is_deleted, note.stream};
+  if (is_stored) stored_ = hash_of(as_stored(note_));
 }
 
 RecordingNote Recording::note() const {
   RecordingNote note = published_.get();
   if (note.has_ended) note.age = commons_->uptime.load() - ended_at_.load();
   note.is_unreadable = is_unreadable_;
+  note.is_coding = is_coding_;
   return note;
 }
 
 void Recording::set_unreadable(bool is_unreadable) {
-  if (is_unreadable_.exchange(is_unreadable) != is_unreadable) commons_->lively.add(note().lecture);
-}
-
-fs::path Recording::copy_folder(std::uint32_t number) const {
-  return folder_ / ("copy-" + std::to_string(number));
-}
-
-void Recording::doubt_copy(std::uint32_t number) {
-  const RecordingNote shown = note();
-  if (number != shown.copy) return;
-  doubted_copy_ = number;
-  commons_->lively.add(shown.lecture);
+  if (is_unreadable_.exchange(is_unreadable) != is_unreadable) touch();
 }
 
 void Recording::show() {
@@ -118,16 +100,11 @@ void Recording::publish() {
   const std::size_t hash = hash_of(wanted);
   if (stored_ == hash) return;
   commons_->lively.add(note_.lecture);
-  const auto mark = [this, mark = Ledger::Mark{note_.life, note_.is_deleted, note_.stream}] {
-    if (marked_ != mark) commons_->ledger.add(note_.lecture, mark);
-    marked_ = mark;
-  };
-  // In this order a crash leaves nothing that looks like a restore.
-  if (!note_.is_deleted && (!marked_ || marked_->is_deleted)) mark();
   if (note_.has_ended && !note_.is_deleted) mark_archive_ended(folder_);
   const std::string text = write_notes({wanted});
   replace_file(folder_ / kNoteFile, Bytes(text.begin(), text.end()));
-  mark();
+  if (!note_.is_deleted && !note_.stream.empty() && !exists(folder_ / kStreamFile))
+    replace_file(folder_ / kStreamFile, Bytes(note_.stream.begin(), note_.stream.end()));
   stored_ = hash;
 }
 
@@ -137,6 +114,8 @@ Inventory& Recording::inventory() {
   if (!inventory_) {
     auto fresh = std::make_unique<Inventory>(folder_);
     if (note_.upgraded_at != std::chrono::sys_seconds{}) fresh->redate(note_.upgraded_at);
+    fresh->refresh();
+    if (!note_.erased.empty()) fresh->blank(note_.erased);
     compare_with_note(fresh->refresh());
     lost_ = note_.is_damaged() ? find_lost_entries(folder_, note_.sound_digest, *fresh) : std::nullopt;
     inventory_ = std::move(fresh);
@@ -207,9 +186,7 @@ void Recording::blank_pauses() {
     if (!note_.has_ended && clock_ && clock_->at(monotonic_now()) < *earliest + ArchiveReader::kSettledAfter)
       return;
     outdate_copy();
-    fit_from_ = repairs_.load();
-    note_.copy = 0;
-    note_.seconds = 0;
+    withdraw_copy();
     remove_copies();  // first, since on a full disk the note could not be written
     publish();
   };
@@ -221,12 +198,6 @@ void Recording::blank_pauses() {
   }
   inventory_->blank(pauses);
   withdraw_if_copied();  // the disk may have been slow, or a copy begun meanwhile
-}
-
-void Recording::outdate_copy() {
-  note_.has_sound_copy = note_.is_copy_marred = false;
-  note_.copy_state = Copy::kUnfinished;
-  ++repairs_;
 }
 
 void Recording::learn(const RecordingNote& other) {
@@ -332,36 +303,60 @@ void Recording::set_lacks_end(bool lacks_end) {
   publish();
 }
 
-std::uint32_t Recording::number_next_copy() {
+void Recording::take_archive(const fs::path& files) {
   const std::scoped_lock lock(mutex_);
-  // A backup may lack the mark, and the copy would then wait for more.
-  if (note_.has_ended && !note_.is_deleted) mark_archive_ended(folder_);
-  return ++last_copy_;
-}
-
-void Recording::serve_copy(std::uint32_t number, Copy state, std::uint32_t repairs_at_start) {
-  const std::scoped_lock lock(mutex_);
-  if (note_.is_deleted || note_.has_sound_copy || !may_serve(repairs_at_start)) return;
-  note_.seconds = seconds_of_copy(copy_folder(number));
-  note_.copy = note_.seconds > 0 ? number : 0;
-  note_.copy_state = repairs_at_start == repairs_ ? state : Copy::kUnfinished;
+  if (note_.is_deleted || inventory().refresh().bytes > 0) return;
+  inventory_.reset();
+  filler_.reset();
+  for (const fs::directory_entry& each : fs::directory_iterator(files))
+    fs::rename(each, folder_ / each.path().filename());
+  inventory();
   publish();
 }
 
-void Recording::take_copy(const fs::path& files, const RecordingNote& other) {
+void Recording::obey() {
   const std::scoped_lock lock(mutex_);
-  if (!note_.is_damaged() || note_.life != other.life || !knows_all_of(other.pauses, note_.pauses)) return;
-  const fs::path copy = copy_folder(++last_copy_);
-  fs::remove_all(copy);
-  fs::rename(files, copy);
-  fit_from_ = ++repairs_;
-  const std::uint32_t former = std::exchange(note_.copy, last_copy_);
-  note_.copy_state = Copy::kWhole;
-  note_.seconds = seconds_of_copy(copy);
-  note_.has_sound_copy = true;
-  note_.is_copy_marred = other.is_copy_marred;
+  RecordingOrders own = note_.orders;
+  if (note_.is_deleted && !note_.has_expired) own.merge({.life = note_.life, .is_deleted = true});
+  for (const auto& [key, deletion] : deletions_in(note_.pauses))
+    own.merge({key - kFirstDeletion, false, deletion.through, deletion.until.time_since_epoch()});
+  const RecordingOrders orders = commons_->orders.add(note_.lecture, own);
+  const RecordingNote before = note_;
+  const bool is_later = orders.life > note_.life;
+  if (orders.is_deleted && orders.life >= note_.life &&
+      (is_later || !note_.is_deleted || note_.has_expired)) {
+    if (note_.bytes > 0) {
+      log_event(
+          LogLevel::kWarn, "recording deleted",
+          {{"lecture", format_lecture_id(note_.lecture)},
+           {"cause", "it has been ordered; to put a backup back, first run `holdfast recording restore`"}});
+    }
+    return bury(orders.life, /*has_expired=*/false);
+  }
+  if (is_later && orders.date == 0s) {
+    note_.life = orders.life;
+    note_.pauses = without_deletions(note_.pauses);
+    note_.has_expired = note_.is_deleted;
+    set_age({});
+  } else if (orders.life >= note_.life && orders.through != Take{}) {
+    note_.life = orders.life;
+    note_.pauses.try_emplace(kFirstDeletion + orders.life,
+                             Pause{.until = Pause::Time(orders.date), .through = orders.through});
+  }
+  if (!note_.is_deleted && std::exchange(note_.orders, orders).cuts != orders.cuts)
+    cut_served_copy(orders.cuts);
+  if (note_ == before) return;
+  if (note_.pauses != before.pauses && exists(folder_)) inventory();
   publish();
-  fs::remove_all(copy_folder(former));
+}
+
+void Recording::erase_cuts(const Cuts& cuts) {
+  const std::scoped_lock lock(mutex_);
+  if (note_.is_deleted) return;
+  inventory().blank(cuts);
+  note_.erased = cuts;
+  inventory();
+  publish();
 }
 
 void Recording::erase(std::uint64_t life) {
@@ -430,7 +425,7 @@ void Recording::bury(std::uint64_t life, bool has_expired) {
 void Recording::remove_archive() {
   std::error_code absent;
   for (const fs::directory_entry& each : fs::directory_iterator(folder_, absent)) {
-    if (each.is_regular_file() && each.path().filename() != kNoteFile) fs::remove(each.path());
+    if (each.path().filename() != kNoteFile && each.is_regular_file()) fs::remove(each.path());
   }
   is_burying_ = is_burying_ && absent && absent != std::errc::no_such_file_or_directory;
   if (is_burying_) throw fs::filesystem_error("cannot list", folder_, absent);
@@ -442,20 +437,6 @@ void Recording::clear() {
   if (!note_.is_deleted || (!is_burying_ && has_archive_ended(folder_))) return;
   remove_archive();
   remove_copies();
-}
-
-void Recording::remove_copies_but(std::set<fs::path> used) {
-  const std::scoped_lock lock(mutex_);
-  used.insert(copy_folder(note_.copy));
-  remove_copies(used);
-}
-
-void Recording::remove_copies(const std::set<fs::path>& spared) const {
-  std::error_code absent;
-  for (const fs::directory_entry& each : fs::directory_iterator(folder_, absent)) {
-    if (each.path().filename().string().starts_with("copy-") && !spared.contains(each.path()))
-      fs::remove_all(each.path());
-  }
 }
 
 void Recording::revive(const RecordingNote& other) {
@@ -512,7 +493,10 @@ std::size_t Recording::fill(ByteView answer, std::string_view summary, bool know
     if (knows_pauses && parsed.entry->take() == Take::kUnsealed)
       date += way_out(note_.pauses, parsed.entry->made());
     date = std::max(date, ArchiveWallTime{});
-    if (!is_off_the_record(note_.pauses, *parsed.entry)) entries.push_back(*std::move(parsed.entry));
+    ArchiveEntry& entry = *parsed.entry;
+    if (!is_off_the_record(note_.pauses, entry) &&
+        !is_cut(note_.erased, entry.kind, entry.epoch, entry.captured))
+      entries.push_back(std::move(entry));
   }
   if (entries.empty()) return 0;
   for (const ArchiveEntry& entry : entries) {

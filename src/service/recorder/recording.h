@@ -11,13 +11,19 @@
 
 namespace holdfast::inline service {
 
-// For a deletion or a restore that is made now.
-std::uint64_t life_after(std::uint64_t life);
+inline constexpr const char* kStreamFile = "stream";
 
 // One lecture's folder. Thread-safe. The calls from learn() on wait for the disk, and throw
 // std::runtime_error if that fails.
 class Recording {
  public:
+  // A copy in the making, whose folder stays for as long as this does.
+  struct Draft {
+    std::uint32_t number = 0;
+    std::uint32_t repairs = 0;  // when it was begun
+    std::filesystem::path folder;
+  };
+
   Recording(std::filesystem::path folder, const RecordingNote& note, bool is_stored,
             std::shared_ptr<LibraryCommons> commons);
 
@@ -28,6 +34,13 @@ class Recording {
   [[nodiscard]] bool may_serve(std::uint32_t repairs_at_start) const { return repairs_at_start >= fit_from_; }
   [[nodiscard]] const std::filesystem::path& folder() const { return folder_; }
   [[nodiscard]] std::filesystem::path copy_folder(std::uint32_t number) const;
+  // The one that is served, or the one before it, which players have a while to leave.
+  [[nodiscard]] bool offers_copy(std::uint32_t number) const {
+    return number != 0 && (number == note().copy || number == former_copy_);
+  }
+  void set_coding(bool is_coding) { is_coding_ = is_coding; }
+  // Other recorders then look at it again.
+  void touch() { commons_->lively.add(note().lecture); }
   // It is damaged or badly made, so it is made again.
   void doubt_copy(std::uint32_t number);
   // Other recorders then do not count on it.
@@ -50,13 +63,19 @@ class Recording {
   // It has just what that one has, and so is as damaged or as mended.
   void share_damage(const RecordingNote& other);
   void set_lacks_end(bool lacks_end);
-  std::uint32_t number_next_copy();
-  // The one that is served stays too.
-  void remove_copies_but(std::set<std::filesystem::path> used);
-  // Serves the sound copy of that other recorder, which has been fetched to `files`.
-  void take_copy(const std::filesystem::path& files, const RecordingNote& other);
+  std::shared_ptr<const Draft> begin_copy(std::uint32_t repairs);
+  // True while a former copy has yet to go.
+  bool remove_unused_copies();
+  // Of one that has no entries. Another recorder's archive has been fetched to `files`.
+  void take_archive(const std::filesystem::path& files);
+  // Serves the sound copy of that other recorder.
+  void take_copy(const Draft& fetched, const RecordingNote& other);
   void serve_copy(std::uint32_t number, RecordingNote::Copy state, std::uint32_t repairs_at_start);
 
+  // Enters its own deletions in the library's book, and follows all that this has for it.
+  void obey();
+  // They have been bridged.
+  void erase_cuts(const Cuts& cuts);
   // Only the note stays, so that no other recorder gives it back. A recording of a later life is left alone.
   void erase(std::uint64_t life);
   // Of a lecture that goes on, so later takes are recorded.
@@ -86,6 +105,8 @@ class Recording {
   void list_entries();
   void blank_pauses();
   void outdate_copy();
+  void withdraw_copy();
+  void cut_served_copy(const Cuts& cuts);
   void bury(std::uint64_t life, bool has_expired);
   void remove_archive();
   void remove_copies(const std::set<std::filesystem::path>& spared = {}) const;
@@ -101,11 +122,14 @@ class Recording {
   std::atomic<std::uint32_t> repairs_ = 0;
   std::atomic<std::uint32_t> fit_from_ = 0;
   std::atomic<std::uint32_t> doubted_copy_ = 0;
+  std::atomic<std::uint32_t> former_copy_ = 0;
   std::atomic<bool> is_unreadable_ = false;
+  std::atomic<bool> is_coding_ = false;
   std::mutex mutex_;
   RecordingNote note_;      // but for its age
   std::size_t stored_ = 0;  // a hash of what matters in the note on the disk
-  std::optional<Ledger::Mark> marked_;
+  std::vector<std::weak_ptr<const Draft>> drafts_;
+  Instant former_goes_at_;
   std::unique_ptr<Inventory> inventory_;  // only while it is in use
   std::unique_ptr<ArchiveWriter> filler_;
   std::optional<std::set<std::uint64_t>> lost_;  // what a damaged archive still lacks, if that is known
@@ -115,7 +139,7 @@ class Recording {
   std::size_t filled_in_ = 0;  // since the last repair
   std::uint32_t last_copy_;
   bool is_blanking_ = false;  // it may still have something of a pause
-  bool is_burying_ = false;   // it is deleted, but its disk has yet to give up the archive
+  bool is_burying_;           // it is deleted, but its disk has yet to give up the archive
   bool was_live_;             // when this recorder last stopped
 };
 

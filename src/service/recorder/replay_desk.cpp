@@ -8,8 +8,8 @@
 #include <sstream>
 
 #include "core/wire/lecture_id.h"
+#include "media/replay/copy_folder.h"
 #include "service/access/jwt.h"
-#include "service/recorder/copy_files.h"
 #include "transport/net/places.h"
 
 namespace holdfast::inline service {
@@ -190,17 +190,21 @@ HttpResponse ReplayDesk::list(sys_seconds now, const Revocations& revoked, const
   for (RecordingNote note : library_.notes_of(stream) | std::views::reverse) {
     if (note.stream.empty()) note.stream = stream;  // its note was lost, but its id tells that
     if ((named != LectureId{} && named != note.lecture) || !opens(*verdict, note)) continue;
-    if (note.stream != stream || note.copy == 0) continue;
+    if (note.stream != stream || note.copy == 0 || note.orders.is_hidden()) continue;
     // While a lost copy is made again, the page must take another recorder's.
-    if (note.has_ended && note.copy_state == RecordingNote::Copy::kUnfinished) {
-      const std::shared_ptr<Recording> recording = library_.find(note.lecture);
-      if (!recording || is_copy_absent(recording->copy_folder(note.copy))) continue;
-    }
+    const std::shared_ptr<Recording> recording = library_.find(note.lecture);
+    if (!recording ||
+        (note.has_ended && note.needs_copy() && is_copy_absent(recording->copy_folder(note.copy))))
+      continue;
+    json cuts = json::array();
+    for (const PlayedSpan& span : skips_in_copy(recording->copy_folder(note.copy), note.orders.cuts))
+      cuts.push_back({to_seconds(span.from), to_seconds(span.until)});
     recordings.push_back({{"lecture", format_lecture_id(note.lecture)},
                           {"title", note.title},
                           {"started", note.from.time_since_epoch().count()},
                           {"ended", note.has_ended},
                           {"seconds", note.seconds},
+                          {"cuts", cuts},
                           {"url", url_of(now, note, *verdict)}});
   }
   return json_response(200, {{"recordings", recordings}});
@@ -224,8 +228,10 @@ HttpResponse ReplayDesk::file(sys_seconds now, const Revocations& revoked, const
     return refusal(TicketFault::kWrongStream);
   const std::string extension = std::filesystem::path(name).extension();
   const auto* type = std::ranges::find(kTypes, extension, &decltype(kTypes)::value_type::first);
-  if (note.is_deleted || type == kTypes.end() || name.find('\0') != std::string::npos) return not_found();
   const auto number = static_cast<std::uint32_t>(std::strtoul(copy.c_str(), nullptr, 10));
+  if (note.is_deleted || note.orders.is_hidden() || !recording->offers_copy(number) || type == kTypes.end() ||
+      name.find('\0') != std::string::npos)
+    return not_found();
   return respond_with(recording->copy_folder(number) / name, type->second, request,
                       [recording, number] { recording->doubt_copy(number); });
 }

@@ -1,6 +1,6 @@
 #include "service/recorder/scrubber.h"
 
-#include "service/recorder/copy_files.h"
+#include "media/replay/copy_folder.h"
 
 namespace holdfast::inline service {
 namespace {
@@ -56,6 +56,7 @@ void Scrubber::examine(Instant now, Recording& recording) {
   const std::uint64_t files = mark_of_files(recording.folder());
   Reading& last = readings_[note.lecture];
   if (last.files == files && now < last.due_at) return;
+  recording.remove_unused_copies();  // a backup may have brought one from before a cut
   const std::uint64_t bytes = note.bytes + bytes_of_copy(recording.copy_folder(note.copy));
   // Small ones share a step.
   rested_at_ = std::max(rested_at_, now - 1s) + Duration(bytes / kBytesInAMicrosecond);

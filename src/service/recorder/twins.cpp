@@ -1,12 +1,9 @@
 #include "service/recorder/twins.h"
 
-#include <sstream>
 #include <utility>
 
-#include "control/plan/durable_file.h"
 #include "core/wire/lecture_id.h"
-#include "service/access/secrets.h"
-#include "service/recorder/copy_files.h"
+#include "media/replay/copy_folder.h"
 #include "service/server/log.h"
 
 namespace holdfast::inline service {
@@ -42,13 +39,6 @@ void take_note(Holdings& holdings, const RecordingNote& note, bool is_lively) {
 
 }  // namespace
 
-std::string Twins::call(const Twin& twin, const std::string& path, std::string body) {
-  auto reply =
-      client_.fetch(twin.port.call(path, archive_proof(settings_.server.fleet_secret), std::move(body)));
-  if (!reply || reply->status != 200) throw std::runtime_error(reply ? first_line_of(*reply) : reply.error());
-  return std::move(reply->body);
-}
-
 std::vector<RecordingNote> Twins::list(Twin& twin, const std::string& query) {
   twin.holdings.answers = false;
   std::vector<RecordingNote> notes = read_notes(call(twin, "/archives?expired=1&" + query));
@@ -65,7 +55,7 @@ Twins::Report Twins::visit_all(const std::function<RecorderNews()>& news) {
   std::vector<const Holdings*> holdings;
   for (const ListedRecorder& other : known.others) {
     if (!twins_.contains(other.address))
-      twins_.emplace(other.address, Twin{AdminPort(other.address, settings_.server.admin_token)});
+      twins_.emplace(other.address, Twin{TwinPort(other.address, settings_.server)});
     Twin& twin = twins_.at(other.address);
     twin.holdings.recorder = other.id;
     twin.holdings.is_retired = known.retired.contains(other.id);
@@ -85,6 +75,7 @@ Twins::Report Twins::visit_all(const std::function<RecorderNews()>& news) {
     }
   }
   Report report{std::exchange(filled_, 0), second_copies_.review(monotonic_now(), is_retired, holdings)};
+  report.has_asked_for_orders = has_asked_for_orders_ = !known.knows_nobody;
   // A folder that it could not read may be a recording's only one.
   if (is_retired && known.taped.empty() && report.lone_recordings == 0 && library_->fault().empty())
     report.handed_over_with = known.retired;
@@ -113,13 +104,16 @@ void Twins::visit(Twin& twin, bool is_retired, const std::function<RecorderNews(
     // A disk that takes no more is a reason to retire a recorder.
     attempt([&] { check_cover(twin, theirs, is_retired); });
   };
-  for (const RecordingNote& theirs :
-       read_pages([&](const std::string& query) { return list(twin, "recent=1&" + query); }))
-    take(theirs, /*is_lively=*/true);
-  const auto room =
-      client_.fetch(twin.port.call("/archives/room", archive_proof(settings_.server.fleet_secret)));
-  if (room && room->status == 200) twin.holdings.free_bytes = std::strtoull(room->body.c_str(), nullptr, 10);
-  sweep(twin, take);
+  const auto recent = read_pages([&](const std::string& query) { return list(twin, "recent=1&" + query); });
+  try {
+    twin.holdings.free_bytes = std::strtoull(call(twin, "/archives/room").c_str(), nullptr, 10);
+    take_orders(twin);
+  } catch (const std::runtime_error&) {
+    failure = std::current_exception();  // release 0.7.0 tells neither
+  }
+  for (const RecordingNote& theirs : recent) take(theirs, /*is_lively=*/true);
+  // Students wait for its first round.
+  if (has_asked_for_orders_) sweep(twin, take);
   if (failure) std::rethrow_exception(failure);
 }
 
@@ -146,15 +140,11 @@ void Twins::sweep(Twin& twin, const std::function<void(const RecordingNote&)>& t
   }
 }
 
-// It keeps the note even of one that it never had, since the others may lose theirs.
-void Twins::follow_deletion(const RecordingNote& theirs) {
-  const RecordingNote own = library_->note_of(theirs.lecture);
-  if (theirs.life < own.life || (theirs.life == own.life && own.is_deleted && !own.has_expired)) return;
-  if (own.bytes > 0) {
-    log_event(LogLevel::kInfo, "recording deleted",
-              {{"lecture", format_lecture_id(theirs.lecture)}, {"cause", "another recorder has deleted it"}});
-  }
-  library_->open(theirs)->erase(theirs.life);
+void Twins::take_orders(Twin& twin) {
+  const std::string answer = call(twin, "/archives/orders?known=" + twin.edition);
+  if (answer.empty()) return;
+  library_->obey(read_orders(answer.substr(answer.find('\n') + 1)));
+  twin.edition = answer.substr(0, answer.find('\n'));
 }
 
 void Twins::compare(Twin& twin, RecordingNote theirs, bool is_taped) {
@@ -173,7 +163,9 @@ void Twins::compare(Twin& twin, RecordingNote theirs, bool is_taped) {
       !std::filesystem::exists(library_->folder_of(theirs.lecture)))
     library_->open(theirs)->expire_as(theirs);
   if (theirs.has_expired) return;
-  if (theirs.is_deleted) return follow_deletion(theirs);
+  // Release 0.7.0 tells and learns of a deletion only by a note.
+  if (theirs.is_deleted && !is_known) library_->open(theirs)->erase(theirs.life);
+  if (theirs.is_deleted) return library_->obey({{theirs.lecture, {.life = theirs.life, .is_deleted = true}}});
   if (!is_known && !theirs.recorders.contains(settings_.id.value())) return;
   if (theirs.is_blank() && (!is_known || own.is_deleted)) return;
   const bool is_restored = theirs.life > own.life;
@@ -186,6 +178,9 @@ void Twins::compare(Twin& twin, RecordingNote theirs, bool is_taped) {
       (theirs.is_older_than(settings_.keep_days) || (!is_restored && own.is_older_than(settings_.keep_days))))
     return;
   const std::shared_ptr<Recording> recording = library_->open(theirs);
+  recording->obey();
+  if (recording->note().is_deleted && !recording->note().has_expired && theirs.life <= recording->note().life)
+    return;
   if (theirs.life < own.life) theirs.pauses = without_deletions(theirs.pauses);
   const bool is_final = std::exchange(theirs.has_ended, false);
   try {
@@ -196,6 +191,7 @@ void Twins::compare(Twin& twin, RecordingNote theirs, bool is_taped) {
     if (!knows_all_of(recording->note().pauses, theirs.pauses)) learn_pauses(twin, theirs, *recording);
     throw;
   }
+  theirs.has_ended = is_final && !is_taped;
   const auto digests = [&] { return std::pair(theirs.digest, recording->note().digest); };
   const auto exhausted = twin.exhausted.find(theirs.lecture);
   if (!knows_all_of(recording->note().pauses, theirs.pauses) ||
@@ -208,8 +204,8 @@ void Twins::compare(Twin& twin, RecordingNote theirs, bool is_taped) {
     recording->share_damage(theirs);
     if (theirs.lacks_end && !own.has_ended) recording->set_lacks_end(true);
   }
-  if (is_final && !is_taped && own.lacks_end && !theirs.lacks_end) recording->set_lacks_end(false);
-  theirs.has_ended = is_final && !is_taped;
+  if (is_final && !is_taped && recording->note().lacks_end && !theirs.lacks_end)
+    recording->set_lacks_end(false);
   if (theirs.has_ended && !own.has_ended) recording->learn(theirs);
   if (theirs.has_ended && theirs.has_better_copy_than(own) && digests().first == digests().second)
     fetch_copy(twin, theirs, *recording);
@@ -217,23 +213,15 @@ void Twins::compare(Twin& twin, RecordingNote theirs, bool is_taped) {
 
 void Twins::fetch_copy(const Twin& twin, const RecordingNote& theirs, Recording& recording) {
   if (recording.note().seconds > theirs.seconds + 1) return;  // each plays a part that the other does not
-  const std::string path = "/archives/copy?lecture=" + format_lecture_id(theirs.lecture) + "&file=";
-  const std::filesystem::path draft = recording.copy_folder(0);  // which no copy has
-  std::filesystem::remove_all(draft);
-  try {
-    std::istringstream names(call(twin, path));
-    for (std::string name; std::getline(names, name);) {
-      const std::string bytes = call(twin, path + name);
-      replace_file(draft / std::filesystem::path(name).filename(), Bytes(bytes.begin(), bytes.end()));
-    }
-    if (!(theirs.is_copy_marred ? is_copy_mostly_there(draft) : is_copy_whole(draft)))
-      throw std::runtime_error("its copy is damaged too");
-    recording.take_copy(draft, theirs);
-  } catch (const std::runtime_error&) {
-    std::filesystem::remove_all(draft);
-    throw;
+  const auto draft = recording.begin_copy(recording.repairs());
+  twin.port.fetch_files(client_, theirs.lecture, theirs.copy, draft->folder);
+  if (!(theirs.is_copy_marred ? is_copy_mostly_there(draft->folder) : is_copy_whole(draft->folder))) {
+    std::filesystem::remove_all(draft->folder);
+    throw std::runtime_error("its copy is damaged too");
   }
-  std::filesystem::remove_all(draft);
+  sync_copy(draft->folder);
+  recording.take_copy(*draft, theirs);
+  recording.remove_unused_copies();
 }
 
 void Twins::check_cover(Twin& twin, const RecordingNote& theirs, bool is_retired) {
@@ -274,13 +262,26 @@ std::string Twins::learn_pauses(const Twin& twin, const RecordingNote& theirs, R
 
 bool Twins::fetch_entries(Twin& twin, const RecordingNote& theirs, Recording& recording) {
   const std::string id = format_lecture_id(theirs.lecture);
-  const std::string summary = learn_pauses(twin, theirs, recording);
-  // It has yet to blank what it took in a pause.
-  if (!knows_all_of(theirs.pauses, recording.note().pauses)) return true;
+  const bool takes_files =
+      theirs.has_ended && theirs.format >= 2 && theirs.digest != 0 && recording.note().bytes == 0;
+  if (takes_files) recording.learn_pauses(theirs.pauses, "");
+  const std::string summary = takes_files ? "" : learn_pauses(twin, theirs, recording);
+  const RecordingNote own = recording.note();
+  // It has yet to blank what it took in a pause, or a cut.
+  if (!knows_all_of(theirs.pauses, own.pauses) || !std::ranges::includes(theirs.erased, own.erased))
+    return true;
   // What another recorder has already must not take the room of what only this one can keep.
-  const std::uint64_t lacking = theirs.bytes - std::min(theirs.bytes, recording.note().bytes);
+  const std::uint64_t lacking = theirs.bytes - std::min(theirs.bytes, own.bytes);
   if (is_taping_ && std::filesystem::space(library_->folder()).available < lacking + kRoomForLectures)
     return true;
+  if (takes_files) {
+    const auto draft = recording.begin_copy(recording.repairs());
+    twin.port.fetch_files(client_, theirs.lecture, 0, draft->folder);
+    sync_copy(draft->folder);
+    recording.take_archive(draft->folder);
+    log_event(LogLevel::kInfo, "archive fetched", {{"lecture", id}, {"bytes", theirs.bytes}});
+    return recording.note().digest != theirs.digest;
+  }
   std::size_t filled = 0;
   for (std::string& request : recording.requests(summary)) {
     const std::string entries = call(twin, "/archives/entries?lecture=" + id, std::move(request));

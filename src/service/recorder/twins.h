@@ -1,6 +1,5 @@
 #pragma once
 
-#include "service/fetch/admin_call.h"
 #include "service/recorder/librarian.h"
 #include "service/recorder/second_copies.h"
 
@@ -15,6 +14,7 @@ class Twins {
     std::uint32_t lone_recordings = 0;
     // If it is retired and others have all that it has, those that were retired then. Or else none.
     std::set<std::uint32_t> handed_over_with;
+    bool has_asked_for_orders = false;
   };
 
   Twins(std::shared_ptr<Library> library, RecorderSettings settings)
@@ -25,9 +25,10 @@ class Twins {
  private:
   using Digests = std::pair<std::uint64_t, std::uint64_t>;  // a twin's, and this recorder's
   struct Twin {
-    AdminPort port;
+    TwinPort port;
     Holdings holdings;
     bool has_failed = false;
+    std::string edition;  // of its orders, when it last took them
     // Old recordings are compared in sweeps, a part at each visit, so that a lecture which is on never waits.
     Instant sweep_at = kLongAgo;
     std::optional<LectureId> swept_to;
@@ -35,12 +36,14 @@ class Twins {
     std::map<LectureId, std::pair<Digests, bool>> held_all;  // what holds_all() last found
   };
 
-  std::string call(const Twin& twin, const std::string& path, std::string body = "");
+  std::string call(const Twin& twin, const std::string& path, std::string body = "") {
+    return twin.port.call(client_, path, std::move(body));
+  }
   std::vector<RecordingNote> list(Twin& twin, const std::string& query);
   void visit(Twin& twin, bool is_retired, const std::function<RecorderNews()>& news);
   void sweep(Twin& twin, const std::function<void(const RecordingNote&)>& take);
   void compare(Twin& twin, RecordingNote theirs, bool is_taped);
-  void follow_deletion(const RecordingNote& theirs);
+  void take_orders(Twin& twin);
   // Gives its summary.
   std::string learn_pauses(const Twin& twin, const RecordingNote& theirs, Recording& recording);
   void fetch_copy(const Twin& twin, const RecordingNote& theirs, Recording& recording);
@@ -55,6 +58,7 @@ class Twins {
   HttpClient client_;
   std::map<std::string, Twin> twins_;  // by address
   bool is_taping_ = false;
+  bool has_asked_for_orders_ = false;
   std::size_t filled_ = 0;
   std::uint64_t losses_ = 0;
 };

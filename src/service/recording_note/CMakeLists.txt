@@ -1,2 +1,2 @@
 find_package(nlohmann_json REQUIRED)
-holdfast_library(holdfast_wire PRIVATE nlohmann_json::nlohmann_json)
+holdfast_library(holdfast_tape PRIVATE nlohmann_json::nlohmann_json)

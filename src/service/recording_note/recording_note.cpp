@@ -1,6 +1,7 @@
 #include "service/recording_note/recording_note.h"
 
 #include <nlohmann/json.hpp>
+#include <sstream>
 
 #include "core/wire/lecture_id.h"
 
@@ -43,6 +44,49 @@ Pauses read_pauses(const json& list) {
   return pauses;
 }
 
+json write_cuts(const Cuts& cuts) {
+  json list = json::array();
+  for (const Cut& cut : cuts) list.push_back(format_cut(cut));
+  return list;
+}
+
+Cuts read_cuts(const json& list) {
+  Cuts cuts;
+  for (const json& cut : list) cuts.insert(parse_cut(cut.get<std::string>()));
+  return cuts;
+}
+
+json write_one(const RecordingOrders& orders) {
+  json written{{"life", orders.life},
+               {"through", orders.through},
+               {"date", orders.date.count()},
+               {"hidden_at", orders.hidden_at},
+               {"shown_at", orders.shown_at}};
+  for (auto each = written.begin(); each != written.end();)
+    each = *each == 0 ? written.erase(each) : std::next(each);
+  if (orders.is_deleted) written["deleted"] = true;
+  if (!orders.cuts.empty()) written["cuts"] = write_cuts(orders.cuts);
+  return written;
+}
+
+std::uint64_t number_in(const json& object, const char* name) {
+  return object.contains(name) ? object[name].get_ref<const std::uint64_t&>() : 0;
+}
+
+RecordingOrders read_one(const json& orders) {
+  return {.life = number_in(orders, "life"),
+          .is_deleted = orders.value("deleted", false),
+          .through = Take{static_cast<std::uint32_t>(number_in(orders, "through"))},
+          .date = Duration(std::min<std::uint64_t>(number_in(orders, "date"), kLatest)),
+          .hidden_at = number_in(orders, "hidden_at"),
+          .shown_at = number_in(orders, "shown_at"),
+          .cuts = read_cuts(orders.value("cuts", json::array()))};
+}
+
+json parse_shallow(std::string_view text) {
+  return json::parse(text, [](int depth, auto /*event*/, auto& /*value*/) { return depth < 5; });
+}
+
 // Release 0.7.0 knew these two by the dates of its open pause.
 void read_open_pause(const json& stored, RecordingNote& note) {
   Pause::Time fed = note.until + 2s;
@@ -56,6 +100,44 @@ void read_open_pause(const json& stored, RecordingNote& note) {
 }
 
 }  // namespace
+
+// The date orders what two recorders did without knowing of each other.
+std::uint64_t life_after(std::uint64_t life) {
+  return std::max(life + 1,
+                  static_cast<std::uint64_t>(std::chrono::system_clock::now().time_since_epoch() / 1ms));
+}
+
+std::string format_cut(const Cut& cut) {
+  return std::to_string(cut.epoch) + ':' + std::to_string(cut.from.count()) + ':' +
+         std::to_string(cut.until.count());
+}
+
+Cut parse_cut(const std::string& text) {
+  std::istringstream numbers(text);
+  std::uint32_t epoch = 0;
+  std::int64_t from = 0;
+  std::int64_t until = 0;
+  if (!(((numbers >> epoch).ignore() >> from).ignore() >> until) || from < 0 || until < from ||
+      until > kLatest)
+    throw std::invalid_argument("it is not a cut");
+  return {epoch, SourceTime(from), SourceTime(until)};
+}
+
+std::string write_orders(const AllOrders& all) {
+  json written = json::object();
+  for (const auto& [lecture, orders] : all) written[format_lecture_id(lecture)] = write_one(orders);
+  return written.dump();
+}
+
+AllOrders read_orders(std::string_view text) try {
+  const json written = parse_shallow(text);
+  AllOrders all;
+  for (const auto& [lecture, orders] : written.get_ref<const json::object_t&>())
+    all[LectureId{parse_hex_id(lecture).value_or(0)}] = read_one(orders);
+  return all;
+} catch (const json::exception&) {
+  throw std::invalid_argument("it is not a list of orders");
+}
 
 std::string write_notes(const std::vector<RecordingNote>& notes) {
   json list = json::array();
@@ -84,6 +166,9 @@ std::string write_notes(const std::vector<RecordingNote>& notes) {
     if (note.last_picture != std::chrono::sys_seconds{})
       list.back()["last_picture"] = note.last_picture.time_since_epoch().count();
     if (note.is_unreadable) list.back()["unreadable"] = true;
+    if (note.is_coding) list.back()["coding"] = true;
+    if (note.orders != RecordingOrders{}) list.back()["orders"] = write_one(note.orders);
+    if (!note.erased.empty()) list.back()["erased"] = write_cuts(note.erased);
     if (note.is_unjudged) list.back()["unjudged"] = true;
     if (note.lacks_end) list.back()["lacks_end"] = true;
     if (note.bearings.lead) list.back()["clock_lead"] = note.bearings.lead->count();
@@ -112,12 +197,10 @@ std::string write_notes(const std::vector<RecordingNote>& notes) {
 }
 
 std::vector<RecordingNote> read_notes(std::string_view text) try {
-  const json list = json::parse(text, [](int depth, auto /*event*/, auto& /*value*/) { return depth < 5; });
+  const json list = parse_shallow(text);
   std::vector<RecordingNote> notes;
   for (const json& each : list.get_ref<const json::array_t&>()) {
-    const auto number = [&](const char* name) {
-      return each.contains(name) ? each[name].get_ref<const std::uint64_t&>() : 0;
-    };
+    const auto number = [&](const char* name) { return number_in(each, name); };
     const auto time = [&](const char* name) {
       return std::chrono::sys_seconds(std::chrono::seconds(static_cast<std::uint32_t>(number(name))));
     };
@@ -152,7 +235,10 @@ std::vector<RecordingNote> read_notes(std::string_view text) try {
                        .is_copy_marred = each.value("copy_marred", false),
                        .upgraded_at = time("upgraded_at"),
                        .format = number("format"),
-                       .is_unreadable = each.value("unreadable", false)};
+                       .orders = read_one(each.value("orders", json::object())),
+                       .erased = read_cuts(each.value("erased", json::array())),
+                       .is_unreadable = each.value("unreadable", false),
+                       .is_coding = each.value("coding", false)};
     for (const json& recorder : each.value("recorders", json::array()))
       note.recorders.insert(static_cast<std::uint32_t>(recorder.get_ref<const std::uint64_t&>()));
     if (!each.contains("paused")) read_open_pause(each, note);

@@ -9,6 +9,7 @@
 
 #include "core/base/ids.h"
 #include "core/base/time.h"
+#include "core/tape/orders.h"
 #include "service/recording_note/pauses.h"
 
 namespace holdfast::inline service {
@@ -30,7 +31,7 @@ struct ClockBearings {
 // recorders and the operator.
 struct RecordingNote {
   enum class Copy : std::uint8_t { kUnfinished, kWhole, kImpossible };
-  static constexpr std::uint64_t kFormat = 1;
+  static constexpr std::uint64_t kFormat = 2;
 
   LectureId lecture{};
   std::string stream;  // empty if it has been lost
@@ -73,7 +74,11 @@ struct RecordingNote {
   bool is_copy_marred = false;           // that copy has since been damaged too
   std::chrono::sys_seconds upgraded_at;  // entries from before then are dated by their arrival, as 0.6.0 did
   std::uint64_t format = kFormat;
-  bool is_unreadable = false;  // just now; this is told, and not stored
+  RecordingOrders orders;  // that its copy follows
+  Cuts erased;             // those that have left its archive too
+  // Just now; these are told, and not stored.
+  bool is_unreadable = false;
+  bool is_coding = false;
 
   friend bool operator==(const RecordingNote&, const RecordingNote&) = default;
 
@@ -84,6 +89,11 @@ struct RecordingNote {
   [[nodiscard]] bool has_better_copy_than(const RecordingNote& other) const {
     return has_sound_copy && (!other.has_sound_copy || (other.is_copy_marred && !is_copy_marred));
   }
+  [[nodiscard]] bool needs_copy() const { return copy_state == Copy::kUnfinished && bytes > 0; }
+  [[nodiscard]] bool needs_erasing() const { return has_ended && bytes > 0 && erased != orders.cuts; }
+  [[nodiscard]] bool leaves_out_as_much_as(const RecordingNote& other) const {
+    return knows_all_of(pauses, other.pauses) && std::ranges::includes(orders.cuts, other.orders.cuts);
+  }
   // All that it had has been blanked.
   [[nodiscard]] bool is_blank() const { return bytes > 0 && digest == 0 && !is_damaged(); }
   // Zero days are for good.
@@ -92,10 +102,19 @@ struct RecordingNote {
   }
 };
 
+// For an order that is given now.
+std::uint64_t life_after(std::uint64_t life);
+
 // As a JSON list, whose readers pass over the fields that they do not know.
 std::string write_notes(const std::vector<RecordingNote>& notes);
 // Throws std::invalid_argument.
 std::vector<RecordingNote> read_notes(std::string_view text);
+
+// The readers of these throw likewise.
+std::string write_orders(const AllOrders& all);
+AllOrders read_orders(std::string_view text);
+std::string format_cut(const Cut& cut);
+Cut parse_cut(const std::string& text);
 
 // A recorder lists its notes in pages, by id.
 inline constexpr std::size_t kNotesInAPage = 2000;

@@ -1,1 +1,1 @@
-holdfast_test(holdfast_core_kit holdfast_known_kit holdfast_recorder)
+holdfast_test(holdfast_core_kit holdfast_known_kit holdfast_recorder holdfast_recording_orders)

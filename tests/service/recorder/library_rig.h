@@ -67,7 +67,7 @@ class OneLibrary : public testing::Test {
   }
   void serve_whole_copy() const {
     const std::shared_ptr<Recording> recording = library->find(id);
-    const std::uint32_t number = recording->number_next_copy();
+    const std::uint32_t number = recording->begin_copy(0)->number;
     write_copy(number, 1, true);
     recording->serve_copy(number, RecordingNote::Copy::kWhole, recording->repairs());
   }

@@ -15,6 +15,7 @@ class Restore : public OneLibrary {
 
   std::uint64_t erase() {
     library->find(id)->erase(life_after(note().life));
+    library->obey({{id, {}}});
     return note().life;
   }
   void put_back(fs::copy_options options = fs::copy_options::overwrite_existing) {
@@ -22,44 +23,73 @@ class Restore : public OneLibrary {
     tidy();
     restart();
   }
+  void lift(std::uint64_t deletion) { library->obey({{id, {.life = deletion + 1}}}); }
   void expect_it_outlives(std::uint64_t deletion) {
-    library->find(id)->erase(deletion);
+    library->obey({{id, {.life = deletion, .is_deleted = deletion != 0}}});
     tidy(7);
     EXPECT_FALSE(note().is_deleted);
     EXPECT_THAT(bytes_on_disk(), testing::HasSubstr("<picture 3>"));
   }
+  void expect_it_gone() {
+    tidy();
+    EXPECT_TRUE(note().is_deleted);
+    EXPECT_EQ(bytes_on_disk(), "");
+  }
 };
 
-TEST_F(Restore, BeatsAnEarlierDeletionAndNotALaterOne) {
+TEST_F(Restore, BeatsAnEarlierDeletionOnlyByCommandAndNeverALaterOne) {
   const std::uint64_t deletion = erase();
+  put_back();
+  expect_it_gone();
+  lift(deletion);
   put_back();
   expect_it_outlives(deletion);
   erase();
   restart();
-  EXPECT_TRUE(note().is_deleted);
-  EXPECT_EQ(bytes_on_disk(), "");
+  expect_it_gone();
 }
 
-TEST_F(Restore, ByAToolThatOverwritesNothingHoldsToo) {
+TEST_F(Restore, ByAToolThatOverwritesNothingDoesTheSame) {
   const std::uint64_t deletion = erase();
+  put_back(fs::copy_options::skip_existing);
+  expect_it_gone();
+  lift(deletion);
   put_back(fs::copy_options::skip_existing);
   expect_it_outlives(deletion);
 }
 
-TEST_F(Restore, ToANewDiskHoldsToo) {
+TEST_F(Restore, ToANewDiskDoesTheSame) {
   const std::uint64_t deletion = erase() - 1000;
-  fs::remove_all(library->folder());
-  restart();
-  put_back();
-  expect_it_outlives(deletion);
+  for (const bool is_lifted : {false, true}) {
+    fs::remove_all(library->folder());
+    restart();
+    if (is_lifted) lift(deletion);
+    put_back();
+    if (is_lifted) return expect_it_outlives(deletion);
+    library->obey({{id, {.life = deletion, .is_deleted = true}}});
+    expect_it_gone();
+  }
 }
 
 TEST_F(Restore, OfOneThatHadExpiredGivesItItsTimeAgain) {
-  library->grow_older(8 * 24h);
-  tidy(7);
-  EXPECT_TRUE(note().has_expired);
+  for (const auto how : {fs::copy_options::overwrite_existing, fs::copy_options::skip_existing}) {
+    library->grow_older(8 * 24h);
+    tidy(7);
+    EXPECT_TRUE(note().has_expired);
+    const std::uint64_t life = note().life;
+    put_back(how);
+    expect_it_outlives(0);
+    EXPECT_GT(note().life, life) << "so that it takes no twin's age";
+  }
+}
+
+TEST_F(Restore, FromBeforeADeletionInAPauseBringsNoneOfItsTakesBack) {
+  record(*library, {frame_of(Take{5}, 5)});
+  fs::copy(folder, root / "backup", fs::copy_options::overwrite_existing | fs::copy_options::recursive);
+  library->find(id)->erase_through(Take{7});
+  record(*library, {frame_of(Take{9}, 9)})->read_again();
   put_back();
-  expect_it_outlives(0);
+  EXPECT_EQ(note().digest, frame_of(Take{9}, 9).identity());
 }
 
 TEST_F(Restore, IsNotWhatARecorderThatMissedADeletionDoes) {
@@ -129,6 +159,7 @@ TEST_F(Restore, IsNotWhatADeletionThatTheDiskRefusedHasLeft) {
     restart();
     EXPECT_TRUE(note().is_deleted);
     EXPECT_EQ(bytes_on_disk(), "");
+    lift(note().life);
     put_back();
   }
 }
@@ -141,32 +172,13 @@ TEST_F(Restore, IsNotWhatRelease060LeftBetweenTwoUpgrades) {
     std::ofstream(library->folder() / "ages") << format_lecture_id(id) << " 600\n";
     restart();
   };
-  std::ofstream(library->folder() / "ledger").close();
   go_back_and_return();
   EXPECT_EQ(note().life, 0U) << "it was recorded meanwhile";
-  library->find(id)->revive({.life = 7});
-  go_back_and_return();
-  EXPECT_EQ(note().life, 7U) << "it had been restored before";
   EXPECT_EQ(note().age, 600s);
-  old.is_deleted = true;
-  fs::remove(folder / "1.hfa");
+  const std::uint64_t deletion = erase();
   go_back_and_return();
-  EXPECT_EQ(note().life, 7U) << "its deletion must hold at a twin that has that life";
-  old.is_deleted = false;
-  go_back_and_return();
-  EXPECT_GT(note().life, 7U) << "a backup is put back";
-}
-
-TEST_F(Restore, OfAFolderOfRelease060IsToldFromAnUpgradeByThatReleasesAges) {
-  RecordingNote old = record()->note();
-  old.format = 0;
-  for (const bool is_upgrade : {false, true}) {
-    std::ofstream(folder / kNoteFile) << write_notes({old});
-    std::filesystem::remove(library->folder() / "ledger");
-    if (is_upgrade) std::ofstream(library->folder() / "ages") << '\n';
-    restart();
-    EXPECT_EQ(note().life == 0, is_upgrade);
-  }
+  EXPECT_EQ(note().life, deletion);
+  expect_it_gone();
 }
 
 }  // namespace

@@ -2,9 +2,9 @@
 
 #include "kits/known_kit/known_issue.h"
 #include "library_rig.h"
+#include "media/replay/copy_folder.h"
 #include "service/access/secrets.h"
 #include "service/recorder/archive_routes.h"
-#include "service/recorder/copy_files.h"
 #include "service/recorder/scrubber.h"
 #include "transport/http/server.h"
 #include "transport/net/addresses.h"
@@ -94,8 +94,9 @@ TEST_F(OneLibrary, KeepsADeletionIfAllIsRestoredFromABackupThatRemovesNothing) {
   fs::remove_all(library->folder());
   copy(root / "nightly", library->folder());
   restart();
-  const KnownIssue issue("backup-that-removes-nothing", "it is back");
+  tidy();
   EXPECT_TRUE(note().is_deleted) << "it is back";
+  EXPECT_EQ(bytes_on_disk(), "");
 }
 
 TEST_F(TwoRecorders, DeleteAPausedRecordingWhileItsLectureGoesOn) {
@@ -173,6 +174,15 @@ TEST_F(DeletedInAPause, OnASlowClockThatNoLeadShowsTakesItsTakes) {
   EXPECT_EQ(note().pauses.begin()->second.through, Take{7});
 }
 
+TEST_F(DeletedInAPause, OutlivesItsOnlyRecorderBeforeTheLecturesEnd) {
+  take = Take{5};
+  delete_in_a_pause(twin);
+  twin.obey({{id, {}}});
+  visit();
+  record(*library, {frame_of(Take{5}, 1), frame_of(Take{9}, 60)})->obey();
+  EXPECT_EQ(note().digest, frame_of(Take{9}, 60).identity());
+}
+
 TEST_F(DeletedInAPause, IsPassedOnBeforeTheLecturesEndToo) {
   delete_in_a_pause(twin);
   visit();
@@ -218,7 +228,7 @@ TEST_F(DeletedInAPause, IsNotTakenBackAndGivesWayToWhatCameLater) {
   EXPECT_THAT(bytes_on_disk(), testing::AllOf(Not(HasSubstr("<picture 1>")), HasSubstr("<picture 60>")));
 }
 
-TEST_F(DeletedInAPause, GivesWayToABackupAmongWhichItsNoteStays) {
+TEST_F(DeletedInAPause, HoldsAgainstABackupAmongWhichItsNoteStays) {
   record(twin, {frame_at(1)});
   std::optional<Library> own(root / "own");
   delete_and_end(*own);
@@ -227,7 +237,7 @@ TEST_F(DeletedInAPause, GivesWayToABackupAmongWhichItsNoteStays) {
       std::filesystem::copy_options::skip_existing | std::filesystem::copy_options::recursive);
   own.emplace(root / "own");
   own->find(id)->read_again();
-  EXPECT_EQ(own->note_of(id).digest, frame_at(1).identity());
+  EXPECT_EQ(own->note_of(id).digest, 0U);
 }
 
 TEST_F(TwoRecorders, ARetiredOneDoesNotCountOnOneThatCannotReadItsDisk) {
@@ -281,8 +291,7 @@ TEST_F(TwoRecorders, OneWhoseDiskTakesNoNoteFollowsADeletionInAPauseAndDoesNotUn
   std::filesystem::create_directory(folder / "recording.json.new");
   visit();
   EXPECT_THAT(bytes_on_disk(), Not(HasSubstr("<picture 1>")));
-  EXPECT_EQ(Ledger(library->folder() / "ledger").read().value().at(id).life, 0U)
-      << "a higher life than the stored note's means a restore";
+  EXPECT_LE(note().life, twin.note_of(id).life) << "a higher life would undo it";
 }
 
 TEST_F(TwoRecorders, ComeToHaveTheSameThoughTheyPlaceAPauseASecondApart) {
@@ -345,8 +354,7 @@ class SoundCopy : public TwoRecorders {
  protected:
   void record_and_damage(Library& into) {
     const auto recording = record(into, {frame_at(1), frame_at(2), frame_at(3)});
-    const std::filesystem::path copy = recording->copy_folder(recording->number_next_copy());
-    std::filesystem::create_directory(copy);
+    const std::filesystem::path copy = recording->begin_copy(0)->folder;
     for (const char* name : {"0.m4s", "captions.vtt", "slides.vtt"})
       std::ofstream(copy / name) << "sizemoof sound";
     std::ofstream(copy / "index.m3u8") << "#EXTINF:9.000,\n0.m4s\n#EXT-X-ENDLIST\n";
@@ -378,7 +386,7 @@ TEST_F(SoundCopy, IsNotTakenIfItIsDamagedToo) {
   std::ofstream(twin.find(id)->copy_folder(1) / "0.m4s") << "sizemoof noise";
   visit();
   EXPECT_EQ(seconds_of_copy(library->find(id)->copy_folder(note().copy)), 3);
-  EXPECT_FALSE(std::filesystem::exists(folder / "copy-0"));
+  EXPECT_FALSE(std::filesystem::exists(folder / "copy-2"));
 }
 
 TEST_F(SoundCopy, OutlastsItsNote) {
@@ -512,8 +520,9 @@ TEST_F(SoundCopy, KeepsItsRetiredRecorderUntilTheOtherHasIt) {
   successor->serve_copy(1, RecordingNote::Copy::kWhole, successor->repairs());
   news.retired = {3};
   EXPECT_TRUE(visit().handed_over_with.empty());
-  std::filesystem::copy(folder / "copy-1", root / "fetched");
-  successor->take_copy(root / "fetched", note());
+  const auto fetched = successor->begin_copy(0);
+  std::filesystem::copy(folder / "copy-1", fetched->folder);
+  successor->take_copy(*fetched, note());
   EXPECT_EQ(visit().handed_over_with, news.retired);
 }
 
@@ -590,7 +599,7 @@ TEST_F(TwoRecorders, ADeletionInAPauseGivesWayToALaterRestore) {
   record_live(twin, 1);
   const auto deleted = twin.find(id);
   deleted->erase_through(Take{7});
-  ASSERT_GT(deleted->note().life, 0U) << "by that, its ledger tells a backup";
+  ASSERT_GT(deleted->note().life, 0U);
   library->find(id)->revive({.life = life_after(deleted->note().life)});
   visit();
   EXPECT_THAT(bytes_on_disk(), HasSubstr("<picture 1>"));

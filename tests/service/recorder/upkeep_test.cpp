@@ -1,9 +1,9 @@
 #include <thread>
 
 #include "library_rig.h"
+#include "media/replay/copy_folder.h"
 #include "service/access/secrets.h"
 #include "service/recorder/archive_routes.h"
-#include "service/recorder/copy_files.h"
 #include "service/recorder/scrubber.h"
 #include "service/recorder/second_copies.h"
 

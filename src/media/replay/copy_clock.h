@@ -1,0 +1,46 @@
+#pragma once
+
+#include <filesystem>
+#include <vector>
+
+#include "media/archive/archive_reader.h"
+
+namespace holdfast::inline media {
+
+struct PlayedSpan {
+  Duration from{};
+  Duration until{};
+};
+
+// Which epoch a copy plays at each of its times, and at which capture.
+class CopyClock {
+ public:
+  static constexpr const char* kFile = "clock";
+
+  // Empty if that copy has none.
+  static CopyClock read(const std::filesystem::path& copy);
+  // For a copy from before release 0.8.0, it reads the whole archive above it, and then stores the clock.
+  static CopyClock find(const std::filesystem::path& copy);
+
+  // Takes each entry in turn, and gives its time. A few more packets at an epoch's edge would move all that
+  // follows, so it keeps to a `former` copy's times where they are nearly the same.
+  Duration follow(const PlayedEntry& entry, const CopyClock& former);
+  void store(const std::filesystem::path& copy) const;
+
+  [[nodiscard]] Cuts cuts_of(const PlayedSpan& span) const;
+  [[nodiscard]] std::vector<PlayedSpan> spans_of(const Cuts& cuts) const;
+
+ private:
+  struct Piece {
+    Duration from{};
+    std::uint32_t epoch = 0;
+    Duration shift{};  // from the capture to the copy's time
+  };
+
+  [[nodiscard]] Duration end_of(std::size_t piece) const;
+
+  std::vector<Piece> pieces_;
+  Duration readers_shift_{};
+};
+
+}  // namespace holdfast::inline media

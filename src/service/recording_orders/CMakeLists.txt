@@ -1,0 +1,1 @@
+holdfast_library(holdfast_fetch holdfast_recording_note PRIVATE holdfast_access)

@@ -1,0 +1,158 @@
+"""Recorders on real processes: one codes the copy, and what is cut or hidden leaves them all."""
+
+import json
+import re
+import shutil
+import signal
+import unittest
+from pathlib import Path
+
+import recording_test as base
+from archive_file import FRAME, contents, entries
+from control_rig import in_seconds
+from off_the_record_test import WithOneCourse
+from rig import HOLDFAST, until
+
+# Its eight columns count the seconds in binary.
+CLOCK = ("lavfi:color=s=8x2:r=15,format=yuv420p,geq=lum='16+219*mod(floor(T/pow(2,X)),2)':cb=128:cr=128,"
+         "scale=320:180:flags=neighbor")
+
+
+class OnACampus(WithOneCourse):
+    def setUp(self):
+        super().setUp()
+        for number in (1, 2):
+            self.serve_recorder(number)
+        self.until_hosts(9)
+        self.lecture = self.holdfast("lecture", "add", "--stream", "law", "--from", in_seconds(0), "--until",
+                                     in_seconds(3600), "--record", "--input", CLOCK).split()[0]
+        self.link = self.holdfast("ticket", "--bare", "--stream", "law").strip()
+
+    def listed(self, number):
+        return next(iter(self.recordings(number, self.link)), {"seconds": 0})
+
+    def until_long(self, number, seconds):
+        until(f"{seconds} s at recorder {number}", lambda: self.listed(number)["seconds"] >= seconds)
+
+    def logged(self, number, event):
+        return self.recorders[number].log.read_text().count(f'"event":"{event}"')
+
+    def counts_in(self, film):
+        """The seconds that it shows, in the order of their first showing."""
+        self.run_to_end("ffmpeg", "-v", "fatal", "-y", "-i", film, "-vf", "scale=8:1:flags=area,format=gray",
+                        "-fps_mode", "passthrough", "-f", "rawvideo", self.folder / "bits")
+        bits = (self.folder / "bits").read_bytes()
+        return list(dict.fromkeys(sum((bits[at + bit] > 128) << bit for bit in range(8))
+                                  for at in range(0, len(bits), 8)))
+
+    def played(self, number):
+        """The seconds and the captions of all the files that it gives. It may change its copy meanwhile."""
+        def play():
+            folder = self.site(number) + self.listed(number).get("url", "/")
+            names = re.findall(r"[\w-]+\.m(?:p4|4s)", base.fetch(folder + "index.m3u8")[1].decode())
+            files = [base.fetch(folder + name) for name in names]
+            status, captions, _ = base.fetch(folder + "captions.vtt")
+            return status == 200 and (b"".join(body for status, body, _ in files if status == 200), captions.decode())
+        film, captions = until("a copy", play)
+        (self.folder / "film.mp4").write_bytes(film)
+        return self.counts_in(self.folder / "film.mp4"), captions
+
+    def until_ready(self):
+        until("both copies", lambda: " ready " in self.holdfast("recording", "list"))
+
+    def test_one_recorder_codes_and_the_other_goes_on_from_there_when_that_hangs(self):
+        def coder():
+            makers = {number: self.children(number) for number in (1, 2)}
+            return sum(map(bool, makers.values())) == 1 and max(makers, key=lambda number: bool(makers[number]))
+        for number in (1, 2):
+            self.until_long(number, 9)
+        first = until("one to code", coder)
+        second = 3 - first
+        seconds = self.listed(first)["seconds"]
+        self.until_long(second, seconds + 3)
+        begun = self.archive(second, self.lecture) / f"copy-{self.listed(second)['url'].split('/')[-2]}" / "0.m4s"
+        inode = begun.stat().st_ino
+        self.recorders[first].send_signal(signal.SIGSTOP)
+        self.until_long(second, seconds + 15)
+        copy = self.archive(second, self.lecture) / f"copy-{self.listed(second)['url'].split('/')[-2]}"
+        self.assertEqual((copy / "0.m4s").stat().st_ino, inode)
+        self.recorders[first].send_signal(signal.SIGCONT)
+        self.holdfast("lecture", "end", self.lecture)
+        self.until_ready()
+        counts = self.played(second)[0]
+        self.assertEqual(counts, list(range(counts[0], counts[-1] + 1)))
+
+        self.kill(self.recorders[first])
+        shutil.rmtree(self.folder / f"disk-{first}")
+        self.serve_recorder(first)
+        self.until_whole(first, self.lecture)
+        self.assertEqual(self.played(first)[0], counts)
+        self.assertEqual((self.logged(first, "archive fetched"), self.logged(first, "copy begun")), (1, 0))
+
+    def children(self, number):
+        pid = self.recorders[number].pid
+        return "".join(path.read_text() for path in Path(f"/proc/{pid}/task").glob("*/children")
+                       if path.exists())
+
+    def test_a_cut_leaves_every_copy_the_export_and_the_disks_and_no_backup_brings_it_back(self):
+        self.until_long(1, 3)
+        self.caption(self.lecture, "Private.")
+        until("the caption", lambda: "Private." in self.played(1)[1])
+        minutes, seconds = re.search(r"\d+:(\d+):([\d.]+) -->", self.played(1)[1]).groups()
+        posted = 60 * int(minutes) + float(seconds)
+        for number in (1, 2):
+            self.until_long(number, posted + 9)
+        counts = self.played(1)[0]
+        private = set(counts[round(posted) - 1:round(posted) + 2])
+        self.kill(self.recorders[2])
+        shutil.copytree(self.folder / "disk-2", self.folder / "backup")
+        before = contents(self.archive(2, self.lecture))
+
+        status, answer = self.call(f"/recordings/{self.lecture}/cut", {"from": posted - 3, "until": posted + 4})
+        self.assertEqual((status, list(json.loads(answer)["waiting"])), (202, ["recorder-2"]))
+        self.serve_recorder(2)
+
+        def assert_out_of_sight():
+            for number in (1, 2):
+                shown, captions = self.played(number)
+                self.assertEqual((private & set(shown), "Private." in captions), (set(), False))
+                self.assertIn(counts[-1], shown)
+        assert_out_of_sight()
+        self.until_long(1, self.listed(1)["seconds"] + 6)
+        self.holdfast("lecture", "end", self.lecture)
+        self.until_ready()
+        assert_out_of_sight()
+        [(start, end)] = self.listed(1)["cuts"]
+        self.assertEqual((round(posted - start), round(end - posted)), (3, 4))
+        shown = self.played(1)[0]
+        self.assertLessEqual(shown[-1] - shown[0] + 1 - len(shown), 7)
+
+        def assert_erased(number):
+            archive = self.archive(number, self.lecture)
+            [cut] = json.loads((archive / "recording.json").read_text())[0]["erased"]
+            span = range(*map(int, cut.split(":")[1:]))
+            self.assertEqual([at for kind, at, _ in entries(archive) if kind == FRAME and at in span], [])
+            self.assertNotIn("Private.", contents(archive))
+            self.run_to_end(HOLDFAST, "export", archive, "-o", self.folder / f"{number}.mp4")
+            self.assertEqual(self.counts_in(self.folder / f"{number}.mp4"), shown)
+        self.assertIn("Private.", before)
+        assert_erased(1)
+        self.kill(self.recorders[2])
+        shutil.copytree(self.folder / "backup", self.folder / "disk-2", dirs_exist_ok=True)
+        self.serve_recorder(2)
+        self.assertEqual(private & set(self.played(2)[0]), set())
+        self.until_ready()
+        assert_erased(2)
+
+        folder = self.site(1) + self.listed(1)["url"]
+        self.assertIn("Hidden on recorder-2", self.holdfast("recording", "hide", self.lecture))
+        self.assertEqual((self.recordings(2, self.link), base.fetch(folder + "0.m4s")[0]), ([], 404))
+        self.assertIn("(hidden)", self.holdfast("recording", "list"))
+        self.api(f"/recordings/{self.lecture}/show", "")
+        self.assertEqual(base.fetch(folder + "0.m4s")[0], 200)
+        self.assertIn("must end after", self.holdfast("recording", "cut", self.lecture, "0:09", "0:05", code=2))
+        self.assertEqual(self.call(f"/recordings/{int(self.lecture, 16) + 1:016x}/hide", "")[0], 404)
+
+
+if __name__ == "__main__":
+    unittest.main()
