@@ -8,7 +8,9 @@ namespace {
 // One of three relays that are left, which had 160 of its 250 seats taken.
 class RoomForKeys : public testing::Test {
  protected:
-  RoomForKeys() { room_.on_arrival(kLoss, 160, true); }
+  RoomForKeys() {
+    for (std::size_t seated = 160; seated < 240; ++seated) room_.on_arrival(kLoss, seated, true);
+  }
 
   static KeyRoom::Link link(std::size_t seated) {
     return {.seated = seated, .seats = 250, .key_seats = 1, .unused = 0.1};
@@ -27,6 +29,12 @@ TEST_F(RoomForKeys, MovesNobodyWhileAllTheKeysFit) {
 TEST_F(RoomForKeys, MovesAsManyAsLeaveRoomForTheOthersKeys) {
   EXPECT_EQ(room_.to_move(kLoss + 1s, link(240), kRoomyFleet), 22U);
   EXPECT_EQ(room_.overdrawn(kLoss + 1s, link(240)), 80U);
+}
+
+TEST_F(RoomForKeys, TakesNoNewcomerForOneWhoOwesAKey) {
+  room_ = {};
+  room_.on_arrival(kLoss, 100, true);
+  EXPECT_EQ(room_.overdrawn(kLoss + 1s, link(240)), 1U);
 }
 
 TEST_F(RoomForKeys, MovesNobodyToRelaysThatAreAsShort) {

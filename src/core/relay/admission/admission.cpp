@@ -65,7 +65,6 @@ std::optional<wire::Refusal> Admission::judge(Instant now, const wire::Hello& he
   const bool is_rescued = has_lost_relay && can_overfill(seated);
   const bool is_sent_on =
       is_watcher && has_seat_elsewhere(hello) && !hello.stalled && stream_.stream_status.fleet.overdrawn > 0;
-  if (has_lost_relay || is_sent_on) key_room_.on_arrival(now, seated_on_host(seated), has_lost_relay);
   if ((is_sent_on || !is_watcher) && leaves_keys_no_room(seated, is_watcher))
     return turn_away(now, hello, is_watcher);
   if (is_rescued && seated >= capacity().seats) overfilled_at_ = now;
@@ -85,6 +84,7 @@ std::optional<wire::Refusal> Admission::judge(Instant now, const wire::Hello& he
   } else {
     reservations_.on_admitted(now, pass.holder, is_watcher);
   }
+  if (has_lost_relay || is_sent_on) key_room_.on_arrival(now, seated_on_host(seated), has_lost_relay);
   booked_.on_admitted(now);
   post(seated + 1);
   return std::nullopt;
@@ -119,8 +119,13 @@ bool Admission::leaves_keys_no_room(std::size_t seated, bool is_watcher) const {
   const Load& fleet = stream_.stream_status.fleet;
   if (fleet.overdrawn == 0) return false;
   const std::optional<KeyRoom::Link> link = link_for_keys(seated);
-  return link && key_room_.spare(reviewed_at_, *link, fleet) < 1 &&
-         seats_elsewhere(seats_open_to(is_watcher)) > 0;
+  if (!link || key_room_.spare(reviewed_at_, *link, fleet) >= 1) return false;
+  if (is_watcher) return seats_elsewhere(&wire::MapRow::free_seats) > 0;
+  // Were all to send a newcomer on, it would be refused.
+  const wire::MapRow* own = map_.row(config_.id);
+  return own != nullptr && std::ranges::any_of(map_.rows(), [&](const wire::MapRow& row) {
+           return row.open_seats > own->open_seats;
+         });
 }
 
 // Only the figure for its link stands in the way, and the student has nowhere else to go.

@@ -1,7 +1,7 @@
 #pragma once
 
 #include <algorithm>
-#include <cmath>
+#include <deque>
 
 #include "core/base/load.h"
 #include "core/base/saturating.h"
@@ -26,10 +26,11 @@ class KeyRoom {
     double unused = 0;       // the part of a seat that frames leave
   };
 
-  // Before it seats a viewer whose relay has gone, or who is sent on by a relay that has taken too many.
+  // As it seats a viewer whose relay has gone, or who is sent on by a relay that has taken too many.
   void on_arrival(Instant now, std::size_t seated, bool is_rescue) {
-    if (!is_open(now)) before_ = seated;
-    if (is_rescue || !is_open(now)) rescued_at_ = now;
+    while (!arrivals_.empty() && arrivals_.front().leased_until <= now) arrivals_.pop_front();
+    if (is_rescue || arrivals_.empty()) rescued_at_ = now;
+    arrivals_.push_back({rescued_at_ + wire::kLease, seated});
   }
 
   // No key of theirs has begun yet.
@@ -57,16 +58,25 @@ class KeyRoom {
   }
 
  private:
+  struct Arrival {
+    Instant leased_until;
+    std::size_t seated = 0;  // before it
+  };
+
   // The fleet's figures are a report old, and count those who are moving twice.
   static constexpr double kWavering = 2;
 
+  // Those whose keys have not begun, and who are still here.
   [[nodiscard]] std::uint32_t arrivals(Instant now, const Link& link) const {
-    return is_open(now) ? minus_or_zero(link.seated, before_) : 0;
+    const auto first = std::ranges::upper_bound(arrivals_, now, {}, &Arrival::leased_until);
+    if (first == arrivals_.end()) return 0;
+    return std::min(static_cast<std::uint32_t>(arrivals_.end() - first),
+                    minus_or_zero(link.seated, first->seated));
   }
   [[nodiscard]] double keys(Instant now, const Link& link) const { return link.keys + arrivals(now, link); }
 
   Instant rescued_at_ = kLongAgo;
-  std::size_t before_ = 0;  // seated
+  std::deque<Arrival> arrivals_;
 };
 
 }  // namespace holdfast::inline core
