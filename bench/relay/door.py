@@ -20,7 +20,7 @@ from typing import Any
 from viewer_cost import ROOT, slides
 
 sys.path.append(str(ROOT / "bench/endpoint"))
-from http_cost import load_page  # noqa: E402
+from http_cost import cpu_seconds, load_page  # noqa: E402
 
 SEATED_S = 10
 CROWD_AT_S = SEATED_S + 3
@@ -59,8 +59,8 @@ def scenario_of(options: argparse.Namespace) -> dict[str, Any]:
 def load_pages(root: Path, port: int, start: float, seconds: int, count: int) -> list[float]:
     async def come() -> list[float]:
         wait = start - time.monotonic()
-        return await asyncio.gather(*(load_page(root, port, wait + seconds * at / count, "127.0.0.1")
-                                      for at in range(count)))
+        return list(await asyncio.gather(*(load_page(root, port, wait + seconds * at / count, "127.0.0.1")
+                                           for at in range(count))))
     return asyncio.run(come())
 
 
@@ -70,10 +70,6 @@ def viewer_port(relay: str) -> int:
         lines = subprocess.check_output(["ss", "-Hlnp", flag], text=True).splitlines()
         return {line.split()[3].rpartition(":")[2] for line in lines if f"pid={relay}," in line}
     return int((ports("--tcp") & ports("--udp")).pop())
-
-
-def cpu_of(relay: str) -> float:
-    return sum(int((task / "schedstat").read_text().split()[0]) for task in Path("/proc", relay, "task").iterdir()) / 1e9
 
 
 def play(options: argparse.Namespace, folder: Path) -> tuple[Any, list[float], float]:
@@ -100,9 +96,9 @@ def play(options: argparse.Namespace, folder: Path) -> tuple[Any, list[float], f
             pages = pool.map_async(partial(load_pages, folder / "root.pem", port, start, options.seconds),
                                    [options.joins * options.seconds // loaders] * loaders, 1)
             time.sleep(max(0, start - time.monotonic()))
-            before = cpu_of(relay)
+            before = cpu_seconds(Path("/proc", relay))
             time.sleep(options.seconds + 2)
-            used = cpu_of(relay) - before
+            used = cpu_seconds(Path("/proc", relay)) - before
             waits = sorted(sum(pages.get(), []))
         print(*(line for line in trial.communicate()[0].splitlines() if line.startswith("swarm")), sep="\n")
     return json.loads((folder / "report.json").read_text()), waits, used

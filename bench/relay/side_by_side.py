@@ -18,7 +18,6 @@ from viewer_cost import slides
 
 ROOT = Path(__file__).resolve().parents[2]
 LAST_JOIN_S = 3
-SETTLED_S = 7
 PHASES_SHORTENED_BY = 3
 # A batch of packets that crosses the kernel as one counts once.
 EVENTS = {"system calls": "raw_syscalls:sys_enter", "sends": "net:net_dev_queue",
@@ -42,7 +41,10 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--slides", action="store_true", help="a stream with a real lecture's sizes, and sound")
     parser.add_argument("--count", action="store_true", help="system calls and packets too, with perf")
     parser.add_argument("--seconds", type=float, default=25)
+    parser.add_argument("--settled", type=float, default=7,
+                        help="when to begin. A standby tries its link until the stream has had its peak, at about 30 s")
     parser.add_argument("--seeds", nargs="+", type=int, default=[1, 2, 3])
+    parser.add_argument("--flag", action="append", default=[], help="for each trial")
     parser.add_argument("--perf", type=Path, help="where to put a profile of the last build's relays")
     return parser.parse_args()
 
@@ -98,14 +100,14 @@ def measure(options: argparse.Namespace, program: Path, seed: int) -> Cost:
     with tempfile.TemporaryDirectory() as folder:
         scenario, report_file = Path(folder, "scenario.json"), Path(folder, "report.json")
         scenario.write_text(cut_down_scenario(options))
-        with subprocess.Popen([program, "trial", scenario, f"--seed={seed}", "--report", report_file], text=True,
-                              stdout=subprocess.PIPE, stderr=subprocess.STDOUT) as trial:
+        with subprocess.Popen([program, "trial", scenario, f"--seed={seed}", "--report", report_file, *options.flag],
+                              text=True, stdout=subprocess.PIPE, stderr=subprocess.STDOUT) as trial:
             assert trial.stdout is not None
             if "are up" not in (line := trial.stdout.readline()):
                 raise SystemExit(line)
-            time.sleep(SETTLED_S)
+            time.sleep(options.settled)
             relays = subprocess.check_output(["pgrep", "-P", str(trial.pid), "-f", " relay "], text=True).split()
-            span = options.seconds - SETTLED_S - 1
+            span = options.seconds - options.settled - 1
             before, since = scheduled(relays), time.monotonic()
             if options.perf and program is options.programs[-1]:
                 subprocess.run(["perf", "record", "-qNg", "-F2999", "-o", options.perf, "-p", ",".join(relays),
