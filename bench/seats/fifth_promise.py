@@ -73,8 +73,8 @@ def takeovers(scenario: Json) -> Json:
     return scenario
 
 
-def lost_hub(scenario: Json) -> Json:
-    scenario["events"].append({"at_s": 28.1, "kind": "kill", "who": {"role": "hub"}, "for_s": None, "state": "kept"})
+def lost_hub(scenario: Json, at_s: float = 28.1) -> Json:
+    scenario["events"].append({"at_s": at_s, "kind": "kill", "who": {"role": "hub"}, "for_s": None, "state": "kept"})
     return scenario
 
 
@@ -100,6 +100,7 @@ CASES: dict[str, Callable[[], Json]] = {
     "links turn lossy": lambda: turning_lossy(one_relay()),
     "takeovers": lambda: takeovers(one_relay()),
     "a lost relay": lambda: lost_hub(campus()),
+    "a relay lost in the film": lambda: lost_hub(campus(), 42),
     "a lone lecture": lambda: takeovers(lone(3, LINK_MBPS)),
     "a lost hub": lambda: lost_hub(tree()),
 }

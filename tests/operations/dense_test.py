@@ -1,9 +1,10 @@
 """What an operator is told of a class that fits only at a guaranteed rate."""
 
+import subprocess
 import unittest
 
 from control_rig import ControlTest, in_seconds
-from rig import until
+from rig import HOLDFAST, ProcessTest, free_port, until
 
 
 class DenseCampus(ControlTest):
@@ -34,6 +35,31 @@ class DenseCampus(ControlTest):
         self.serve_relay(1, "--max-viewers", 2000)
         self.until_hosts(2)
         self.assertIn("or state relay.egress_mbps on relay-1", self.add("physics", 7200, 700, code=1))
+
+
+class DenseHall(ProcessTest):
+    def init(self, *more):
+        self.config = self.folder / f"fleet-{len(more)}.toml"
+        relays = [word for _ in range(5) for word in ("--relay", f"127.0.0.1:{free_port()}")]
+        return self.holdfast("init", "--encoder", f"127.0.0.1:{free_port()}", *relays, "--class-size", 3000, *more)
+
+    def holdfast(self, *arguments):
+        return self.run_to_end(HOLDFAST, *arguments, "--config", self.config)
+
+    def test_five_gigabits_seat_three_thousand_once_their_links_are_stated(self):
+        self.assertIn("state relay.egress_mbps = 1000 if that is sure, which seats it at a guaranteed 0.85", self.init())
+        self.assertRegex(self.init("--egress-mbps", 1000), "guaranteed 0.85 Mbit/s.*enough for a class of 3000")
+
+        text = self.config.read_text()
+        for port in (7401, *range(7402, 7412, 2)):
+            text = text.replace(f'"127.0.0.1:{port}"', f'"127.0.0.1:{free_port()}"')
+        self.config.write_text(text)
+        self.start(HOLDFAST, "encoder", "--config", self.config)
+        self.start(HOLDFAST, "relay", "--id", 1, "--config", self.config)
+
+        def status():
+            return subprocess.run([HOLDFAST, "status", "--config", self.config], capture_output=True, text=True).stdout
+        until("the rate on the fleet page", lambda: "guaranteed 0.85 Mbit/s" in " ".join(status().split()))
 
 
 if __name__ == "__main__":
