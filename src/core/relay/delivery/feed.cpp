@@ -8,7 +8,8 @@ namespace {
 
 // From any farther back, the cache could drop the next step while the viewer fetches this one.
 constexpr Duration kFarthestReplay = FrameCache::kSpineKept - 5s;
-constexpr Duration kFarBehind = 900ms;
+constexpr Duration kNearlyLive = 900ms;
+constexpr Duration kLongestReturn = 4s;
 constexpr Duration kLongestSharedKey = 5s;
 constexpr Duration kThinAfterSharedKey = 2s;
 constexpr double kOverflowLoss = 0.12;  // links are promised up to 8%
@@ -34,13 +35,6 @@ bool can_decode(const wire::ViewerReport& viewer, const FrameHeader& inner) {
   const std::uint64_t before = inner.level == 2 ? 7 : 15;
   const std::uint64_t turn = capture_of(inner.id) / (inner.level == 2 ? 4 : 2);
   return fps > before && turn * (fps - before) % (before + 1) < fps - before;
-}
-
-// When many return together, each inner frame of their replays keeps them all from being live for longer.
-bool is_catching_up_in_crowd(const FeedView& view) {
-  return view.stream.has_crowd() && !view.is_shifted() &&
-         view.sender.path().least_round_trip() < view.spine_period() / 2 &&
-         view.stream.cache.spine_trail(view.position, view.source_now) > kFarBehind;
 }
 
 // A key or an anchor has taken a viewer who watches late past this spine frame, which it can still show.
@@ -71,6 +65,7 @@ void Feed::plan(Instant now, const Stream& stream, Attendee& attendee, Sender& s
     catch_up_.give_up();
     return;
   }
+  if (sender.is_unanswered(now)) away_at_ = now;
   // What it needs is decided afresh once it answers again, or once the leader has reached a term that it can
   // follow.
   if (is_out_of_touch(view) ||
@@ -95,7 +90,7 @@ void Feed::plan(Instant now, const Stream& stream, Attendee& attendee, Sender& s
   is_held_by_gate_ = can_replay && sender.path().least_round_trip() > kFarRoundTrip && !is_too_slow() &&
                      stream.cache.spine_trail(position, view.source_now) > 2 * sender.path().round_trip();
   if (view.is_shifted()) fill_in_spine(view);
-  if (!can_replay || !is_catching_up_in_crowd(view)) add_inner_frames(view);
+  if (!can_replay || !hurries_back(view)) add_inner_frames(view);
   catch_up_.plan(view, can_replay);
 }
 
@@ -139,13 +134,15 @@ bool Feed::continue_spine(const FeedView& view) const {
 }
 
 // The rate that brings this spine frame in half a step, and sooner for each of two steps that wait behind it.
-double Feed::need_for(const FeedView& view, const CutFrame& spine) {
+double Feed::need_for(const FeedView& view, const CutFrame& spine) const {
   const FrameCache& cache = view.stream.cache;
   const auto bytes = static_cast<double>(std::max<std::size_t>(spine.bytes(), cache.mean_spine_bytes()));
   const double period = to_seconds(view.spine_period());
   const double waiting =
       std::ceil(to_seconds(cache.spine_trail(spine.header().id, view.source_now)) / period);
-  return 2 * (1 + std::min(waiting, 2.0)) * bytes / period;
+  // From afar the gate takes most of each step, and the link is idle meanwhile.
+  const bool counts_all = hurries_back(view) && view.sender.path().least_round_trip() > kFarRoundTrip;
+  return 2 * (1 + (counts_all ? waiting : std::min(waiting, 2.0))) * bytes / period;
 }
 
 // A hole in the cache may yet be filled, so it rules out only a replay that a key could replace.
@@ -171,9 +168,17 @@ void Feed::fill_in_spine(const FeedView& view) const {
   }
 }
 
+// When many return together, each inner frame of their replays keeps them all from being live for longer.
+bool Feed::hurries_back(const FeedView& view) const {
+  return view.now < away_at_ + kLongestReturn && view.stream.has_crowd() && !view.is_shifted() &&
+         view.sender.path().least_round_trip() < view.spine_period() / 2 &&
+         view.stream.cache.spine_trail(view.position, view.source_now) > kNearlyLive;
+}
+
 // After a building's long outage all need a key through one link, and the last is live only if the first
 // leave it the room.
 void Feed::share_return(const FeedView& view) {
+  away_at_ = view.now;
   // Its frames would be too old to show.
   if (!is_replaying_ && replay_held_until_ == kLongAgo) replay_held_until_ = view.now + kLongestSharedKey;
   if (view.sender.path().loss() < kOverflowLoss) return;

@@ -28,7 +28,8 @@ class Feed {
  private:
   void cancel_useless(const FeedView& view);
   bool continue_spine(const FeedView& view) const;
-  static double need_for(const FeedView& view, const CutFrame& spine);
+  [[nodiscard]] double need_for(const FeedView& view, const CutFrame& spine) const;
+  [[nodiscard]] bool hurries_back(const FeedView& view) const;
   [[nodiscard]] bool leads_to_live(const FeedView& view, const FrameHeader& step) const;
   void fill_in_spine(const FeedView& view) const;
   void share_return(const FeedView& view);
@@ -43,6 +44,7 @@ class Feed {
   CatchUp catch_up_;
   Instant spine_held_until_ = kLongAgo;
   Instant replay_held_until_ = kLongAgo;
+  Instant away_at_ = kLongAgo;  // when it last did not answer, or waited for the key of its return
   Instant thin_until_ = kLongAgo;
   bool is_replaying_ = false;
   bool is_held_by_gate_ = false;
