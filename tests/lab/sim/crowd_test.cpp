@@ -48,6 +48,15 @@ TEST(AFullFleet, ThatBlinksShakesFewHandsSendsLittleIntoDeadLinksAndIsSoonLive) 
   EXPECT_GT(live.size(), 179 * 3 / 4);
 }
 
+TEST(ACrowd, ThinsNoJoinerWhoseKeyMeetsABurstOfLoss) {
+  Scenario scenario = load_scenario(HOLDFAST_SOURCE_DIR "/scenarios/crowd/blink.json");
+  scenario.events.clear();
+  scenario.duration_s = 12;
+  std::erase_if(scenario.cohorts, [](const CohortSpec& cohort) { return cohort.name != "campus_weak"; });
+  scenario.cohorts.front().count = scenario.cohorts.front().joins.front().count = 250;
+  EXPECT_GT(SimulatedRun(scenario).report.all.fps_min.value(), 27);
+}
+
 SimulationFigures run_on_hosts(const std::string& hosts) {
   const Scenario scenario = small_scenario(R"({"duration_s": 12, "hosts": )" + hosts + R"(,
       "cohorts": [{"name": "class", "link": "plain", "count": 8, "relays": [0, 0],

@@ -10,6 +10,7 @@ namespace {
 constexpr Duration kFarthestReplay = FrameCache::kSpineKept - 5s;
 constexpr Duration kNearlyLive = 900ms;
 constexpr Duration kLongestReturn = 4s;
+constexpr Duration kLongestLoneKey = 1s;
 constexpr Duration kLongestSharedKey = 5s;
 constexpr Duration kThinAfterSharedKey = 2s;
 constexpr double kOverflowLoss = 0.12;  // links are promised up to 8%
@@ -83,7 +84,8 @@ void Feed::plan(Instant now, const Stream& stream, Attendee& attendee, Sender& s
   const bool yields_to_key =
       sends_key() && stream.cache.spine_trail(position, view.source_now) > CatchUp::kLongestReplay;
   if (!yields_to_key) replay_held_until_ = kLongAgo;
-  if (yields_to_key && stream.has_crowd() && !catch_up_.keys().is_for_membership()) share_return(view);
+  if (yields_to_key && position != FrameId{} && stream.has_crowd() && !sends_membership_key())
+    share_return(view);
   const bool can_replay = position != FrameId{} && continue_spine(view);
   is_replaying_ = can_replay;
   if (yields_to_key && now >= replay_held_until_) replay_held_until_ = now + kSpineRetry;
@@ -181,7 +183,8 @@ void Feed::share_return(const FeedView& view) {
   away_at_ = view.now;
   // Its frames would be too old to show.
   if (!is_replaying_ && replay_held_until_ == kLongAgo) replay_held_until_ = view.now + kLongestSharedKey;
-  if (view.sender.path().loss() < kOverflowLoss) return;
+  // One burst of a radio's loses as much, but the key is then soon through.
+  if (view.sender.path().loss() < kOverflowLoss || view.now < key_begun_at() + kLongestLoneKey) return;
   view.sender.set_need(view.now, catch_up_.keys().need(view.now));
   thin_until_ = view.now + kThinAfterSharedKey;
 }
