@@ -9,30 +9,9 @@ namespace holdfast::inline core {
 namespace {
 
 constexpr Duration kLongPause = 120ms;
-constexpr Duration kFirstRepeat = 4ms;
-constexpr Duration kProbeSpacing = 10ms;
-constexpr Duration kFirstDoubt = 30ms;
-constexpr std::ptrdiff_t kManyInFlight = 9;
 constexpr Duration kOverslept = 200ms;
 constexpr Duration kStalePicture = 1s;
 constexpr std::size_t kLargePieceBytes = wire::kMaxPieceBytes - 48;
-
-// Some 22 unanswered messages shut a browser's congestion window until long after an outage has ended. So the
-// longer the relay has not answered, the less often it is told, at a pace that lasts for 1.4 s.
-// A far viewer may have half of them in flight before anything is late, and so slows down sooner and further.
-Instant feedback_due(const Link& link) {
-  const Seating& seat = link.seat;
-  const Duration overdue = seat.told_at - std::max(link.answer_due_at(), seat.woken_at);
-  if (overdue < kFirstDoubt || seat.told_at < seat.resumed_at + kProbeSpacing) return seat.feedback.due();
-  if (overdue > 1500ms) return seat.told_at + 300ms;
-  const auto in_flight = std::ranges::count_if(seat.told, [&](Instant at) {
-    return at > seat.arrivals.answered_at() && at <= link.answer_due_at() + kFirstDoubt;
-  });
-  if (in_flight >= kManyInFlight && link.carrier == Carrier::kWebTransport)
-    return seat.told_at + std::min<Duration>((overdue + link.round_trip) * 2 / 5, 250ms);
-  if (overdue < 80ms) return seat.feedback.due();
-  return seat.told_at + std::min<Duration>((overdue + link.round_trip) / 4, 150ms);
-}
 
 // Makes a sequence number the seat's own. False if the packet is an earlier seat's.
 bool rebase(const Link& link, std::uint64_t& sequence) {
@@ -45,17 +24,8 @@ bool rebase(const Link& link, std::uint64_t& sequence) {
 void note_packet(Instant now, Link& link, std::uint64_t sequence, wire::Echo echo) {
   if (sequence <= link.seat.arrivals.newest()) return;
   link.seat.arrivals.on_echo(now, echo);
-  const std::uint64_t hole = sequence - link.seat.arrivals.newest() - 1;
-  link.seat.lost += hole;
-  link.seat.lost_since += hole;
-  if (hole > 0) ++link.seat.holes_since;
-  if (now - link.heard_at > kLongPause) {
-    // The relay has waited a long time for this, so it is said twice.
-    link.seat.resumed_at = now;
-    link.seat.feedback.request(now);
-    link.seat.repeats = 1;
-    link.seat.repeat_wait = kFirstRepeat;
-  }
+  link.seat.losses.on_hole(sequence - link.seat.arrivals.newest() - 1);
+  if (now - link.heard_at > kLongPause) link.seat.reports.on_end_of_pause(now);
   link.heard_at = now;
 }
 
@@ -95,7 +65,7 @@ class Viewer::Core {
     });
     wire::dispatch<wire::WaitAck>(message, [&](const auto& ack) { links_.on_wait_ack(now, *link, ack); });
     wire::dispatch<wire::Sound>(message, [&](const wire::Sound& sound) {
-      if (playout_.on_sound(now, sound)) link->seat.feedback.request(now);
+      if (playout_.on_sound(now, sound)) link->seat.reports.request(now);
     });
     wire::dispatch<wire::Refusal>(message, [&](const wire::Refusal& refusal) {
       refusal.reason == RefusalReason::kEnded ? on_ended() : links_.on_refusal(now, *link, refusal);
@@ -119,7 +89,9 @@ class Viewer::Core {
     quiet_until_ = links_.deadline();
     for (Link& link : links_.all()) {
       if (link.state != Link::State::kSeated) continue;
-      const auto due = [&] { return std::max(feedback_due(link), links_.next_word_at(link.seat.told_at)); };
+      const auto due = [&] {
+        return std::max(link.report_due(), links_.next_word_at(link.seat.reports.sent_at()));
+      };
       if (due() <= now) send_feedback(now, link);
       quiet_until_ = std::min(quiet_until_, due());
     }
@@ -196,7 +168,7 @@ class Viewer::Core {
     // No frame is owed, so their absence is no stall.
     if (playout_.is_sound_only() && !notice.starved) {
       link.seat.fed_at = now;
-      link.seat.on_passage(now);
+      link.seat.losses.on_passage(now);
     }
 
     if (is_newest && !notice.starved) playout_.on_notice(now, notice, link.carrier);
@@ -210,17 +182,13 @@ class Viewer::Core {
     on_packet(now, link, piece.sequence, piece.echo);
     playout_.shift().on_piece(now, piece.data.size(), link.carrier);
     link.seat.arrivals.add(now, piece.sequence);
-    if (piece.data.size() > kLargePieceBytes) link.seat.on_passage(now);
+    if (piece.data.size() > kLargePieceBytes) link.seat.losses.on_passage(now);
     record_first_piece(link, piece.frame);
 
     const bool is_spare_key_piece =
         piece.frame == link.seat.finished_key &&
         link.seat.arrivals.answered_at() < link.seat.finished_key_at + 2 * wire::kEchoTick;
-    if (is_spare_key_piece || !playout_.wants(piece.frame)) {
-      // Parity trails a frame closely. Anything later is a probe, so the last feedback was lost.
-      if (now - link.seat.told_at > kProbeSpacing) link.seat.feedback.request(now + kProbeSpacing);
-      return;
-    }
+    if (is_spare_key_piece || !playout_.wants(piece.frame)) return link.seat.reports.on_needless_piece(now);
 
     link.seat.fed_at = now;
     playout_.on_served(now);
@@ -231,7 +199,7 @@ class Viewer::Core {
       playout_.on_key_piece(now);
       if (!takes_key_piece(now, link)) return;
     }
-    link.seat.feedback.on_piece(now);
+    link.seat.reports.on_piece(now);
     std::optional<Frame> frame = assembler_.add(piece);
     if (is_key(piece.frame.kind))
       links_.set_begun_key(now, frame ? Assembler::BegunKey{} : assembler_.begun_key());
@@ -251,15 +219,14 @@ class Viewer::Core {
       assembler_.drop_if([](const wire::FrameTag& tag) { return is_key(tag.kind); });
       links_.set_begun_key(now, {});
     }
-    if (now < pays_from) link.seat.feedback.on_piece(now);
+    if (now < pays_from) link.seat.reports.on_piece(now);
     return now >= pays_from;
   }
 
   void accept(Instant now, Link& link, Frame frame) {
     if (frame.header().on_spine()) {
-      link.seat.on_passage(now);
-      // A whole step waits for this confirmation, so it is never held back to spare the congestion window.
-      link.seat.resumed_at = now;
+      link.seat.losses.on_passage(now);
+      link.seat.reports.on_spine_frame(now);
     }
     const bool changes_epoch = frame.header().epoch != playout_.epoch();
     if (changes_epoch && !is_of_later_run(now, link.seat, frame.header())) return;
@@ -270,12 +237,10 @@ class Viewer::Core {
     if (changes_epoch) playout_.on_notice(link.seat.noticed_at, link.seat.notice, link.carrier);
     assembler_.drop_if(
         [&](const wire::FrameTag& tag) { return is_key(tag.kind) ? was_key : !playout_.wants(tag); });
-    // Nothing waits for a leaf, so it is confirmed with the next frame.
     if (!is_leaf) {
       announce(now);
-    } else if (assembler_.empty() && link.seat.repeats == 0) {
-      link.seat.feedback.on_sent();
-      link.seat.feedback.request(std::max(link.seat.told_at + wire::kIdleReport, now + kProbeSpacing));
+    } else if (assembler_.empty()) {
+      link.seat.reports.on_leaf(now);
     }
   }
 
@@ -285,8 +250,7 @@ class Viewer::Core {
   }
 
   void record_first_piece(Link& link, const wire::FrameTag& tag) {
-    if (std::find(link.seat.begun.begin(), link.seat.begun.end(), tag) != link.seat.begun.end()) return;
-    link.seat.begun[link.seat.begun_count++ % link.seat.begun.size()] = tag;
+    if (!link.seat.begun.add(tag)) return;
     // A piece names only half of its epoch. The rest is known, unless the notice of a new one was lost.
     wire::ViewerReport held;
     playout_.describe(held);
@@ -306,9 +270,9 @@ class Viewer::Core {
   void announce(Instant now) {
     for (Link& link : links_.all()) {
       const double stall = link.seat.arrivals.loss() * to_seconds(link.round_trip + 30ms);
-      link.seat.feedback.request(now);
-      link.seat.repeats = link.carrier != Carrier::kWebTransport || stall < 1.5e-3 ? 0 : stall < 3e-3 ? 1 : 2;
-      link.seat.repeat_wait = kFirstRepeat;
+      link.seat.reports.announce(now, link.carrier != Carrier::kWebTransport || stall < 1.5e-3 ? 0
+                                      : stall < 3e-3                                           ? 1
+                                                                                               : 2);
     }
   }
 
@@ -316,16 +280,8 @@ class Viewer::Core {
     const wire::ViewerReport report = links_.next_report(now, link);
     host_.send(link.id, wire::write(wire::Feedback{report, link.seat.arrivals.describe(now)}).view());
     link.seat.asked_fps = report.decode_fps;
-    link.seat.feedback.on_sent();
-    if (report.holds_key) link.seat.feedback.request(links_.key_pays_from(link));
-    link.seat.told_at = link.seat.told[link.seat.told_count++ % link.seat.told.size()] = now;
-    if (link.seat.repeats > 0) {
-      --link.seat.repeats;
-      link.seat.feedback.request(now + link.seat.repeat_wait);
-      link.seat.repeat_wait *= 3;
-    } else {
-      link.seat.feedback.request(now + wire::kIdleReport);
-    }
+    link.seat.reports.on_sent(now);
+    if (report.holds_key) link.seat.reports.request(links_.key_pays_from(link));
   }
 
   [[nodiscard]] ViewerState state(Instant now) const {

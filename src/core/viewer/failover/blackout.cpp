@@ -48,7 +48,7 @@ void Blackout::undo(Instant now, Link& feeder) {
     if (link.state == Link::State::kAsking && !links_.is_at_seat(link)) links_.wait(now, link);
     if (link.state != Link::State::kWaiting) continue;
     link.unanswered_since = kNever;
-    link.timed = {};
+    link.pings.stop();
     link.next_hello_at = now;
   }
 }

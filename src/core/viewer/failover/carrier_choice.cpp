@@ -16,7 +16,7 @@ constexpr int kFirstRestSpells = 40;
 }  // namespace
 
 void CarrierChoice::on_notice(Instant now, const Link& feeder, std::uint64_t verified) {
-  const Reading reading{now, verified, feeder.seat.arrivals.newest(), feeder.seat.lost};
+  const Reading reading{now, verified, feeder.seat.arrivals.newest(), feeder.seat.losses.total()};
   if (std::exchange(read_, feeder.id) != feeder.id || last_.at < feeder.since) last_ = reading;
   if (now - last_.at < Link::kPatience) return;
   const Reading before = std::exchange(last_, reading);

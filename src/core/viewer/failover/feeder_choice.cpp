@@ -36,16 +36,16 @@ void FeederChoice::on_wait_ack(Instant now, Link& link, const wire::WaitAck& ack
       (ping + kMuchNearer < feeder->round_trip || (counter_.is_at(link) && !link.seat.is_left_for_home &&
                                                    link.round_trip < feeder->round_trip + kMuchNearer / 2));
   // Behind a queue, `ping` is only a guess.
-  const bool is_as_late = is_nearer && link.was_slow() && link.answer_took > feeder->round_trip / 2;
+  const bool is_as_late = is_nearer && link.pings.was_slow() && link.pings.took() > feeder->round_trip / 2;
   const bool is_guess = ping < set_.long_round_trip();
   if (!is_nearer || is_guess || is_as_late || !ack.ready || ack.starved || ack.cut_off || !link.answers(now))
     link.no_better_at = std::max(link.no_better_at, now);
 }
 
 void FeederChoice::on_frame(Instant now, Link& link, const FrameHeader& frame) {
-  if (&link == set_.feeder() || set_.feeder()->seat.has_begun(frame.id)) return;
+  if (&link == set_.feeder() || set_.feeder()->seat.begun.has(frame.id)) return;
   // Of two relays that both keep up, either may win a frame by a hair.
-  if (set_.feeder()->seat.has_begun(FrameId{raw(frame.id) - 1}) && !is_stalled(now, *set_.feeder())) return;
+  if (set_.feeder()->seat.begun.has(FrameId{raw(frame.id) - 1}) && !is_stalled(now, *set_.feeder())) return;
   link.seat.led_at = now;
   alarm_.set(now);
 }
@@ -134,7 +134,7 @@ void FeederChoice::ask_preferred(Instant now) {
     const auto has_outlived_it = [&](const Link& other) {
       return other.state == State::kSeated && is_same_relay(other.contact, link.contact) &&
              set_.has_as_good_a_carrier(other, link) &&
-             other.seat.arrivals.answered_at() > link.hello_at + wire::kEchoTick;
+             other.seat.arrivals.answered_at() > link.pings.asked_at() + wire::kEchoTick;
     };
     if (set_.is_at_seat(link) ? set_.any(has_outlived_it)
                               : alarm_.reached(now, link.since + link.round_trip + Link::kStall / 2))

@@ -3,8 +3,8 @@
 #include <string>
 
 #include "core/repair/arrival_log.h"
-#include "core/repair/feedback_timer.h"
-#include "core/wire/viewer_messages.h"
+#include "core/viewer/failover/gauges.h"
+#include "core/viewer/failover/report_pace.h"
 
 namespace holdfast::inline core {
 
@@ -12,41 +12,22 @@ namespace holdfast::inline core {
 struct Seating {
   explicit Seating(Instant now) : arrivals(now) {}
 
-  void on_passage(Instant now) {
-    passed_at = now;
-    lost_since = holes_since = 0;
-  }
-
   [[nodiscard]] SourceTime source_now(Instant now) const { return notice.source_now + (now - noticed_at); }
-
-  [[nodiscard]] bool has_begun(FrameId id) const {
-    return std::ranges::find(begun, id, &wire::FrameTag::id) != begun.end();
-  }
 
   wire::Notice notice;  // the newest
   Instant noticed_at = kLongAgo;
-  Instant fed_at = kLongAgo;       // the last piece that was wanted, or the last word that none is to be had
-  Instant resumed_at = kLongAgo;   // when packets came again after a pause
-  Instant woken_at = kLongAgo;     // before this, the viewer itself was not running
-  Instant passed_at = kLongAgo;    // when a piece of full size or a spine frame last got through
-  std::uint64_t lost = 0;          // packets
-  std::uint64_t lost_since = 0;    // packets, since then
-  std::uint32_t holes_since = 0;   // runs of them
-  Instant led_at = kLongAgo;       // when it last completed a frame that the feeder had not begun
-  Instant told_at = kLongAgo;      // when feedback was last sent
-  std::array<Instant, 32> told{};  // and the times before
-  std::size_t told_count = 0;
+  Instant fed_at = kLongAgo;    // the last piece that was wanted, or the last word that none is to be had
+  Instant woken_at = kLongAgo;  // before this, the viewer itself was not running
+  Instant led_at = kLongAgo;    // when it last completed a frame that the feeder had not begun
   Duration least_round_trip = Duration::max();
   bool is_left_for_home = false;  // `notice.leave` is the viewer's own wish
   Instant starved_since = kNever;
   bool is_out_of_date = false;  // another relay has heard the encoder long since this one did
   std::uint32_t asked_fps = 0;  // zero for every frame
   ArrivalLog arrivals;
-  FeedbackTimer feedback;
-  int repeats = 0;  // of the newest confirmation, still to send
-  Duration repeat_wait{};
-  std::array<wire::FrameTag, 8> begun{};  // the frames of which it last brought a first piece
-  std::size_t begun_count = 0;
+  Losses losses;
+  ReportPace reports;
+  BegunFrames begun;
   Instant key_piece_at = kLongAgo;
   wire::FrameTag finished_key;
   Instant finished_key_at = kLongAgo;
@@ -68,8 +49,6 @@ struct Link {
   static constexpr Duration kPatience = 1500ms;
   // A relay that has turned the viewer away would say the same for this long.
   static constexpr Duration kRefusalMemory = 750ms;
-  // Beyond the quickest, and more than most jitter.
-  static constexpr Duration kSlowAnswer = 75ms;
   // The wait for the encoder's limiter, and the time to make a key and pass it on.
   static constexpr Duration kLongestKeyWait = 2300ms;
 
@@ -89,6 +68,14 @@ struct Link {
 
   [[nodiscard]] bool is_prompt(Instant now) const { return now < answer_due_at() + kStall; }
 
+  [[nodiscard]] Instant report_due() const {
+    return seat.reports.due({.answered_at = seat.arrivals.answered_at(),
+                             .answer_due_at = answer_due_at(),
+                             .woken_at = seat.woken_at,
+                             .round_trip = round_trip,
+                             .has_window = carrier == Carrier::kWebTransport});
+  }
+
   // A relay that does not hear the viewer is as useless as one that the viewer does not hear.
   [[nodiscard]] Instant answers_until() const {
     return std::max(std::min(heard_at, answer_due_at() + 150ms), seat.woken_at);
@@ -100,19 +87,6 @@ struct Link {
   }
 
   [[nodiscard]] bool answers(Instant now) const { return state != State::kDialing && now < silent_from(); }
-
-  // Its answers take long, or one is overdue, so frames would be no quicker this way.
-  [[nodiscard]] bool is_sluggish(Instant now) const {
-    return was_slow() || timed.sent_at < now - quickest_answer - kSlowAnswer;
-  }
-  [[nodiscard]] bool was_slow() const { return answer_took > quickest_answer + kSlowAnswer; }
-
-  void time_answer(Instant now, std::uint64_t to_hello) {
-    if (to_hello != hello && (timed.sent_at == kNever || to_hello < timed.number)) return;
-    answer_took = now - (to_hello == hello ? hello_at : timed.sent_at);
-    quickest_answer = std::min(quickest_answer, answer_took);
-    timed = {};
-  }
 
   void on_answer(Instant now) {
     heard_at = replied_at = now;
@@ -140,7 +114,7 @@ struct Link {
 
   // A first key by TCP stands still for this long while a loss is mended.
   [[nodiscard]] Instant mends_key_until() const {
-    const bool is_in_key = seat.key_piece_at > seat.finished_key_at && seat.begun_count == 1;
+    const bool is_in_key = seat.key_piece_at > seat.finished_key_at && seat.begun.count() == 1;
     return carrier == Carrier::kWebSocket && is_in_key ? seat.key_piece_at + 2 * (round_trip + kStall)
                                                        : kLongAgo;
   }
@@ -153,9 +127,7 @@ struct Link {
   }
 
   // Small packets arrive and large ones do not, as in a tunnel that drops what it would have to split.
-  [[nodiscard]] bool drops_large_packets() const {
-    return seat.lost_since >= 32 && seat.holes_since >= 3 && heard_at - seat.passed_at > 1s;
-  }
+  [[nodiscard]] bool drops_large_packets() const { return seat.losses.are_of_large_packets(heard_at); }
 
   ConnectionId id;
   std::string contact;
@@ -173,16 +145,9 @@ struct Link {
 
   // While it waits or asks.
   std::uint64_t sequence_base = 0;
-  std::uint64_t hello = 0;  // the newest one's number
-  Instant hello_at = kLongAgo;
+  AnswerClock pings{kSilence};
   Instant unanswered_since = kNever;
   Instant next_hello_at = kLongAgo;
-  struct TimedHello {
-    std::uint64_t number = 0;
-    Instant sent_at = kNever;
-  } timed;                 // behind a long queue, the newest is never the one that is answered
-  Duration answer_took{};  // the newest
-  Duration quickest_answer = kSilence;
   Instant replied_at = kLongAgo;
   Instant refused_at = kLongAgo;
   Instant met_queue_at = kNever;  // by a seat in another site, and it may not be the viewer's own

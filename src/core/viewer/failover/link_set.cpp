@@ -41,6 +41,10 @@ Instant LinkSet::heard_at() const {
   return at;
 }
 
+bool LinkSet::is_sounding_spares(Instant at) const {
+  return is_in_crowd() && feeder_ != nullptr && feeder_->heard_at <= at - Link::kStall;
+}
+
 Link* LinkSet::find(ConnectionId id) {
   const auto found = std::ranges::find(links_, id, &Link::id);
   return found == links_.end() ? nullptr : &*found;
@@ -69,7 +73,7 @@ void LinkSet::wait(Instant now, Link& link) {
 void LinkSet::ask(Instant now, Link& link) {
   enter(now, link, State::kAsking);
   effort_.on_tried(now);
-  if (link.hello != 0) link.sequence_base += link.seat.arrivals.newest() + kSequenceGap;
+  if (link.pings.has_asked()) link.sequence_base += link.seat.arrivals.newest() + kSequenceGap;
   link.seat = Seating(now);
 }
 
@@ -90,11 +94,12 @@ void LinkSet::seat(Instant now, Link& link) {
     link.seat.key_piece_at = former->seat.key_piece_at;  // the key goes on over this link
     may_resume ? wait(now, *former) : close(*former);
   }
-  link.timed = {};
+  link.pings.stop();
   if (&link != feeder_) effort_.on_tried(now);
   enter(now, link, State::kSeated);
-  link.seat.fed_at = link.seat.passed_at = now;
-  link.seat.feedback.request(now);
+  link.seat.fed_at = now;
+  link.seat.losses.on_passage(now);
+  link.seat.reports.request(now);
   recorder_.record({.kind = EventKind::kWelcomed, .viewer = viewer_, .relay = link.seat.notice.relay});
 }
 

@@ -44,6 +44,8 @@ class LinkSet {
   }
   [[nodiscard]] Crowding crowding() const { return crowding_; }
   [[nodiscard]] bool is_in_crowd() const { return crowding_ != Crowding::kFew; }
+  // Its feeder has fallen silent, and it must learn at once which of its spares are still there.
+  [[nodiscard]] bool is_sounding_spares(Instant at) const;
 
   [[nodiscard]] Carrier best_carrier() const { return best_carrier_; }
   void prefer(Carrier carrier) { best_carrier_ = carrier; }

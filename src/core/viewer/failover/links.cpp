@@ -4,7 +4,9 @@
 #include <utility>
 
 #include "core/repair/room.h"
+#include "core/viewer/failover/way_home.h"
 #include "core/wire/viewer_timing.h"
+
 namespace holdfast::inline core {
 namespace {
 
@@ -12,8 +14,6 @@ using State = Link::State;
 
 constexpr Duration kPing = 1s;
 constexpr Duration kLongestPlace = 60s;
-constexpr Duration kQueueAbroad = 40ms;
-constexpr Duration kRestAfterFullHome = 10s;
 
 }  // namespace
 
@@ -76,9 +76,9 @@ void Links::on_wait_ack(Instant now, Link& link, const wire::WaitAck& ack) {
   if (link.state != State::kWaiting) return;
   const Link* feeder = set_.feeder();
   // From afar, the answer to the newest hello follows that to an earlier one.
-  const Duration ping = ack.hello == link.hello ? now - link.hello_at : link.round_trip;
-  link.time_answer(now, ack.hello);
-  if (ack.hello == link.hello) {
+  const Duration ping = link.pings.is_newest(ack.hello) ? now - link.pings.asked_at() : link.round_trip;
+  link.pings.on_answer(now, ack.hello);
+  if (link.pings.is_newest(ack.hello)) {
     if (ping < Link::kPatience) refusals_.on_witness(now);
     const bool is_own_link_clear = feeder != nullptr && feeder->is_prompt(now);
     const Duration rise = is_own_link_clear && !std::exchange(link.is_timed, true) ? Link::kSilence : 20ms;
@@ -93,7 +93,7 @@ void Links::on_wait_ack(Instant now, Link& link, const wire::WaitAck& ack) {
   set_.note_crowding(ack);
   // A source that had ended may be back, which a relay that is cut off does not hear.
   for (Link& each : set_.all()) {
-    if (!ack.starved && each.seat.starved_since < now - link.answer_took - Link::kPatience)
+    if (!ack.starved && each.seat.starved_since < now - link.pings.took() - Link::kPatience)
       each.seat.is_out_of_date = true;
   }
   if (ack.cut_off || ack.starved) {
@@ -102,13 +102,15 @@ void Links::on_wait_ack(Instant now, Link& link, const wire::WaitAck& ack) {
     queue_ = link.id;
   }
   link.counts_viewer = ack.member;
-  if (carriers_.is_sounding(link)) link.prompt_pings = ack.hello == link.hello ? link.prompt_pings + 1 : 0;
+  if (carriers_.is_sounding(link))
+    link.prompt_pings = link.pings.is_newest(ack.hello) ? link.prompt_pings + 1 : 0;
   link.is_probed = link.carrier == Carrier::kWebSocket ? !carriers_.is_sounding(link)
                                                        : link.is_probed || !ack.padding.empty();
   if (link.carrier == Carrier::kWebTransport && !ack.padding.empty()) do_large_datagrams_pass_ = true;
   counter_.on_wait_ack(now, link, ack);
-  link.next_hello_at =
-      counter_.needs(link) || carriers_.is_sounding(link) ? link.hello_at + wire::kIdleReport : now + kPing;
+  link.next_hello_at = counter_.needs(link) || carriers_.is_sounding(link)
+                           ? link.pings.asked_at() + wire::kIdleReport
+                           : now + kPing;
   alarm_.set(now);
 }
 
@@ -133,7 +135,7 @@ void Links::on_notice(Instant now, Link& link, const wire::Notice& notice) {
   const bool is_idle = notice.starved ? link.has_ended() : notice.source != SourceState::kLive;
   // The wait for a key begins only when the relay can get one.
   if (is_idle || (has_resumed && !choice_.has_picture_of(link))) link.seat.fed_at = now;
-  if (notice.source != SourceState::kLive || notice.starved) link.seat.on_passage(now);
+  if (notice.source != SourceState::kLive || notice.starved) link.seat.losses.on_passage(now);
   link.site = notice.site;
   link.counts_viewer = notice.member;
   if (home_site_ == 0) home_site_ = notice.site;
@@ -145,7 +147,7 @@ void Links::on_notice(Instant now, Link& link, const wire::Notice& notice) {
     }
   }
   if (notice.audience.viewers > 0) audience_ = notice.audience;
-  weigh_going_home(now, link);
+  weigh_going_home(now, link, set_, home_site_);
   counter_.on_notice(now, link, link.seat.notice);
   if (&link == set_.feeder()) carriers_.on_notice(now, link, playout_.counts().verified);
   if (link.state == State::kAsking) {
@@ -167,29 +169,6 @@ void Links::on_notice(Instant now, Link& link, const wire::Notice& notice) {
     refusals_.on_seated(now);
   }
   alarm_.set(now);
-}
-
-// The way between two sites may be thin, and those whom a fault has sent across it would go on filling it.
-void Links::weigh_going_home(Instant now, Link& link) {
-  Seating& seat = link.seat;
-  if (link.site == home_site_ || link.state != State::kSeated) return;
-  seat.least_round_trip = std::min(seat.least_round_trip, seat.notice.round_trip);
-  if (seat.notice.round_trip > seat.least_round_trip + kQueueAbroad)
-    link.met_queue_at = std::min(link.met_queue_at, now);
-  if (set_.any([&](const Link& each) {
-        return each.site == home_site_ && each.state == State::kWaiting && each.was_slow() &&
-               each.answer_took < 2 * seat.notice.round_trip;
-      }))
-    link.met_queue_at = kNever;
-  const auto is_way_home = [&](const Link& each) {
-    // The queue of a building's link is before both, and may have been there since they were dialed.
-    if (set_.is_in_crowd() && each.answer_took + kQueueAbroad / 2 >= seat.notice.round_trip) return false;
-    return each.site == home_site_ && each.replied_at - each.answer_took > link.met_queue_at &&
-           each.is_ready && each.answers(now) && !each.was_slow() && !each.is_giving_up() &&
-           each.refused_at < now - kRestAfterFullHome;
-  };
-  seat.is_left_for_home = !seat.notice.leave && link.met_queue_at != kNever && set_.any(is_way_home);
-  seat.notice.leave = seat.notice.leave || seat.is_left_for_home;
 }
 
 void Links::on_sent_elsewhere(Instant now, Link& link, const wire::Refusal& refusal) {
@@ -344,7 +323,7 @@ void Links::poll(Instant now) {
   // Its spares hold a seat for it while it has lost its own, so they hear at once of either change.
   for (Link& link : set_.all()) {
     if (link.state == State::kWaiting && need_ != before)
-      link.next_hello_at = std::min(link.next_hello_at, link.hello_at + Link::kStall);
+      link.next_hello_at = std::min(link.next_hello_at, link.pings.asked_at() + Link::kStall);
   }
   if (need_ == Need::kNothing) {
     refusals_.forget_pending();
@@ -353,8 +332,8 @@ void Links::poll(Instant now) {
     dialer_.regain_probes(now);
   } else {
     const bool is_new = before == Need::kNothing || (need_ == Need::kSeat && before != need_);
-    if (now >= refusals_.retry_at() && (is_new || refusals_.is_asking_anew())) begin_search(now);
-    take_step(now);
+    if (now >= refusals_.retry_at() && (is_new || refusals_.is_asking_anew())) search_.begin(now, need_);
+    search_.take_step(now, need_, home_site_, pass_ != SeatPass{});
   }
   if (set_.feeder() != nullptr && set_.feeder()->answers(now)) {
     spares_.fill(now, home_site_);
@@ -364,7 +343,8 @@ void Links::poll(Instant now) {
   }
   choice_.keep_best_carrier(now);
   for (Link& link : set_.all()) {
-    if (speaks(now, link) && alarm_.reached(now, std::max(link.next_hello_at, next_word_at(link.hello_at))))
+    if (speaks(now, link) &&
+        alarm_.reached(now, std::max(link.next_hello_at, next_word_at(link.pings.asked_at()))))
       say_hello(now, link);
   }
 }
@@ -376,107 +356,6 @@ Need Links::find_need(Instant now) {
     need = link.is_giving_up() && need != Need::kNothing ? Need::kMove : Need::kNothing;
   }
   return need;
-}
-
-void Links::begin_search(Instant now) {
-  refusals_.on_search(now);
-  // A seat that brought nothing has not ended the last search, or two starved relays could keep it for ever.
-  const std::uint64_t verified = playout_.counts().verified;
-  if (std::exchange(verified_at_search_, verified) == verified && need_ == Need::kFrames && verified > 0)
-    return;
-  const bool has_other = set_.any(
-      [&](const Link& link) { return !set_.is_at_feeder(link) && link.answers(now) && link.is_ready; });
-  // If a second relay does no better, the fault is likely the viewer's own link or the encoder, and brief.
-  // A crowd that is asked to leave must be gone before its keys begin.
-  const bool has_key_to_save = need_ != Need::kSeat && playout_.counts().displayed > 0 &&
-                               !(need_ == Need::kMove && set_.is_in_crowd());
-  const Instant patient_until = now + (has_key_to_save ? Link::kPatience - Link::kStall : Link::kSilence);
-  const Instant unaided_at = now + (need_ == Need::kFrames ? Link::kSilence - Link::kStall : Duration{});
-  dialer_.begin_search(has_other ? patient_until + (refusals_.answer() ? Link::kSilence : Duration{})
-                                 : unaided_at);
-  dialer_.spare_feeder_until(patient_until);
-}
-
-// Each request changes the symptoms, so it is examined anew.
-void Links::take_step(Instant now) {
-  Finding finding = examine(now);
-  if (finding.diagnosis == Diagnosis::kBlackout) {
-    for (Link& link : set_.all()) {
-      if (link.state == State::kAsking && !set_.is_at_seat(link) &&
-          is_blackout(now, link.since, link.round_trip))
-        set_.wait(now, link);
-    }
-  }
-  for (Link* next : finding.step.ask == Ask::kNobody ? std::vector<Link*>{} : candidates(now)) {
-    Link& link = *next;
-    if (set_.any([&](const Link& other) { return is_in_the_way(now, other, link); }) ||
-        triage_.rank(now, link) > finding.step.ask)
-      continue;
-    set_.ask(now, link);
-    // From very far a spare is of no help in a stall, but a viewer that must move has to wait for its
-    // answers.
-    if (need_ == Need::kMove) link.round_trip = std::max(link.round_trip, set_.long_round_trip());
-    finding = examine(now);
-  }
-  if (finding.step.may_dial) dialer_.search(now);
-  if (need_ == Need::kFrames) dialer_.probe_silence(now);
-}
-
-// The links that wait and could be asked for a seat, the best first.
-std::vector<Link*> Links::candidates(Instant now) {
-  std::vector<Link*> waiting;
-  for (Link& link : set_.all()) {
-    if (link.state != State::kWaiting) continue;
-    if (need_ == Need::kMove && set_.feeder()->seat.is_left_for_home && link.site != home_site_) continue;
-    const bool is_offered_since = dialer_.contacts().renewed(link.contact).redirected_at > link.refused_at;
-    if (now < refusals_.retry_at() && !(is_offered_since && link.refused_at == kLongAgo)) continue;
-    // The last relay to refuse it would have named this one if anything had changed there.
-    const bool is_outdated = set_.feeder() == nullptr && link.refused_at != kLongAgo && !link.holds_seat &&
-                             !counter_.needs(link) && link.refused_at < refusals_.refused_at() &&
-                             set_.any([&](const Link& other) {
-                               return other.refused_at == refusals_.refused_at() && other.answers(now);
-                             });
-    if (is_outdated && !is_offered_since) continue;
-    if (alarm_.reached(now, link.refused_at + (is_offered_since ? 2 * Link::kStall : Link::kRefusalMemory)))
-      waiting.push_back(&link);
-  }
-  if (set_.feeder() != nullptr) {
-    // The counter was heard a moment ago, and any other may have stopped since its last ping.
-    std::ranges::stable_sort(waiting, {}, [&](const Link* link) {
-      const bool is_overdue = link->unanswered_since < now - link->round_trip * 5 / 4;
-      return std::tuple(!link->answers(now), is_overdue, !link->is_ready,
-                        link->carrier != set_.best_carrier(), link->site != home_site_,
-                        !counter_.is_at(*link), link->round_trip);
-    });
-  } else {
-    std::ranges::stable_sort(waiting, {}, &Link::refused_at);
-  }
-  return waiting;
-}
-
-// It asks one relay at a time, unless that one is slow to answer, so as not to take two seats.
-bool Links::is_in_the_way(Instant now, const Link& other, const Link& link) {
-  const bool is_there = is_same_relay(other.contact, link.contact);
-  // By TCP too, a second relay would only send the same key beside the first.
-  if (other.state == State::kSeated && !is_there && link.carrier == Carrier::kWebSocket)
-    return !alarm_.reached(now, other.mends_key_until());
-  if (other.state == State::kSeated)
-    return is_there && !choice_.is_silent(now, other) && !other.drops_large_packets();
-  if (other.state != State::kAsking) return false;
-  if (is_there) return !choice_.is_silent(now, other);
-  // It has said that it has nothing.
-  if (set_.feeder() != nullptr && other.heard_at > other.since) return false;
-  // Its own seat is worth the risk of two, until it has been frozen so long that both might send a key.
-  if (set_.is_at_feeder(link) && now - playout_.last_displayed_at() < Link::kPatience) return false;
-  // This one has answered since. The one that was asked has not, and may have gone with the feeder.
-  const bool is_outdone = is_sounding_spares(other.since) && link.replied_at > other.since;
-  return !alarm_.reached(now,
-                         other.since + other.round_trip + (is_outdone ? Link::kStall / 3 : Link::kStall));
-}
-
-// Its feeder has fallen silent, and it must learn at once which of its spares are still there.
-bool Links::is_sounding_spares(Instant at) const {
-  return set_.is_in_crowd() && set_.feeder() != nullptr && set_.feeder()->heard_at <= at - Link::kStall;
 }
 
 // A relay judges each repeat of a request afresh, and would grant one that the viewer no longer needs.
@@ -536,12 +415,10 @@ void Links::say_hello(Instant now, Link& link) {
   const Duration least = refusals_.answer() ? Link::kSilence : waits ? ping : 30ms;
   const Duration longest = unanswered > Link::kPatience ? Link::kSilence : Link::kSilence / 2;
   const bool is_urgent =
-      !waits || (is_sounding_spares(now) && link.replied_at < feeder->heard_at + Link::kStall);
+      !waits || (set_.is_sounding_spares(now) && link.replied_at < feeder->heard_at + Link::kStall);
   const bool is_first = is_urgent && !refusals_.answer() && unanswered == Duration{};
   link.next_hello_at = now + (is_first ? 8ms : std::max(least, std::min(unanswered / 4, longest)));
-  link.hello = hello.report.number;
-  link.hello_at = now;
-  if (waits && link.timed.sent_at == kNever) link.timed = {link.hello, now};
+  link.pings.on_hello(now, hello.report.number, waits);
   alarm_.set(link.next_hello_at);
 }
 

@@ -7,8 +7,8 @@
 #include "core/viewer/failover/carrier_choice.h"
 #include "core/viewer/failover/feeder_choice.h"
 #include "core/viewer/failover/refusals.h"
+#include "core/viewer/failover/search.h"
 #include "core/viewer/failover/spares.h"
-#include "core/viewer/failover/triage.h"
 #include "core/viewer/playout/playout.h"
 
 namespace holdfast::inline core {
@@ -53,17 +53,10 @@ class Links {
 
  private:
   void on_sent_elsewhere(Instant now, Link& link, const wire::Refusal& refusal);
-  void weigh_going_home(Instant now, Link& link);
   void on_no_key(Instant now, Link& link);
   Need find_need(Instant now);
-  void begin_search(Instant now);
-  void take_step(Instant now);
-  Finding examine(Instant now) { return triage_.examine(now, need_, pass_ != SeatPass{}); }
-  std::vector<Link*> candidates(Instant now);
-  bool is_in_the_way(Instant now, const Link& other, const Link& link);
   void keep_one_place();
   [[nodiscard]] bool is_queued_at(Instant now, const Link& link) const;
-  [[nodiscard]] bool is_sounding_spares(Instant at) const;
   bool speaks(Instant now, const Link& link);
   void say_hello(Instant now, Link& link);
 
@@ -79,11 +72,10 @@ class Links {
   FeederChoice choice_{playout_, set_, dialer_, counter_, alarm_};
   CarrierChoice carriers_{set_};
   Refusals refusals_;
-  Triage triage_{playout_, set_, dialer_, refusals_, alarm_};
+  Search search_{playout_, set_, dialer_, counter_, choice_, refusals_, alarm_};
 
   Need need_ = Need::kNothing;
   std::uint64_t reports_ = 0;
-  std::uint64_t verified_at_search_ = 0;
   SeatPass pass_;
   Assembler::BegunKey begun_key_;
   Instant key_began_at_ = kNever;

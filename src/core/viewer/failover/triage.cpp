@@ -15,13 +15,13 @@ Ask Triage::rank(Instant now, const Link& link) const {
   if (set_.is_at_feeder(link)) return Ask::kOwnRelay;
   // Until it has answered a later hello than a sluggish one did, the queue may be before it too.
   const auto casts_doubt = [&](const Link& other) {
-    return other.state == State::kWaiting && other.is_sluggish(now) &&
-           (&other == &link || (other.was_slow() && link.replied_at < other.replied_at));
+    return other.state == State::kWaiting && other.pings.is_sluggish(now) &&
+           (&other == &link || (other.pings.was_slow() && link.replied_at < other.replied_at));
   };
   if (set_.any(casts_doubt)) return Ask::kAnySpare;
   const auto is_tried_since = [&](const Link& other) {
     return other.state >= State::kAsking && !set_.is_at_feeder(other) &&
-           link.replied_at - link.answer_took < other.since && other.replied_at <= other.since;
+           link.replied_at - link.pings.took() < other.since && other.replied_at <= other.since;
   };
   return set_.any(is_tried_since) ? Ask::kPromptSpare : Ask::kProvenSpare;
 }
@@ -65,8 +65,8 @@ bool Triage::is_spare(const Link& link) const {
 
 bool Triage::are_spares_late(Instant now) const {
   return set_.any([&](const Link& link) {
-    return is_spare(link) && link.was_slow() && now - link.heard_at < 2 * Link::kPatience;
-  }) && !set_.any([&](const Link& link) { return is_spare(link) && !link.is_sluggish(now); });
+    return is_spare(link) && link.pings.was_slow() && now - link.heard_at < 2 * Link::kPatience;
+  }) && !set_.any([&](const Link& link) { return is_spare(link) && !link.pings.is_sluggish(now); });
 }
 
 }  // namespace holdfast::inline core
