@@ -13,16 +13,29 @@ Lowering the cap does not help: at 1.0 the encoder drops captures, and viewers f
 
 | question | choice | why |
 |---|---|---|
-| Who decides a frame's size? | The core gives the source its room, and the source picks the quality. | Only a codec knows what a byte buys. A source that states no `least_mbps` is never given a guarantee, so no real lecture has one yet. |
+| Who decides a frame's size? | The core gives the source its room, and the source picks the quality. | Only a codec knows what a byte buys. A source that states no `least_mbps` is never given a guarantee. |
 | By which clock is the window kept? | That of the captures. | A frame is due a fixed time after its capture. A new leader then needs nothing from the old one: it takes the window as spent at the newest capture that it knows. No field of the frame's header was needed. |
 | What does `max_kbps` say in a dense lecture? | Still the cap. The guarantee is a tagged field. | An older relay is safe with no negotiation. Beside a new one on the same dense stream, a real relay of 0.7.0 offered 249 seats against 859. It names no frame as carried, so nothing is lent. |
-| What may be lent? | Only the booked seats of dense lectures that are idle. | Seats that nobody has booked count as busy. So a join never takes a loan back, and none need be refused for that. Lectures that are not dense lend nothing, and are as they were. |
+| What may be lent? | The booked seats of dense lectures that are idle, and to a lone lecture the seats that are kept for a lost relay. | Any seat that a newcomer could take counts as busy, so a join never takes a loan back. The price is that a lone class gets only 5% more seats than it booked. Beside other lectures the reserve stays open, since they lend each other far more. |
+| When may a campus have a dense lecture? | While every agent and recorder offers a least rate. A relay that offers none is only left out of such lectures. | A standby of 0.7.0 would take over at the cap, and overfill every relay. If one relay with an assumed link had stopped all guarantees, adding a relay could have taken seats away from a booked term. |
+| What does a hall assume of cores? | For a guarantee, that a relay has the threads that its link wants. | The file's arithmetic counts one thread. By that, 3,000 on three relays of 10 Gbit/s would have lost picture for nothing. |
+| What about pages of 0.7.0? | A spare makes one that does not say `is_patient` wait for the extra delay. | Such a page asks at each page turn. A rule for all pages would have delayed every failover of the new ones. |
 | How many seats are spare? | 5%, where a cap leaves 15%. | Here the picture pays for them. With 15%, most dense classes would get a tenth less. |
 | Who pays for lossy viewers? | Newcomers at once. Watchers only once over a quarter of the audience is lossy. | Losses waver, and one who was watching must find its seat. |
 
 **One budget.** The host resized a part for each lecture every 250 ms, and each thread had a bucket of its own. A thread could not use another's idle part, so a loan that was good on paper would have overfilled it.
 Now the ledger gives the parts, and the link is one atomic time that all threads advance, in steps of 100 us. The host's sharing round and the workers' buckets are gone. `EgressPace` stays, since it is the congestion control that encoders need too.
-The guesses at owed seats are still there.
+
+**The guesses at owed seats stay, but no longer bind other lectures' watchers.** Each lecture held seats for the viewers that it was missing a moment ago, and for its lossy ones. When a relay died, the lectures of a campus so refused each other's watchers beside empty seats.
+We then switched each guess off in turn, under the 57 saved runs that are about seats:
+
+| without | runs that fail |
+|---|---|
+| the count of the missing | 3: a lone relay that restarts, and a far class whose servers all restart or are lost. Those viewers can reach no relay that could be told of them. |
+| dealing the owed seats round the relays, with shares rounded up instead | none, but that saves ten lines |
+| a booking that follows the free seats, with an even part instead | none of these. Its own unit tests were not run. |
+
+The design that would delete them all lets holders of a pass in below the guaranteed rate, which the fifth promise forbids. So they were kept.
 
 ## Results
 
@@ -60,6 +73,13 @@ These are in `sim`, on two seeds unless said. *Worst* turns five pages, shows fi
 | and full quality while 60% of the window is free, not 80% | the same | 0.83 | 0.86 |
 | lending | ten lectures of worst | 0.20 | 0.22, with one freeze of 210 ms |
 | viewers wait for a full link before they ask a spare | worst, 375 on five relays, no fault | 1,370 seats taken | 440 at 150 ms more, and 560 at 90 |
+| a lone lecture borrows the reserve | `dense-lecture`'s stream on two relays; on three | `picture_share` 0.68; 0.68 | 0.78; 0.74 |
+| a receipt leaves before the frame's copies | five lectures that fill, one seed | a full class is lent 10% less than an empty one | 2% less |
+| a lost watcher yields to no other lecture's guess | 20 lectures lose a relay of three, four seeds | 6 gaps over 500 ms, of up to 5.5 s, and a refusal | none over 165 ms |
+| a spare makes an old page wait | worst, 600 pages that know no patience, one seed | 4,600 seats taken | 607 |
+| a join that TCP overtakes dials WebTransport again | 4,800 far joiners of a lone relay | 5 freezes, one late; the slowest 3.7 s | none, none; 3.0 s |
+| and a lone relay's first handshake is raced after 400 ms | the same | one late in `dense-gigabit` | none; 2.8 s |
+| racing it after 100 ms, alone (not kept: it doubles a rush's handshakes) | the same | | none; 2.6 s |
 | weak links always go first | worst; a storm; ten lectures | | no difference |
 
 So the limit on the line does most of what was expected of keys that yield. Yielding is kept, since a watcher's key cannot be turned away. The head start is kept only because an earlier prototype, whose frames filled the window more often, fell to 25 frames a second without it.
@@ -69,14 +89,28 @@ On 120 seeds of the search with dense terms and roomy links, 12 failed, against 
 
 **A relay that dies in a long film still breaks check 4's time.** The frames then leave a fifth of the links, so the keys need about 6 s at the least, and take 8 or 9. The picture goes on meanwhile. Only a smaller key can cure it.
 
+## A thread
+
+Seats are counted for a stream at its whole rate, so a page turn is in the count already: it is one window, and has the window's time. The question was only whether the gauge finds what a full thread carries.
+These are runs of `bench/relay/relay_cost.py --dense dense-gigabit`, with viewers in modelled time, on a machine whose load was 40 to 80.
+
+| who asks, and when | seated | freezes | worst gap, ms |
+|---|---|---|---|
+| 2,400 in 15 s; pages from 20 s, then film | 1,734 at 20 s, and 2,303 at 45 s | 0 | 236 |
+| 4,000; a still screen for 45 s, then pages and film | 2,444, and 86% busy in the film | 0 | 165 |
+| 4,000; a still screen for 70 s | 2,254 | **31** | 299 |
+
+In the last, the relay left frames out for some seconds as the film began, and check 8 failed. Tests ran on its core at the time, and we did not measure how long it waited for that. But a still screen does flatter the gauge: a viewer then cost 200 µs a second and a byte 0.85 ns, where it assumes 400 and 1.
+Sound now adds about 75 µs and not 150. Counting it so would raise a thread's first seats from 1,500 to 1,700, and was taken back: in `sim`, a fleet that had been slow everywhere then came back later on five seeds of six.
+
 ## Wrong guesses, and what failed
 
 - **Turning a newcomer away as `unavailable`,** so that it would not ask again at once. A viewer never takes that for its answer, and 128 of 230 joined late.
 - **A loan was expected to reach the cap.** It cannot pass the free part of one window for each answer, which is about 2.5 Mbit/s at best. A lease of a rate could, but an idle lecture that wakes needs its whole guarantee at once.
-- **A class that fills does lose a little.** Where that round trip is the limit, a full class was sent 8% fewer bytes than an empty one. The likely cause is that receipts wait in the relay's own queue. Where the link is the limit, they differ by under 2%.
-- **Lending the seats that are kept for a lost relay** was left out. It cannot be done without holding each relay to an even part of the class, or the fullest would take the loan back as it fills. A lone lecture therefore lives on its guarantee.
+- **A class that fills was thought to lose its loan in the link's queue,** which no relay can avoid. But the receipt only waited behind the copies of the very frame that it answered.
+- **Far joiners were thought to be late by bad luck alone.** On three relays none was: the race of a slow handshake needed a second relay.
 - **`trial` showed no loans at first.** It had always passed over a named lecture's `first_frame`, so all showed film at once.
-- **80 relays of 20 Mbit/s** failed badly. A relay's children may have its link for 60 ms at once, which there is three windows. At 1 Gbit/s it is 170.
+- **80 relays of 20 Mbit/s** failed badly. A relay's children may have its link for 60 ms at once, which there is three windows. At 1 Gbit/s it is 170. 68 relays of 50 Mbit/s failed too, once joiners came in a film: one join key is then 77 ms of a whole link, and a hub sends it to every child. We did not trace all of that.
 
 ## 1,000 seats
 
