@@ -1,6 +1,7 @@
 #include "core/repair/sound_sender.h"
 
 #include <array>
+#include <bit>
 #include <span>
 
 namespace holdfast::inline core {
@@ -55,22 +56,38 @@ void SoundSender::hear(Instant now, const wire::SoundHeld& held) {
   heard_at_ = now;
 }
 
-// A packet that leaves any later comes too late.
-Instant SoundSender::last_chance(SourceTime captured, const Path& path) const {
-  return heard_at_ + (captured - held_.from) - path.least_round_trip();
-}
+// What one take() works out once for all packets.
+struct SoundSender::Terms {
+  Terms(const SoundSender& sender, Instant now, const Path& path, Batch its_batch)
+      : batch(its_batch),
+        rides(sender.profile_.bundles && batch != Batch::kNone && path.whole_loss() < kSeldomLoss &&
+              path.queue() < kTellingQueue),
+        repeats(!sender.profile_.reliable && now - sender.heard_at_ <= kLongestSilence),
+        origin(sender.heard_at_ - sender.held_.from - path.least_round_trip()),
+        queue(path.round_trip() - path.least_round_trip()),
+        is_queue_deep(std::min(queue, path.queue()) > kDeepQueue),
+        copies(last_call(path)),
+        reserve(path.round_trip() + copies + (rides ? kReserveForBatch : kReserve)),
+        patience(path.round_trip() + sender.profile_.patience + (rides ? kPatienceForBatch : Duration{})) {}
 
-Instant SoundSender::end_of_wait(SourceTime captured, const Path& path, Duration reserve) const {
-  return last_chance(captured, path) - path.round_trip() - reserve - last_call(path);
-}
+  // A packet that leaves any later comes too late.
+  [[nodiscard]] Instant last_chance(const SoundTrack::Entry& entry) const {
+    return origin + entry.packet.captured;
+  }
 
-bool SoundSender::rides(const Path& path, Batch batch) const {
-  return profile_.bundles && batch != Batch::kNone && path.whole_loss() < kSeldomLoss &&
-         path.queue() < kTellingQueue;
-}
+  Batch batch;
+  bool rides;
+  bool repeats;
+  Instant origin;
+  Duration queue;
+  bool is_queue_deep;
+  Duration copies;
+  Duration reserve;  // that a new packet keeps while it waits
+  Duration patience;
+};
 
-Instant SoundSender::due_at(Instant now, const SoundTrack::Entry& entry, bool is_newest, const Path& path,
-                            Batch batch) const {
+Instant SoundSender::due_at(Instant now, const SoundTrack::Entry& entry, bool is_newest,
+                            const Terms& terms) const {
   const bool is_new = entry.serial > sent_serial_;
   const std::uint32_t first = sound_number(held_.from);
   // The newest goes even if it seems too late, so that the receiver learns how late sound is.
@@ -79,22 +96,17 @@ Instant SoundSender::due_at(Instant now, const SoundTrack::Entry& entry, bool is
   const std::uint32_t held_from_here = place < wire::SoundHeld::kSpan ? held_.bits >> place : 0;
   if ((held_from_here & 1U) != 0) return kNever;
 
-  const SourceTime captured = entry.packet.captured;
+  const Instant last_chance = terms.last_chance(entry);
   if (is_new) {
-    if (!profile_.bundles || batch == Batch::kLeaving) return now;
-    return std::min(end_of_wait(captured, path, rides(path, batch) ? kReserveForBatch : kReserve),
-                    batch == Batch::kNone ? entry.arrived_at + kLongestBundle : kNever);
+    if (!profile_.bundles || terms.batch == Batch::kLeaving) return now;
+    return std::min(last_chance - terms.reserve,
+                    terms.batch == Batch::kNone ? entry.arrived_at + kLongestBundle : kNever);
   }
-  if (profile_.reliable || now > last_chance(captured, path) || now - heard_at_ > kLongestSilence)
-    return kNever;
-  const Duration patience = profile_.patience + (rides(path, batch) ? kPatienceForBatch : Duration{});
-  const Instant missed_after =
-      held_from_here != 0 ? kLongAgo : entry.arrived_at + path.round_trip() + patience;
-  const Duration queue = path.round_trip() - path.least_round_trip();
   // Behind a deep queue a repeat would come too late as well, and only lengthen it.
-  if (std::min(queue, path.queue()) > kDeepQueue && now > last_chance(captured, path) - queue) return kNever;
+  if (!terms.repeats || now > last_chance - (terms.is_queue_deep ? terms.queue : Duration{})) return kNever;
+  const Instant missed_after = held_from_here != 0 ? kLongAgo : entry.arrived_at + terms.patience;
   return std::max(sent_at_ + kRepeatSpacing,
-                  std::min(missed_after, last_chance(captured, path) - queue - last_call(path)) + 1us);
+                  std::min(missed_after, last_chance - terms.queue - terms.copies) + 1us);
 }
 
 std::optional<wire::Writer> SoundSender::take(Instant now, std::uint32_t epoch, const SoundTrack& track,
@@ -107,10 +119,10 @@ std::optional<wire::Writer> SoundSender::take(Instant now, std::uint32_t epoch, 
   std::size_t count = 0;
   std::uint64_t serial = sent_serial_;
   Instant first_due = kNever;
-  const std::uint32_t first = sound_number(held_.from);
-  for (const SoundTrack::Entry& entry : entries) {
-    if (entry.number < first && &entry != &entries.back()) continue;
-    const Instant due = due_at(now, entry, &entry == &entries.back(), path, batch);
+  const Terms terms(*this, now, path, batch);
+  for (const SoundTrack::Entry& entry :
+       track.last_arrivals(sound_number(held_.from) + std::countr_one(held_.bits))) {
+    const Instant due = due_at(now, entry, &entry == &entries.back(), terms);
     const bool goes = due <= now || (due != kNever && entry.serial > sent_serial_);
     if (goes && count == packets.size()) break;
     first_due = std::min(first_due, due);
@@ -120,10 +132,9 @@ std::optional<wire::Writer> SoundSender::take(Instant now, std::uint32_t epoch, 
   }
   if (first_due > now) {
     // The packets that follow in order can wait longer than the newest.
-    rests_until_ =
-        rides(path, batch) && held_.from != SourceTime{}
-            ? std::min(first_due, end_of_wait(entries.back().packet.captured, path, kReserveForBatch))
-            : kLongAgo;
+    rests_until_ = terms.rides && held_.from != SourceTime{}
+                       ? std::min(first_due, terms.last_chance(entries.back()) - terms.reserve)
+                       : kLongAgo;
     return std::nullopt;
   }
   sent_serial_ = serial;

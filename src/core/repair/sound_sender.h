@@ -32,12 +32,11 @@ class SoundSender {
   }
 
  private:
-  [[nodiscard]] Instant last_chance(SourceTime captured, const Path& path) const;
-  [[nodiscard]] Instant end_of_wait(SourceTime captured, const Path& path, Duration reserve) const;
-  [[nodiscard]] bool rides(const Path& path, Batch batch) const;
+  struct Terms;
+
   // When it must leave, or leave again. A new one also goes with any other that is due.
-  [[nodiscard]] Instant due_at(Instant now, const SoundTrack::Entry& entry, bool is_newest, const Path& path,
-                               Batch batch) const;
+  [[nodiscard]] Instant due_at(Instant now, const SoundTrack::Entry& entry, bool is_newest,
+                               const Terms& terms) const;
 
   Instant rests_until_ = kLongAgo;
   std::uint64_t sent_serial_ = 0;

@@ -20,6 +20,13 @@ void SoundTrack::append(Entry entry) {
   entries_.push_back(std::move(entry));
 }
 
+std::span<const SoundTrack::Entry> SoundTrack::last_arrivals(std::uint32_t number) const {
+  if (entries_.empty() || last_out_of_order_ > entries_.front().serial) return entries_;
+  auto first = entries_.end() - 1;
+  while (first != entries_.begin() && (first - 1)->number >= number) --first;
+  return {first, entries_.end()};
+}
+
 bool SoundTrack::has(std::uint32_t number) const {
   return std::any_of(entries_.rbegin(), entries_.rend(),
                      [&](const Entry& entry) { return entry.number == number; });

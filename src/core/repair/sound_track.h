@@ -1,5 +1,6 @@
 #pragma once
 
+#include <span>
 #include <vector>
 
 #include "core/wire/link_messages.h"
@@ -32,6 +33,8 @@ class SoundTrack {
   [[nodiscard]] const Entry* first_from(std::uint32_t number) const;
   [[nodiscard]] wire::SoundHeld describe(SourceTime from) const;
   [[nodiscard]] const std::vector<Entry>& by_arrival() const { return entries_; }
+  // The end of that: the newest, and at least all from that number on.
+  [[nodiscard]] std::span<const Entry> last_arrivals(std::uint32_t number) const;
   // The serial of the newest packet that was captured before the one that came before it.
   [[nodiscard]] std::uint64_t last_out_of_order() const { return last_out_of_order_; }
 

@@ -16,9 +16,6 @@ class ServerConnection {
   ~ServerConnection();
 
   void read(Instant now, const Address& from, ByteView packet, ByteList& inbox);
-  void prefetch_for_reading() const {
-    if (session_) session_->prefetch_for_reading();
-  }
   // Returns when to call it again, unless a packet comes first.
   Instant service(Instant now);
   // As ServerSession::close().

@@ -53,10 +53,10 @@ class WebTransportServer::State {
   }
 
   void prefetch_for(ByteView packet) {
-    const Peer* peer = packet.size() > kServerIdBytes ? find_route(&packet[1]) : nullptr;
-    if (peer == nullptr) return;
-    prefetch_bytes(peer, kBusyPeerBytes);
-    peer->connection.prefetch_for_reading();
+    const auto found = packet.size() > kServerIdBytes ? routes_.find(route_key(&packet[1])) : routes_.end();
+    if (found == routes_.end() || found->second.session == nullptr) return;
+    prefetch_bytes(found->second.peer, kBusyPeerBytes);
+    found->second.session->prefetch_for_reading();
   }
 
   void send(Instant now, ConnectionId id, ByteView head, ByteView body, std::optional<std::uint64_t> kin) {
@@ -93,6 +93,7 @@ class WebTransportServer::State {
     set_timer(*peer, now);
     if (status == kStatusOk) {
       peer->open_by = kNever;
+      routes_.at(route_key(peer->server_id.data)).session = &session;
       pending_.erase(id);
       --counters_.pending;
       ++counters_.sessions;
@@ -177,6 +178,12 @@ class WebTransportServer::State {
   void forget_moved(std::uint64_t route) { moved_.erase(route); }
 
  private:
+  struct Route {
+    Peer* peer = nullptr;
+    // Once it is open. To ask the peer would be to wait for the memory that is to be loaded early.
+    const quic::ServerSession* session = nullptr;
+  };
+
   bool pass_on(const Address& from, ByteView packet) {
     ngtcp2_version_cid ids{};
     if (moved_.empty() ||
@@ -195,7 +202,7 @@ class WebTransportServer::State {
 
   Peer* find_route(const std::uint8_t* id) {
     const auto found = routes_.find(route_key(id));
-    return found == routes_.end() ? nullptr : found->second;
+    return found == routes_.end() ? nullptr : found->second.peer;
   }
 
   Peer* route(ByteView packet) {
@@ -247,7 +254,7 @@ class WebTransportServer::State {
   Peer& list(std::unique_ptr<Peer> made) {
     Peer& peer = *made;
     peers_.emplace(peer.id, std::move(made));
-    routes_.emplace(route_key(peer.server_id.data), &peer);
+    routes_.emplace(route_key(peer.server_id.data), Route{&peer});
     pending_.insert(peer.id);
     ++counters_.pending;
     return peer;
@@ -335,7 +342,7 @@ class WebTransportServer::State {
   quic::SharedCredentials credentials_;
   quic::HandshakeGate gate_;
   quic::EndedConnections ended_;
-  boost::unordered_flat_map<std::uint64_t, Peer*> routes_;
+  boost::unordered_flat_map<std::uint64_t, Route> routes_;
   // A tree, because clients choose these keys.
   std::map<std::string, Peer*> first_routes_;
   boost::unordered_flat_map<ConnectionId, std::unique_ptr<Peer>> peers_;
