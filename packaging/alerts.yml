@@ -48,6 +48,11 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.instance }} has made a wrong picture, and held it back. Please report it."
+      - alert: HoldfastShortOfCores
+        expr: rate(holdfast_hurried_frames_total[5m]) > 10
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} is short of cores, so its picture is coarser or smaller."
       - alert: HoldfastRelayMissing
         expr: max by (relay) (holdfast_fleet_relay_missing and on (instance) holdfast_encoder_leads == 1) == 1
         for: 2m

@@ -22,6 +22,7 @@ namespace {
 
 constexpr int kKeyPeriods = 5;
 constexpr Duration kKeyPeriod = 2s;
+constexpr std::size_t kRepeatBytes = 150;
 constexpr double kSeconds = to_seconds(kKeyPeriods * kKeyPeriod);
 
 struct Timing {
@@ -155,6 +156,10 @@ class LoneEncoder {
     std::printf("%s join keys: %.1f frames/s on %.2f cores", with_join_keys ? "with" : "without",
                 static_cast<double>(frames.size()) / kSeconds,
                 static_cast<double>(std::clock() - cpu) / CLOCKS_PER_SEC / kSeconds);
+    // A starved input repeats its pictures, and those frames are cheap.
+    const auto is_new = [](const Timing& frame) { return frame.bytes > kRepeatBytes; };
+    std::printf("; %.1f with a change",
+                static_cast<double>(std::ranges::count_if(frames, is_new)) / kSeconds);
     print_spread("ms", frames, encode_ms);
     print_spread("modelled ms", frames,
                  [](const Timing& frame) { return milliseconds(modelled_encode_time(frame.bytes)); });

@@ -249,6 +249,16 @@ tests:
         exp_alerts:
           - exp_labels: { instance: a, severity: warning }
             exp_annotations: { summary: "a has made a wrong picture, and held it back. Please report it." }
+  - interval: 15s
+    input_series:
+      - { series: 'holdfast_hurried_frames_total{instance="a"}', values: 0+450x40 }
+      - { series: 'holdfast_hurried_frames_total{instance="b"}', values: 0x30 300x10 }
+    alert_rule_test:
+      - alertname: HoldfastShortOfCores
+        eval_time: 9m
+        exp_alerts:
+          - exp_labels: { instance: a, severity: warning }
+            exp_annotations: { summary: "a is short of cores, so its picture is coarser or smaller." }
   # A campus with the control hosts `a` and `b`. What only `b` misses is b's own trouble.
   - interval: 15s
     input_series:

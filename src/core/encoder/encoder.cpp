@@ -192,7 +192,8 @@ class Encoder::Core {
   void say_hello(Instant now) {
     next_hello_at_ = now + kHelloInterval;
     if (!tenure_.holds(now)) return;
-    peer_.say_hello(now, run(), inputs_.own(), standby_ && standby_->was_ready_lately(now));
+    peer_.say_hello(now, run(), inputs_.own(), standby_ && standby_->was_ready_lately(now),
+                    source_.format().codec);
     if (const auto told = takes_.word(now); told && config_.peer)
       send_message(port_, *config_.peer, {}, *told);
     fence_.review(now);

@@ -90,6 +90,7 @@ struct EncoderStatus {
   bool is_call_in_doubt = false;     // the same, between lectures
   bool has_other_recording = false;  // than the leader, so it has no source
   std::uint64_t wrong_pictures = 0;  // that the source's own check kept from being sent
+  std::uint64_t hurried_frames = 0;  // that gave up sharpness or size for want of cores
   std::uint64_t frame_bytes = 0;
   std::uint64_t reports = 0;
   Load fleet;

@@ -36,7 +36,7 @@ struct EncodeRequest {
   FrameId reference{};
   std::uint8_t read_slot = kNoSlot;
   std::uint8_t refresh_slot = kNoSlot;
-  std::optional<FrameRoom> room;  // in a dense lecture, but for a key
+  std::optional<FrameRoom> room;  // in a dense lecture, but for its first key; a source may let a key pass it
   bool may_be_smaller = false;    // than the stream, if the source is short of cores
 };
 
@@ -46,6 +46,7 @@ struct Encoded {
   Bytes payload;
   bool is_wrong = false;  // a decoder would not get the picture that the encoder has, so it must not be sent
   bool is_put_off = false;  // it did not fit under the cap, and all is as if it had not been asked for
+  bool is_hurried = false;  // it gave up sharpness or size for want of cores
   std::uint32_t modelled_price = 0;  // of a synthetic frame at full quality, only for the records
 };
 

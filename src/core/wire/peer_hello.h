@@ -17,8 +17,9 @@ struct PeerHello {
   std::uint32_t generation = 0;
   Run run;  // none if it does not lead
   Input input{};
-  bool has_only_test_picture = false;  // it was given no input
-  bool has_picture = false;            // as a standby, it could go on from the newest spine frame
+  bool has_only_test_picture = false;   // it was given no input
+  bool has_picture = false;             // as a standby, it could go on from the newest spine frame
+  bool follows_smaller_frames = false;  // than the stream's size
 
   static void fields(auto& io, auto& self) {
     io.fixed(self.life);
@@ -31,6 +32,7 @@ struct PeerHello {
     io.number(self.input, Input::kMoving);
     io.flags(self.has_only_test_picture);
     io.tagged(30, self.has_picture);
+    io.tagged(151, self.follows_smaller_frames);
   }
 };
 

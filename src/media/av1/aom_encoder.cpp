@@ -27,13 +27,13 @@ aom_image_t wrap(const Picture& picture) {
 
 }  // namespace
 
-AomEncoder::AomEncoder(PictureSize size, Tiles tiles, PictureSize stream_size) {
+AomEncoder::AomEncoder(PictureSize size, Use use, PictureSize stream_size) {
   check(aom_codec_enc_config_default(aom_codec_av1_cx(), &config_, AOM_USAGE_REALTIME));
   config_.g_w = static_cast<unsigned>(size.width);
   config_.g_h = static_cast<unsigned>(size.height);
   config_.g_forced_max_frame_width = static_cast<unsigned>(stream_size.width);
   config_.g_forced_max_frame_height = static_cast<unsigned>(stream_size.height);
-  config_.g_threads = tiles == Tiles::kOne ? 1 : codec_threads().load();
+  config_.g_threads = use.has_one_thread ? 1 : codec_threads().load();
   config_.g_timebase = {1, 30};
   config_.g_lag_in_frames = 0;
   // A join key restores pixels only, so no frame may inherit its reference's probabilities.
@@ -43,7 +43,7 @@ AomEncoder::AomEncoder(PictureSize size, Tiles tiles, PictureSize stream_size) {
   config_.rc_target_bitrate = kNominalKbps;
   config_.rc_dropframe_thresh = 0;
   check(aom_codec_enc_init(&codec_, aom_codec_av1_cx(), &config_, 0));
-  choose_tools(tiles);
+  choose_tools(use);
 }
 
 AomEncoder::~AomEncoder() {
@@ -59,12 +59,12 @@ void AomEncoder::check(aom_codec_err_t result) const {
             codec_.err_detail != nullptr ? codec_.err_detail : aom_codec_err_to_string(result));
 }
 
-void AomEncoder::choose_tools(Tiles tiles) {
+void AomEncoder::choose_tools(Use use) {
   const std::initializer_list<std::pair<int, int>> controls = {
       {AOME_SET_CPUUSED, 7},
-      {AV1E_SET_TUNE_CONTENT, tiles == Tiles::kOneOfFilm ? AOM_CONTENT_DEFAULT : AOM_CONTENT_SCREEN},
+      {AV1E_SET_TUNE_CONTENT, use.is_of_film ? AOM_CONTENT_DEFAULT : AOM_CONTENT_SCREEN},
       {AV1E_SET_ROW_MT, 1},
-      {AV1E_SET_TILE_COLUMNS, tiles == Tiles::kSeveral ? 2 : 0},  // a logarithm
+      {AV1E_SET_TILE_COLUMNS, use.has_one_tile ? 0 : 2},  // a logarithm
       {AV1E_SET_ENABLE_OBMC, 0},
       // libaom never filters its own copy of a frame that no slot keeps. If decoders did, the two could not
       // be compared.

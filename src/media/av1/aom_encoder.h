@@ -27,16 +27,18 @@ struct Effort {
 // slots and quantizer, and a frame depends on nothing but the pixels in the slot that it reads.
 class AomEncoder {
  public:
-  // A frame of one tile can be spliced into a larger one.
-  enum class Tiles : std::uint8_t {
-    kOne,  // on the caller's thread
-    kOneOnThreads,
-    kOneOfFilm,  // the same, and tuned for a camera's pictures
-    kSeveral,
+  struct Use {
+    bool has_one_tile;  // so that it can be spliced into a larger frame
+    bool has_one_thread;
+    bool is_of_film;  // and not of a screen
+
+    friend bool operator==(const Use&, const Use&) = default;
   };
+  static constexpr Use kForScreens{};
+  static constexpr Use kForPatches{.has_one_tile = true, .has_one_thread = true, .is_of_film = false};
 
   // Its frames are of a stream of `stream_size`, if that is given.
-  explicit AomEncoder(PictureSize size, Tiles tiles = Tiles::kSeveral, PictureSize stream_size = {});
+  explicit AomEncoder(PictureSize size, Use use = kForScreens, PictureSize stream_size = {});
   ~AomEncoder();
   AomEncoder(const AomEncoder&) = delete;
   AomEncoder& operator=(const AomEncoder&) = delete;
@@ -52,7 +54,7 @@ class AomEncoder {
   void load(std::uint8_t slot, const Picture& picture);
 
  private:
-  void choose_tools(Tiles tiles);
+  void choose_tools(Use use);
   void declare_layers(int quantizer);
   void choose_slots(const EncodeRequest& request);
   void check(aom_codec_err_t result) const;

@@ -162,13 +162,14 @@ void Av1Source::encode(Instant now, const EncodeRequest& request) {
     if (is_first) frames_.forget_page();
     std::optional<Bytes> payload = frames_.encode(now, picture, request, taken.capture.change_bytes);
     last_encode_time_ = monotonic_now() - now;
+    if (!is_key(request.kind)) frames_.on_time_taken(now, last_encode_time_);
     const bool is_made = payload && !payload->empty();
     if (is_made) std::this_thread::sleep_until(to_steady(frames_.release(monotonic_now())));
     next_part_at_ = frames_.next_part_at();
     const bool is_new_spine = is_made && request.kind != FrameKind::kInner;
-    finish({to_encoded(request.id, false, std::move(payload)),
-            {taken.capture.at, taken.made},
-            is_new_spine ? frames_.spine() : Spine{}});
+    Encoded encoded = to_encoded(request.id, false, std::move(payload));
+    encoded.is_hurried = is_made && frames_.was_hurried();
+    finish({std::move(encoded), {taken.capture.at, taken.made}, is_new_spine ? frames_.spine() : Spine{}});
     Instant own = hung_at;  // the next encode may have been asked for already
     hung_at_.compare_exchange_strong(own, kNever);
   });

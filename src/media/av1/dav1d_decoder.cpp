@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "core/base/invariant.h"
+#include "media/av1/fit_picture.h"
 #include "media/av1/splice.h"
 
 namespace holdfast::inline media {
@@ -58,8 +59,11 @@ std::optional<PictureView> Dav1dDecoder::show(ByteView frame) {
 
 // dav1d has no call for this, but the picture that it gives out is the very buffer that its slot holds.
 void Dav1dDecoder::load(std::uint8_t slot, const Picture& picture) {
-  const std::optional<PictureView> fresh = show(repeat_frame(
-      {picture.size(), stream_size_}, {.kind = FrameKind::kSpine, .read_slot = slot, .refresh_slot = slot}));
+  const EncodeRequest request{.kind = FrameKind::kSpine, .read_slot = slot, .refresh_slot = slot};
+  // A frame cannot be scaled from one that is over twice as large.
+  if (picture.size() < half_of(stream_size_))
+    show(repeat_frame({half_of(stream_size_), stream_size_}, request));
+  const std::optional<PictureView> fresh = show(repeat_frame({picture.size(), stream_size_}, request));
   if (!fresh || fresh->size != picture.size()) return;
   for (int plane = 0; plane < Picture::kPlanes; ++plane) {
     for (int y = 0; y < picture.height(plane); ++y)

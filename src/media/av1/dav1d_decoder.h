@@ -24,10 +24,10 @@ class Dav1dDecoder {
   std::optional<Picture> decode(ByteView frame);
   // The same with no copy. The view is valid until the next call.
   std::optional<PictureView> show(ByteView frame);
-  // Puts the picture in that slot. Does nothing unless the last key was AomEncoder's, and of that size or
-  // twice it.
+  // Puts the picture in that slot. Does nothing unless the last key was AomEncoder's, and of no smaller a
+  // stream.
   void load(std::uint8_t slot, const Picture& picture);
-  // What the stream of the last picture is shown at. A dense lecture's film may be coded at half of that.
+  // What the stream of the last picture is shown at. A film may be coded at a half or a quarter of that.
   [[nodiscard]] PictureSize stream_size() const { return stream_size_; }
 
  private:

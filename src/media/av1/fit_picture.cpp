@@ -29,10 +29,37 @@ std::vector<Tap> taps_of(int from, int to) {
   return taps;
 }
 
+// A recorder does this for each frame of a halved film, and the general way takes 10 ms.
+void double_plane(const Picture& from, int plane, Picture& into) {
+  const std::ptrdiff_t width = from.width(plane);
+  std::vector<std::uint16_t> blended(width + 2);
+  std::uint16_t* const mixed = blended.data() + 1;
+  for (int y = 0; y < into.height(plane); ++y) {
+    const std::uint8_t* const near = from.row(plane, y / 2);
+    const std::uint8_t* const far =
+        from.row(plane, std::clamp((y / 2) + (y % 2 == 0 ? -1 : 1), 0, from.height(plane) - 1));
+    for (std::ptrdiff_t x = 0; x < width; ++x) mixed[x] = static_cast<std::uint16_t>((3 * near[x]) + far[x]);
+    mixed[-1] = mixed[0];
+    mixed[width] = mixed[width - 1];
+    std::uint8_t* const row = into.row(plane, y);
+    for (std::ptrdiff_t x = 0; x < into.width(plane) / 2; ++x) {
+      row[2 * x] = static_cast<std::uint8_t>(((3 * mixed[x]) + mixed[x - 1] + 8) / 16);
+      row[(2 * x) + 1] = static_cast<std::uint8_t>(((3 * mixed[x]) + mixed[x + 1] + 8) / 16);
+    }
+    if (into.width(plane) % 2 == 1)
+      row[into.width(plane) - 1] = static_cast<std::uint8_t>(mixed[width - 1] / 4);
+  }
+}
+
 }  // namespace
 
 SharedPicture fit_picture(const Picture& from, PictureSize size) {
   const auto fitted = std::make_shared<Picture>(size);
+  if (from.size() != size && (from.size() == half_of(size) || from.size() == half_of(half_of(size)))) {
+    const SharedPicture half = from.size() == half_of(size) ? nullptr : fit_picture(from, half_of(size));
+    for (int plane = 0; plane < Picture::kPlanes; ++plane) double_plane(half ? *half : from, plane, *fitted);
+    return fitted;
+  }
   const double scale = std::min(static_cast<double>(size.width) / from.size().width,
                                 static_cast<double>(size.height) / from.size().height);
   // In samples of colour, so that all planes have the same edges.
@@ -70,9 +97,10 @@ SharedPicture halve_picture(const Picture& from) {
       const std::uint8_t* upper = from.row(plane, std::min(2 * y, from.height(plane) - 1));
       const std::uint8_t* lower = from.row(plane, std::min((2 * y) + 1, from.height(plane) - 1));
       std::uint8_t* row = half->row(plane, y);
-      for (std::ptrdiff_t x = 0; x < pairs; ++x)
+      for (std::ptrdiff_t x = 0; x < pairs; ++x) {
         row[x] = static_cast<std::uint8_t>(
             (upper[2 * x] + upper[(2 * x) + 1] + lower[2 * x] + lower[(2 * x) + 1] + 2) / 4);
+      }
       if (pairs < half->width(plane)) row[pairs] = upper[from.width(plane) - 1];
     }
   }

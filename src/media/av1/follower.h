@@ -19,7 +19,7 @@ class Follower {
   [[nodiscard]] Following state() const;
   // The picture followed last. Null unless it is idle, and this encoder's frames can continue that stream.
   [[nodiscard]] SharedPicture picture() const;
-  // Which may be twice that picture's.
+  // Which may be larger than that picture's.
   [[nodiscard]] PictureSize stream_size() const { return stream_size_; }
 
  private:

@@ -7,6 +7,23 @@ namespace {
 
 // Each takes a joiner some 20 ms to decode, and so does the correction before it.
 constexpr std::size_t kMaxPageFrames = 4;
+// A smaller picture takes under half a core, and would be unreadable if it were halved.
+constexpr int kLeastPixelsToShift = 1'400'000;
+
+// A key of a page would overdraw a dense lecture's window several times. So it shows only the commonest
+// colour, and the frames after it paint the page.
+SharedPicture paper_for(const SharedPicture& picture) {
+  auto paper = std::make_shared<Picture>(picture->size(), Picture::Unfilled{});
+  for (int plane = 0; plane < Picture::kPlanes; ++plane) {
+    std::array<int, 256> counts{};
+    for (int y = 0; y < picture->height(plane); y += 8) {
+      for (const std::uint8_t shade : picture->view().row(plane, y)) ++counts[shade];
+    }
+    std::fill_n(paper->row(plane, 0), paper->width(plane) * paper->height(plane),
+                static_cast<std::uint8_t>(std::ranges::max_element(counts) - counts.begin()));
+  }
+  return paper;
+}
 
 }  // namespace
 
@@ -22,8 +39,6 @@ void FrameCoder::resume(std::uint8_t slot, const SharedPicture& decoded,
   prepare(stream_size.value_or(decoded->size()));
   has_slots_ = true;
   spine_ = {.decoded = {slot, decoded}, .stream_size = coder_->size()};
-  if (!dense_ && decoded->size() != coder_->size()) dense_.emplace(coder_->size(), coder_->blank_key());
-  if (dense_) return dense_->start_from(slot, decoded);
   coder_->start_from(slot, decoded);
   fitter_.start_from(decoded);
 }
@@ -38,10 +53,18 @@ std::optional<Bytes> FrameCoder::encode(Instant now, const SharedPicture& pictur
   prepare(picture->size());
   const bool key = is_key(request.kind);
   if (!key && !has_slots_) return std::nullopt;
-  if (key) dense_.reset();
-  if (!key && (dense_ || request.room)) return encode_dense(picture, request);
+  const bool may_shift = (request.room || request.may_be_smaller) &&
+                         picture->width(0) * picture->height(0) >= kLeastPixelsToShift;
+  const Gear gear = may_shift ? gearbox_.gear() : Gear::kFull;
+  was_hurried_ = !key && gear != Gear::kFull;
+  is_in_window_ = request.room.has_value();
+  if (!key && (request.room || gear != Gear::kFull || (dense_ && dense_->is_behind()) ||
+               coder_->original(request.read_slot)->size() != picture->size()))
+    return encode_dense(now, picture, request, gear);
+  dense_.reset();
   std::optional<FrameFitter::Fitted> frame =
-      key ? fitter_.key(now, *coder_, picture) : fitter_.predict(now, *coder_, picture, request, step_bytes);
+      key ? fitter_.key(now, *coder_, request.room ? paper_for(picture) : picture)
+          : fitter_.predict(now, *coder_, picture, request, step_bytes);
   if (!frame) return Bytes{};
 
   const SlotPicture reference{request.read_slot, key ? nullptr : coder_->decoded(request.read_slot)};
@@ -54,18 +77,19 @@ std::optional<Bytes> FrameCoder::encode(Instant now, const SharedPicture& pictur
   return std::move(frame->payload);
 }
 
-std::optional<Bytes> FrameCoder::encode_dense(const SharedPicture& picture, const EncodeRequest& request) {
-  if (!dense_) {
-    dense_.emplace(coder_->size(), coder_->blank_key());
-    dense_->start_from(request.read_slot, coder_->decoded(request.read_slot),
-                       coder_->original(request.read_slot));
-  }
-  std::optional<Bytes> frame = request.room ? dense_->encode(picture, request) : std::nullopt;
+std::optional<Bytes> FrameCoder::encode_dense(Instant now, const SharedPicture& picture,
+                                              const EncodeRequest& request, Gear gear) {
+  if (!dense_) dense_.emplace();
+  std::optional<Bytes> frame =
+      dense_->encode(*coder_, picture, request, request.room.value_or(fitter_.room(now)), gear);
   has_slots_ = frame.has_value();
-  if (!frame) dense_.reset();
-  if (frame && !frame->empty() && request.kind != FrameKind::kInner)
-    spine_ = {.decoded = {request.refresh_slot, dense_->decoded(request.refresh_slot)},
+  if (!frame) coder_.reset();
+  if (!frame || frame->empty()) return frame;
+  if (!request.room) fitter_.on_other_frame(now, picture, frame->size());
+  if (request.kind != FrameKind::kInner) {
+    spine_ = {.decoded = {request.refresh_slot, coder_->decoded(request.refresh_slot)},
               .stream_size = coder_->size()};
+  }
   return frame;
 }
 

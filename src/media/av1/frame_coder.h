@@ -4,6 +4,7 @@
 
 #include "core/base/terms.h"
 #include "core/source/source.h"
+#include "media/av1/capturer.h"
 #include "media/av1/dense/dense_coder.h"
 #include "media/av1/frame_fitter.h"
 #include "media/av1/picture.h"
@@ -28,8 +29,12 @@ class FrameCoder {
   // are then as they were. `step_bytes` is the change since the capture before, if that is known.
   std::optional<Bytes> encode(Instant now, const SharedPicture& picture, const EncodeRequest& request,
                               std::uint32_t step_bytes = UINT32_MAX);
+  // The frame just made took so long. A lecture that is short of cores gives up sharpness and size before
+  // frames.
+  void on_time_taken(Instant now, Duration took) { gearbox_.on_frame(now, took); }
+  [[nodiscard]] bool was_hurried() const { return was_hurried_; }
   // When the frame just made may leave, given that it is ready now.
-  Instant release(Instant now) { return dense_ ? now : fitter_.postpone_last(now); }
+  Instant release(Instant now) { return is_in_window_ ? now : fitter_.postpone_last(now); }
   // When a spine frame could draw more of a page, or kNever if it is whole.
   [[nodiscard]] Instant next_part_at() const;
 
@@ -40,13 +45,17 @@ class FrameCoder {
   [[nodiscard]] const Spine& spine() const { return spine_; }
 
  private:
-  std::optional<Bytes> encode_dense(const SharedPicture& picture, const EncodeRequest& request);
+  std::optional<Bytes> encode_dense(Instant now, const SharedPicture& picture, const EncodeRequest& request,
+                                    Gear gear);
   void extend_spine(const EncodeRequest& request, const SlotPicture& reference,
                     const FrameFitter::Fitted& frame);
 
   std::optional<SlotCoder> coder_;
   FrameFitter fitter_;
-  std::optional<DenseCoder> dense_;  // has the slots, from the first request with a room until the next key
+  Gearbox gearbox_{kCapturePeriod};
+  std::optional<DenseCoder> dense_;  // if it made the last frame
+  bool is_in_window_ = false;        // which the core keeps, and not under the fitter's cap
+  bool was_hurried_ = false;
   bool has_slots_ = false;
   Spine spine_;
 };

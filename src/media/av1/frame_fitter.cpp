@@ -4,6 +4,9 @@
 #include <cmath>
 #include <utility>
 
+#include "core/base/rate.h"
+#include "media/av1/capturer.h"
+
 namespace holdfast::inline media {
 namespace {
 
@@ -89,7 +92,9 @@ struct FrameFitter::Draft {
 };
 
 FrameFitter::FrameFitter(double max_mbps, Duration playout)
-    : bound_(max_mbps, playout), quantizer_(max_mbps, bound_.burst()) {}
+    : bound_(max_mbps, playout),
+      quantizer_(max_mbps, bound_.burst()),
+      refill_(static_cast<std::uint32_t>(bytes_per_second_of(max_mbps) / kCapturesPerSecond)) {}
 
 void FrameFitter::start_from(const SharedPicture& picture) {
   shown_ = picture;
@@ -210,6 +215,17 @@ FrameFitter::Fitted FrameFitter::accept(Instant now, const Draft& draft, const S
   if (draft.job == Draft::Job::kDraw || draft.is_spine) is_turning_ = is_part || !draft.is_spine;
   const Drawn drawn = draft.from > 0 ? Drawn::kLaterPart : is_part ? Drawn::kFirstPart : Drawn::kWhole;
   return {std::move(payload), draft.quality, draft.change.bytes, drawn};
+}
+
+FrameRoom FrameFitter::room(Instant now) const {
+  return {.bytes = static_cast<std::uint32_t>(bound_.room(now)),
+          .window = static_cast<std::uint32_t>(bound_.burst()),
+          .refill = refill_};
+}
+
+void FrameFitter::on_other_frame(Instant now, const SharedPicture& picture, std::size_t bytes) {
+  start_from(picture);
+  bound_.spend(now, static_cast<double>(bytes));
 }
 
 Instant FrameFitter::next_part_at() const {

@@ -33,6 +33,9 @@ class FrameFitter {
   // Gives nothing, and leaves the slots as they were, if the capture is put off.
   std::optional<Fitted> predict(Instant now, SlotCoder& coder, const SharedPicture& picture,
                                 const EncodeRequest& request, std::uint32_t step_bytes);
+  // For frames that are coded another way under the same cap.
+  [[nodiscard]] FrameRoom room(Instant now) const;
+  void on_other_frame(Instant now, const SharedPicture& picture, std::size_t bytes);
   Instant postpone_last(Instant ready_at) { return bound_.postpone_last(ready_at); }
 
   // When a spine frame could draw more of a page, or kNever if it is whole.
@@ -50,6 +53,7 @@ class FrameFitter {
 
   ByteBound bound_;
   Quantizer quantizer_;
+  std::uint32_t refill_;
   SharedPicture shown_;  // what the last frame was made from
   Instant shown_at_ = kLongAgo;
   double awaited_bytes_ = 0;  // by the frame that was put off

@@ -118,7 +118,7 @@ void append(Bytes& payload, ByteView frame) {
 
 // libaom would name a lower level in its sequence header, which must not change within a stream.
 Bytes smaller_key(const Picture& picture, const SlotCoder& stream) {
-  Bytes key = AomEncoder(picture.size(), AomEncoder::Tiles::kSeveral, stream.size())
+  Bytes key = AomEncoder(picture.size(), AomEncoder::kForScreens, stream.size())
                   .encode(picture, {.kind = FrameKind::kSharedKey}, {kLosslessQuantizer, kFastestSpeed});
   const ByteView own = sequence_header(key);
   const auto from = key.begin() + (own.data() - key.data());

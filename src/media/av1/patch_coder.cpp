@@ -69,7 +69,7 @@ std::optional<Area> window_round(const std::vector<Area>& blocks, PictureSize si
 }  // namespace
 
 AomEncoder& PatchCoder::encoder_for(PictureSize window) {
-  const auto [place, is_new] = encoders_.try_emplace(window, window, AomEncoder::Tiles::kOne);
+  const auto [place, is_new] = encoders_.try_emplace(window, window, AomEncoder::kForPatches);
   if (is_new) place->second.warm_up();
   return place->second;
 }

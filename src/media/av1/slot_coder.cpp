@@ -25,6 +25,7 @@ const SharedPicture& SlotCoder::original(std::uint8_t slot) const {
 void SlotCoder::start_from(std::uint8_t slot, const SharedPicture& decoded) {
   originals_.keep_only(slot, decoded);
   decoded_.keep_only(slot, decoded);
+  if (decoded->size() != size()) return;
   load(slot);
   compare_with(decoded, slot);
 }
@@ -82,6 +83,12 @@ bool SlotCoder::keep(const EncodeRequest& request, ByteView frame) {
   decoded_.store(request.kind, request.refresh_slot, made);
   if (is_whole) in_encoder_.store(request.kind, request.refresh_slot, made);
   return true;
+}
+
+void SlotCoder::adopt(const EncodeRequest& request, const SharedPicture& original,
+                      const SharedPicture& decoded) {
+  originals_.store(request.kind, request.refresh_slot, original);
+  decoded_.store(request.kind, request.refresh_slot, decoded);
 }
 
 Witness& SlotCoder::witness() {

@@ -41,10 +41,14 @@ class SlotCoder {
   // Fails if dav1d makes another picture of it than libaom goes on from.
   [[nodiscard]] bool keep(const EncodeRequest& request, ByteView frame);
 
+  // For frames that are coded another way. Their pictures may be smaller, and are then not predicted from
+  // here.
+  Witness& witness();
+  void adopt(const EncodeRequest& request, const SharedPicture& original, const SharedPicture& decoded);
+
  private:
   enum class Extent : std::uint8_t { kWhole, kPatch, kRepeat };
 
-  Witness& witness();
   void load(std::uint8_t slot);
   void compare_with(const SharedPicture& input, std::uint8_t slot);
   Bytes encode(const SharedPicture& picture, const EncodeRequest& request, Effort effort);

@@ -98,7 +98,7 @@ void SyntheticSource::encode(Instant now, const EncodeRequest& request) {
   Duration time = is_key(request.kind) ? kModelledKeyTime : modelled_encode_time(bytes);
   if (std::exchange(is_resuming_, false)) time += kModelledResumeTime;
   Job job{now + time, request.id, bytes, request.kind, bytes};
-  if (request.room) {
+  if (request.room && !is_key(request.kind)) {
     const double wanted = wanted_bytes(bytes, costs_.change(FrameId{ticks_}), *request.room);
     job.bytes = std::max(static_cast<std::uint32_t>(wanted), costs_.least_bytes(bytes));
     job.is_put_off = job.bytes > request.room->bytes && request.room->bytes < request.room->window;

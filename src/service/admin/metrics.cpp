@@ -95,6 +95,8 @@ std::string encoder_metrics(const std::string& stream, const FleetWatch& watch, 
   sheet.add("frames_total", "Frames made", status.frames);
   sheet.add("frame_bytes_total", "Bytes of frames made", status.frame_bytes);
   sheet.add("skipped_captures_total", "Captures that were not encoded", status.skipped_captures);
+  sheet.add("hurried_frames_total", "Frames that gave up sharpness or size for want of cores",
+            status.hurried_frames);
   sheet.add("anchors_total", "Anchors made", status.anchors);
   sheet.add("key_frames_total", "Key frames made, shared and join keys alike", status.keys);
   sheet.add("reports_total", "Reports heard from relays", status.reports);

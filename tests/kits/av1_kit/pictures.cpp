@@ -3,6 +3,7 @@
 #include <cairo.h>
 
 #include <array>
+#include <cmath>
 
 #include "core/base/random.h"
 #include "media/input/demo_desktop.h"
@@ -61,6 +62,19 @@ SharedPicture noise(PictureSize size, std::uint64_t seed, unsigned strength) {
   Random random(seed);
   std::generate_n(picture->row(0, 0), picture->bytes().size(),
                   [&] { return 128 - (strength / 2) + random.below(strength); });
+  return picture;
+}
+
+SharedPicture drifting_film(PictureSize size, int capture) {
+  auto picture = std::make_shared<Picture>(*noise(size, 1, 1));
+  std::vector<double> across(size.width);
+  for (int x = 0; x < size.width; ++x)
+    across[x] = std::sin((x + (2.5 * capture)) / 23) + (0.4 * std::sin((x + (2.5 * capture)) / 9));
+  for (int y = 0; y < size.height; ++y) {
+    const double down = std::cos((y - (1.5 * capture)) / 17);
+    for (int x = 0; x < size.width; ++x)
+      picture->row(0, y)[x] = static_cast<std::uint8_t>(125 + (35 * across[x]) + (35 * down));
+  }
   return picture;
 }
 

@@ -17,6 +17,8 @@ SharedPicture desktop_at(Duration elapsed);
 SharedPicture small_text(PictureSize size);
 SharedPicture part_of(const Picture& whole, int left, int top, PictureSize size);
 SharedPicture noise(PictureSize size, std::uint64_t seed, unsigned strength);
+// Smooth waves, which move a little with each capture.
+SharedPicture drifting_film(PictureSize size, int capture);
 // A window that scrolls over a desktop, stops, jumps, and turns to noise that passes the cap.
 std::vector<SharedPicture> varied_pictures(PictureSize size);
 

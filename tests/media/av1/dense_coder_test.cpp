@@ -1,6 +1,5 @@
 #include <gtest/gtest.h>
 
-#include <cmath>
 #include <deque>
 
 #include "core/base/random.h"
@@ -27,20 +26,6 @@ SharedPicture page(int top) {
   return part_of(*text, 0, top, kSize);
 }
 
-// Smooth, and it drifts.
-SharedPicture film(PictureSize size, int capture) {
-  auto picture = std::make_shared<Picture>(*noise(size, 1, 1));
-  std::vector<double> across(size.width);
-  for (int x = 0; x < size.width; ++x)
-    across[x] = std::sin((x + (2.5 * capture)) / 23) + (0.4 * std::sin((x + (2.5 * capture)) / 9));
-  for (int y = 0; y < size.height; ++y) {
-    const double down = std::cos((y - (1.5 * capture)) / 17);
-    for (int x = 0; x < size.width; ++x)
-      picture->row(0, y)[x] = static_cast<std::uint8_t>(125 + (35 * across[x]) + (35 * down));
-  }
-  return picture;
-}
-
 constexpr Area kCamera{640, 0, {202, 128}};
 
 SharedPicture with(const SharedPicture& ground, const Area& area, const SharedPicture& part) {
@@ -50,7 +35,7 @@ SharedPicture with(const SharedPicture& ground, const Area& area, const SharedPi
 }
 
 SharedPicture with_camera(const SharedPicture& ground, int capture) {
-  return with(ground, kCamera, film(kCamera.size, capture));
+  return with(ground, kCamera, drifting_film(kCamera.size, capture));
 }
 
 // A lecture that is lent nothing, under the core's own planner and window. Each frame must fit its room, and
@@ -63,7 +48,7 @@ class DenseLecture : public testing::Test {
     SCOPED_TRACE("capture " + std::to_string(captures));
     EncodeRequest request = planning.next({.id = FrameId{captures},
                                            .change_bytes = step.change_bytes,
-                                           .needs_key = !before,
+                                           .needs_key = !before || before->size() != input->size(),
                                            .wants_spine = now >= coder->next_part_at()},
                                           anchor_wanted);
     if (std::exchange(before, step.picture)) request.room = window.room(now);
@@ -79,7 +64,7 @@ class DenseLecture : public testing::Test {
     EXPECT_TRUE(reference_decoder.decode(*payload) == *shown);
     for (std::size_t joiner = 1; joiner < viewers.size(); ++joiner)
       EXPECT_TRUE(viewers[joiner].decode(*payload) == *shown);
-    fidelity = compare(*input, shown->size() == kSize ? *shown : *fit_picture(*shown, kSize));
+    fidelity = compare(*input, shown->size() == input->size() ? *shown : *fit_picture(*shown, input->size()));
     if (is_key(request.kind)) first_key = *payload;
     if (request.kind == FrameKind::kInner) return;
     spine_id = request.id;
@@ -192,14 +177,14 @@ TEST_F(DenseLecture, AScrollKeepsItsTextAndTheCameraBesideItMoves) {
 
 TEST_F(DenseLecture, AFilmThatFillsTheScreenIsHalvedUntilAPageComesOrItStops) {
   rest(page(0), 14);
-  for (int capture = 0; capture < 30; ++capture) show(film(kSize, capture));
+  for (int capture = 0; capture < 30; ++capture) show(drifting_film(kSize, capture));
   EXPECT_EQ(shown->size(), half_of(kSize));
   EXPECT_GT(fidelity.whole, 33);
   show(page(0));
   EXPECT_EQ(shown->size(), kSize);
-  for (int capture = 0; capture < 6; ++capture) show(film(kSize, capture));
+  for (int capture = 0; capture < 6; ++capture) show(drifting_film(kSize, capture));
   EXPECT_EQ(shown->size(), half_of(kSize));
-  rest(film(kSize, 6), 60);
+  rest(drifting_film(kSize, 6), 60);
   EXPECT_EQ(shown->size(), kSize);
   EXPECT_GT(fidelity.whole, 38);
 }
@@ -209,6 +194,13 @@ TEST_F(DenseLecture, NoiseKeepsEveryCaptureAndThePageAfterItSharpens) {
   for (int capture = 0; capture < 16; ++capture) show(noise(kSize, capture, 220));
   rest(page(0), 120);
   EXPECT_GT(fidelity.whole, 45);
+}
+
+TEST_F(DenseLecture, TheKeyOfANewSizeFitsTheWindowTooAndItsPageFollows) {
+  rest(page(0), 36);
+  const SharedPicture resized = part_of(*page(1800), 0, 0, {800, 500});
+  rest(resized, 10);
+  EXPECT_GT(ink_shown(*resized, *shown), 0.98);
 }
 
 TEST_F(DenseLecture, WithNoRoomACaptureIsPutOffAndNothingIsLost) {
@@ -226,7 +218,7 @@ TEST_F(DenseLecture, AStandbyThatJoinsInAHalvedFilmGoesOnAtTheStreamsSizeWithNoK
   show(page(0));
   for (int capture = 0; spine.picture->size() == kSize; ++capture) {
     ASSERT_LT(capture, 30);
-    show(film(kSize, capture));
+    show(drifting_film(kSize, capture));
   }
   Station standby;
   ASSERT_EQ(standby.see(FrameKind::kJoinKey, join()), Following::kIdle);
@@ -260,8 +252,9 @@ TEST_P(RandomDenseLecture, EveryCaptureFitsAndIsExactThroughJoinsAnchorsAndTakeo
     for (int capture = 0; capture < length; ++capture) {
       SharedPicture picture = page(top + (scene == 0 ? 0 : speed * capture));
       if (scene == 2) picture = with_camera(picture, capture);
-      if (scene == 3) picture = with_camera(with(picture, inset, film(inset.size, capture)), capture);
-      if (scene == 4) picture = film(kSize, capture);
+      if (scene == 3)
+        picture = with_camera(with(picture, inset, drifting_film(inset.size, capture)), capture);
+      if (scene == 4) picture = drifting_film(kSize, capture);
       if (scene == 5) picture = noise(kSize, captures, 40);
       if (captures > 0 && random.below(50) == 0) take_over();
       show(picture, random.below(4) > 0);

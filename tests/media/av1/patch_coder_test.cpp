@@ -15,7 +15,7 @@ TEST(RepeatFrame, ShowsAndKeepsItsSlotHoweverTheEdgesCutTheBlocks) {
     for (int height = 58; height < 136; height += 8) {
       const SharedPicture picture = noise({width, height}, 1, 100);
       Dav1dDecoder viewer;
-      viewer.show(AomEncoder(picture->size(), AomEncoder::Tiles::kOne).warm_up());
+      viewer.show(AomEncoder(picture->size(), AomEncoder::kForPatches).warm_up());
       viewer.load(3, *picture);
       viewer.show(
           repeat_frame(picture->size(), {.kind = FrameKind::kSpine, .read_slot = 3, .refresh_slot = 7}));

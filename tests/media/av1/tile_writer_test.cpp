@@ -102,7 +102,7 @@ TEST_P(RandomCells, BothDecodersShowWhatWasMeant) {
     Dav1dDecoder dav1d;
     AomDecoder aom;
     const Bytes key =
-        AomEncoder(size, AomEncoder::Tiles::kOne)
+        AomEncoder(size, AomEncoder::kForPatches)
             .encode(*noise(size, round, 200), {.kind = FrameKind::kSharedKey}, {50, kFastestSpeed});
     const Picture held = dav1d.decode(key).value();
     ASSERT_TRUE(aom.decode(key) == held);
@@ -122,9 +122,10 @@ TEST_P(RandomCells, BothDecodersShowWhatWasMeant) {
     const Area window = coin() ? Area{} : Area{64, 0, {64, 64}};
     expected.clear();
     std::vector<Bytes> tiles;
-    for (const Area& tile : tiles_round(window, size))
+    for (const Area& tile : tiles_round(window, size)) {
       tiles.push_back(write_tile(tile, tools, scroll,
                                  [&](int left, int top, std::size_t) { return choose(held, left, top); }));
+    }
     const Bytes frame = write_frame(size, {.kind = FrameKind::kInner, .read_slot = 0}, tools, window, tiles);
 
     const std::optional<Picture> shown = dav1d.decode(frame);
@@ -132,9 +133,10 @@ TEST_P(RandomCells, BothDecodersShowWhatWasMeant) {
     EXPECT_TRUE(aom.decode(frame) == shown);
     for (const auto& [area, meant, most] : expected) {
       int error = 0;
-      for (int y = 0; y < area.size.height; ++y)
+      for (int y = 0; y < area.size.height; ++y) {
         error += Difference(shown->part(area).row(0, y), meant.plane(0).subspan(std::size_t{kCellSide} * y))
                      .squares;
+      }
       ASSERT_LE(error, most) << "at " << area.left << ", " << area.top;
     }
   }

@@ -40,7 +40,7 @@ void Peer::on_hello(Instant now, const wire::PeerHello& hello) {
   round_trip_.add(now, std::max(now - echoed_at - hello.echo_age, Duration{}));
 }
 
-void Peer::say_hello(Instant now, const Run& led, wire::Input input, bool has_picture) {
+void Peer::say_hello(Instant now, const Run& led, wire::Input input, bool has_picture, CodecId codec) {
   if (!config_.peer) return;
   send_message(port_, *config_.peer, {},
                wire::PeerHello{.life = life_,
@@ -52,7 +52,8 @@ void Peer::say_hello(Instant now, const Run& led, wire::Input input, bool has_pi
                                .run = led,
                                .input = input,
                                .has_only_test_picture = config_.has_only_test_picture,
-                               .has_picture = has_picture});
+                               .has_picture = has_picture,
+                               .follows_smaller_frames = codec == CodecId::kAv1});
 }
 
 void Peer::tell(Instant now, const std::vector<Address>& relays) {

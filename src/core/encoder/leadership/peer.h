@@ -20,7 +20,7 @@ class Peer {
   // `news` is of the other slot.
   void hear(Instant now, const Address& from, const wire::SlotNews& news);
   void on_hello(Instant now, const wire::PeerHello& hello);
-  void say_hello(Instant now, const Run& led, wire::Input input, bool has_picture);
+  void say_hello(Instant now, const Run& led, wire::Input input, bool has_picture, CodecId codec);
   // Passes the news of the other slot on to those relays.
   void poll(Instant now, const auto& relays) {
     if (now >= slot_.deadline()) tell(now, relays());
@@ -30,6 +30,10 @@ class Peer {
   // Null if it has not been heard lately.
   [[nodiscard]] const wire::PeerHello* word(Instant now) const {
     return now - heard_at_ < kEncoderSilence ? &newest_ : nullptr;
+  }
+  // An encoder of 0.7 would go on from such a frame as if the stream had that size.
+  [[nodiscard]] bool follows_smaller_frames() const {
+    return newest_came_at_ == kLongAgo || newest_.follows_smaller_frames;
   }
   // It led, and another host has just taken its slot.
   [[nodiscard]] bool is_just_succeeded(Instant now) const { return now - succeeded_at_ < kSuccessionLasts; }

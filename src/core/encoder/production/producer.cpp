@@ -67,6 +67,7 @@ void Producer::poll(Instant now) {
   if (is_key_unaccepted_) escort_key(now);
   while (std::optional<Encoded> encoded = source_.take_encoded(now)) {
     if (encoded->is_wrong) ++counts_.wrong_pictures;
+    if (encoded->is_hurried) ++counts_.hurried_frames;
     if (encoded->is_wrong || (encoded->is_join_key && is_join_key_outdated(now))) {
       discard(*encoded);
     } else if (encoded->is_put_off) {
@@ -310,7 +311,9 @@ void Producer::note_capture(Instant now, const Capture& capture) {
 void Producer::start_frame(Instant now, const Capture& capture, const Plan& plan) {
   if (newest_made_ != FrameId{}) --counts_.skipped_captures;
   EncodeRequest request = plan.request;
-  if (window_ && !is_key(request.kind)) {
+  request.may_be_smaller = peer_.follows_smaller_frames();
+  // Nobody watches before the first key.
+  if (window_ && (newest_made_ != FrameId{} || inheritance_.newest_known != FrameId{})) {
     window_->on_carried(children_.carried());
     request.room = window_->room(capture.at);
   }

@@ -19,6 +19,7 @@ constexpr double kWorthASpine = 0.68;
 constexpr double kKeptForATurn = 0.6;
 // For each level of the tree, the most of its room that a frame may take. The spine is what lasts.
 constexpr std::array kShares{1.0, 0.6, 0.25, 0.03};
+constexpr double kLargeFilm = 0.15;  // of the screen
 constexpr std::array kFilmShares{0.95, 0.7, 0.55, 0.45};
 
 int level_of(const EncodeRequest& request) {
@@ -38,139 +39,151 @@ bool is_much_like(const PictureView& meant, const PictureView& shown) {
   return true;
 }
 
-}  // namespace
-
-void DenseCoder::start_from(std::uint8_t slot, const SharedPicture& decoded, const SharedPicture& original) {
-  const Reference reference{decoded, original ? original : decoded, films_.scrolled()};
-  slots_.store(FrameKind::kSharedKey, slot, reference);
-  undrawn_bytes_ = unsharpened_bytes_ = 0;
-  wants_spine_ = false;
+double share_of(PictureSize part, PictureSize whole) {
+  return static_cast<double>(part.width) * part.height / whole.width / whole.height;
 }
 
-std::optional<Bytes> DenseCoder::encode(const SharedPicture& picture, const EncodeRequest& request) {
-  const FrameRoom room = request.room.value();
-  films_.watch(picture);
-  const bool is_halved =
-      films_.is_full_screen() && room.refill < kLeastFilmBytes * size_.width * size_.height;
-  const SharedPicture input = is_halved ? halve_picture(*picture) : picture;
-  const std::optional<Reference> reference = reference_at(input->size(), request);
-  if (!reference) return std::nullopt;
-  const SharedPicture held = slots_[request.read_slot].decoded;
-  const bool is_scaled = reference->decoded != held;
+// The slot's picture as a frame of that size finds it, or null if dav1d fails.
+SharedPicture held_at(PictureSize size, SlotCoder& coder, std::uint8_t slot) {
+  const SharedPicture& held = coder.decoded(slot);
+  if (held->size() == size) return held;
+  const EncodeRequest look{.kind = FrameKind::kInner, .read_slot = slot};
+  const std::optional<PictureView> shown =
+      coder.witness().show(repeat_frame({size, coder.size()}, look), look, held);
+  return shown ? std::make_shared<Picture>(*shown) : nullptr;
+}
 
-  static const std::vector<bool> kNoCells;
+// Of `bytes`, which the painter may spend. `spare` is what would leave enough for the turn of a page.
+Painter::Allowance allowance_of(const Scene& scene, double bytes, double sketch, double spare,
+                                std::optional<double> for_polish) {
+  const double for_sharpening = scene.scroll != Shift{} ? spare : for_polish.value_or(bytes);
+  return {.bytes = bytes,
+          .for_photos = std::max(0.25 * bytes, (scene.is_spine ? 0.6 : 0.9) * (bytes - sketch)),
+          .for_sharpening = std::min(bytes, for_sharpening)};
+}
+
+}  // namespace
+
+std::optional<Bytes> DenseCoder::encode(SlotCoder& coder, const SharedPicture& picture,
+                                        const EncodeRequest& request, FrameRoom room, Gear gear) {
+  films_.watch(picture);
+  Job job{coder, request, room, gear};
+  SharedPicture input = picture;
+  for (int left = halvings(job); left > 0; --left) input = halve_picture(*input);
+  const bool is_halved = input != picture;
+  const SharedPicture held = held_at(input->size(), coder, request.read_slot);
+  if (!held) return std::nullopt;
+  job.is_scaled = held != coder.decoded(request.read_slot);
+
+  const std::vector<bool> no_cells;
   Scene scene{.picture = *input,
-              .held = *reference->decoded,
-              .original = *reference->original,
-              .scroll = is_halved || is_scaled ? Shift{} : scroll_since(*reference, *input),
-              .window = is_halved   ? Area{0, 0, input->size()}
-                        : is_scaled ? Area{}
-                                    : films_.window(),
+              .held = *held,
+              .original = job.is_scaled ? *held : *coder.original(request.read_slot),
+              .scroll = is_halved || job.is_scaled ? Shift{} : scroll_since(job, *input),
+              .window = is_halved       ? Area{0, 0, input->size()}
+                        : job.is_scaled ? Area{}
+                                        : films_.window(),
               .is_spine = request.kind != FrameKind::kInner,
-              .is_film = is_halved ? kNoCells : films_.is_film()};
-  std::optional<Made> made = try_frame(scene, request, is_scaled);
+              .is_film = is_halved ? no_cells : films_.is_film()};
+  std::optional<Made> made = try_frame(job, scene);
   if (!made && !is_halved && !scene.window.is_empty() && films_.widen()) {
     scene.window = films_.window();
-    made = try_frame(scene, request, is_scaled);
+    made = try_frame(job, scene);
   }
   if (!made && !scene.window.is_empty()) {
     scene.window = {};
-    made = try_frame(scene, request, is_scaled);
+    made = try_frame(job, scene);
   }
   if (!made) return Bytes{};
   if (made->is_wrong) return std::nullopt;
 
   if (request.refresh_slot != kNoSlot)
-    slots_.store(request.kind, request.refresh_slot,
-                 {made->is_repeat ? held : witness_.keep(request), input, films_.scrolled()});
-  // An inner frame sees only its own change, and what it drew is lost.
-  const double lost =
-      made->undrawn_bytes + made->unsharpened_bytes > 0 ? static_cast<double>(made->frame.size()) : 0;
-  undrawn_bytes_ = scene.is_spine
-                       ? made->undrawn_bytes
-                       : std::max(undrawn_bytes_, made->undrawn_bytes > 0 ? made->undrawn_bytes + lost : 0);
-  if (scene.is_spine) unsharpened_bytes_ = made->unsharpened_bytes;
-  const double next_room = room.bytes - static_cast<double>(made->frame.size()) + room.refill;
+    coder.adopt(request, input, made->is_repeat ? held : coder.witness().keep(request));
+  scrolled_.store(request.kind, request.refresh_slot, films_.scrolled());
+  note(*made, scene.is_spine, room);
+  return std::move(made->frame);
+}
+
+int DenseCoder::halvings(const Job& job) const {
+  const PictureSize size = job.coder.size();
+  if (!films_.is_full_screen())
+    return job.gear == Gear::kSmall && share_of(films_.window().size, size) > kLargeFilm ? 1 : 0;
+  // A reference may be no more than twice as large.
+  if (job.gear == Gear::kSmall && job.coder.decoded(job.request.read_slot)->size() != size) return 2;
+  const bool lacks_bytes = job.request.room && job.room.refill < kLeastFilmBytes * size.width * size.height;
+  return lacks_bytes || job.gear != Gear::kFull ? 1 : 0;
+}
+
+void DenseCoder::note(const Made& made, bool is_spine, FrameRoom room) {
+  const auto bytes = static_cast<double>(made.frame.size());
+  if (is_spine) {
+    undrawn_bytes_ = made.undrawn_bytes;
+    unsharpened_bytes_ = made.unsharpened_bytes;
+  } else if (made.undrawn_bytes > 0) {
+    undrawn_bytes_ = std::max(undrawn_bytes_, made.undrawn_bytes + bytes);  // what it drew will be lost
+  }
+  const double next_room = room.bytes - bytes + room.refill;
   // Early steps are few, and the next turn of a page needs one.
   wants_spine_ =
       undrawn_bytes_ > 0
           ? next_room >= std::min((1.3 * undrawn_bytes_) + room.refill, kWorthASpine * room.window)
           : unsharpened_bytes_ > room.refill &&
                 next_room >= std::min<double>((1.5 * unsharpened_bytes_) + room.refill, room.window);
-  return std::move(made->frame);
-}
-
-// As a frame of that size finds it.
-std::optional<DenseCoder::Reference> DenseCoder::reference_at(PictureSize size,
-                                                              const EncodeRequest& request) {
-  const Reference& reference = slots_[request.read_slot];
-  if (reference.decoded->size() == size) return reference;
-  const EncodeRequest look{.kind = FrameKind::kInner, .read_slot = request.read_slot};
-  const std::optional<PictureView> shown =
-      witness_.show(repeat_frame({size, size_}, look), look, reference.decoded);
-  if (!shown) return std::nullopt;
-  const auto scaled = std::make_shared<Picture>(*shown);
-  return Reference{scaled, scaled, films_.scrolled()};
 }
 
 // The steps add up to more than a search would reach.
-Shift DenseCoder::scroll_since(const Reference& reference, const Picture& picture) const {
-  const Shift steps{films_.scrolled().right - reference.scrolled.right,
-                    films_.scrolled().down - reference.scrolled.down};
+Shift DenseCoder::scroll_since(const Job& job, const Picture& picture) const {
+  const Shift then = scrolled_[job.request.read_slot];
+  const Shift steps{films_.scrolled().right - then.right, films_.scrolled().down - then.down};
   if (steps == Shift{}) return {};
-  const Shift found = guess_change(*reference.original, picture).scroll;
+  const Shift found = guess_change(*job.coder.original(job.request.read_slot), picture).scroll;
   if (found != Shift{}) return found;
   return std::max(std::abs(steps.right), std::abs(steps.down)) <= kLongestScroll ? steps : Shift{};
 }
 
+std::optional<FilmCoder::Film> DenseCoder::code_film(const Job& job, const Scene& scene,
+                                                     const Painter& painter, int sharp) {
+  const FrameRoom room = job.room;
+  const int level = level_of(job.request);
+  const double bytes = room.bytes - kUpkeepBytes;
+  const PictureSize size = scene.window.size;
+  const double share = share_of(size, scene.picture.size());
+  const double sketch = painter.bytes_to_sketch();
+  // It gives way to a page that is behind, and otherwise steers towards the room that is kept for a turn.
+  const double steady = static_cast<double>(kCapturesInStep) * room.refill;
+  const double step_bytes = undrawn_bytes_ + unsharpened_bytes_ + sketch > 2 * room.refill
+                                ? steady * std::clamp(2 * share, 0.15, 1.0)
+                                : (0.9 * steady) + room.bytes - (kKeptForATurn * room.window);
+  int quantizer = film_.quantizer_for(size, level, step_bytes);
+  // One quantizer serves the whole frame, so a camera is made finer where the page is sharpened.
+  if (painter.bytes_to_sharpen(sharp) > room.refill && film_.expected_bytes(size, level, sharp) < bytes / 4)
+    quantizer = sharp;
+  return film_.encode(scene, level, quantizer,
+                      (kFilmShares[level] * bytes) - std::min(sketch, bytes * (1 - share) / 2), job.gear);
+}
+
 // Gives nothing if it does not fit.
-std::optional<DenseCoder::Made> DenseCoder::try_frame(const Scene& scene, const EncodeRequest& request,
-                                                      bool is_scaled) {
-  const FrameRoom room = request.room.value();
-  const int level = level_of(request);
+std::optional<DenseCoder::Made> DenseCoder::try_frame(const Job& job, const Scene& scene) {
+  const FrameRoom room = job.room;
+  const double kept = kKeptForATurn * room.window;
   const double bytes = room.bytes - kUpkeepBytes;
   Painter painter(scene, settled_);
   const double sketch = painter.bytes_to_sketch();
-  const double for_polish = bytes - (kKeptForATurn * room.window);
-  const double to_sharpen = painter.bytes_to_sharpen(kSharpQuantizer);
-  const bool polishes =
-      scene.is_spine && sketch + (2.5 * to_sharpen) <= std::max<double>(for_polish, room.refill);
+  const bool polishes = scene.is_spine && sketch + (2.5 * painter.bytes_to_sharpen(kSharpQuantizer)) <=
+                                              std::max<double>(bytes - kept, room.refill);
   const int sharp = polishes ? kPolishQuantizer : kSharpQuantizer;
-  const bool is_page_behind = undrawn_bytes_ + unsharpened_bytes_ + sketch > 2 * room.refill;
+  const auto film = scene.window.is_empty() ? std::nullopt : code_film(job, scene, painter, sharp);
+  if (!film && !scene.window.is_empty()) return std::nullopt;
 
-  FrameTools tools{.has_palettes = true};
-  std::optional<FilmCoder::Film> film;
-  if (!scene.window.is_empty()) {
-    const PictureSize size = scene.window.size;
-    const double share =
-        static_cast<double>(size.width) * size.height / scene.picture.width(0) / scene.picture.height(0);
-    const double steady = static_cast<double>(kCapturesInStep) * room.refill;
-    const double step_bytes = is_page_behind ? steady * std::clamp(2 * share, 0.15, 1.0)
-                                             : (0.9 * steady) + room.bytes - (0.6 * room.window);
-    int quantizer = film_.quantizer_for(size, level, step_bytes);
-    // One quantizer serves the whole frame, so a camera is made finer where the page is sharpened.
-    if (painter.bytes_to_sharpen(sharp) > room.refill && film_.expected_bytes(size, level, sharp) < bytes / 4)
-      quantizer = sharp;
-    film = film_.encode(scene, level, quantizer,
-                        (kFilmShares[level] * bytes) - std::min(sketch, bytes * (1 - share) / 2));
-    if (!film) return std::nullopt;
-    tools = film->tile.tools;
-  }
-
+  FrameTools tools = film ? film->tile.tools : FrameTools{.has_palettes = true};
+  const FrameSize size{scene.picture.size(), job.coder.size()};
   const double left = bytes - (film ? static_cast<double>(film->tile.data.size()) : 0);
-  Painter::Allowance allowance{
-      .bytes = std::min(
-          left, std::max({kShares[level] * bytes, left - (kKeptForATurn * room.window),
-                          painter.bytes_to_clear(), scene.scroll == Shift{} ? 0.5 * room.refill : 0}))};
-  for (int tries = 0; tries < 3; ++tries, allowance.bytes = (allowance.bytes - kUpkeepBytes) / 2) {
-    allowance.for_photos =
-        std::max(0.25 * allowance.bytes, (scene.is_spine ? 0.6 : 0.9) * (allowance.bytes - sketch));
-    allowance.for_sharpening =
-        polishes
-            ? std::min(allowance.bytes, std::max<double>(left - (kKeptForATurn * room.window), room.refill))
-            : allowance.bytes;
-    if (scene.scroll != Shift{})
-      allowance.for_sharpening = std::min(allowance.for_sharpening, left - (kKeptForATurn * room.window));
+  const double for_edits = scene.scroll == Shift{} ? 0.5 * room.refill : 0;
+  const auto for_polish = polishes ? std::optional(std::max<double>(left - kept, room.refill)) : std::nullopt;
+  double most = std::min(left, std::max({kShares[level_of(job.request)] * bytes, left - kept,
+                                         painter.bytes_to_clear(), for_edits}));
+  for (int tries = 0; tries < 3; ++tries, most = (most - kUpkeepBytes) / 2) {
+    const Painter::Allowance allowance = allowance_of(scene, most, sketch, left - kept, for_polish);
     const double photo_step = painter.step_for_photos(allowance.for_photos);
     const bool has_coarse_photos = photo_step > step_of_quantizer(kSharpQuantizer);
     const int quantizer = film ? film->quantizer : has_coarse_photos ? quantizer_of_step(photo_step) : sharp;
@@ -179,17 +192,16 @@ std::optional<DenseCoder::Made> DenseCoder::try_frame(const Scene& scene, const 
     if (film) {
       *std::ranges::find(painting.tiles, Bytes{}) = film->tile.data;
       smooth_film(tools, quantizer, painting.tiles.size() == 1);
-      tools.deblocks_only_first_reference = painting.tiles.size() > 1;
     }
-    if (!film && !is_scaled && painting.is_repeat && room.bytes >= kUpkeepBytes)
-      return Made{repeat_frame({scene.picture.size(), size_}, request), painting.undrawn_bytes,
-                  painting.unsharpened_bytes, true};
-    Made made{write_frame({scene.picture.size(), size_}, request, tools, scene.window, painting.tiles),
-              painting.undrawn_bytes, painting.unsharpened_bytes};
+    const bool is_repeat = !film && !job.is_scaled && painting.is_repeat;
+    Made made{is_repeat ? repeat_frame(size, job.request)
+                        : write_frame(size, job.request, tools, scene.window, painting.tiles),
+              painting.undrawn_bytes, painting.unsharpened_bytes, is_repeat};
     if (made.frame.size() > room.bytes) continue;
+    if (is_repeat) return made;
     const std::optional<PictureView> shown =
-        witness_.show(made.frame, request, slots_[request.read_slot].decoded);
-    if (film && !(shown && (is_scaled || is_much_like(film->meant, shown->part(scene.window)))))
+        job.coder.witness().show(made.frame, job.request, job.coder.decoded(job.request.read_slot));
+    if (film && !(shown && (job.is_scaled || is_much_like(film->meant, shown->part(scene.window)))))
       return std::nullopt;
     made.is_wrong = !shown || !painter.is_shown_in(*shown);
     return made;

@@ -13,6 +13,8 @@ constexpr std::array kFramesInStep{1, 2, 3, 6};
 constexpr std::array kOffsets{0, 5, 9, 12};
 constexpr int kFinestFilm = 30;
 constexpr double kLeastFairBytes = 1000;
+// Threads would only wait for each other on a smaller one.
+constexpr int kLeastSharedPixels = 300'000;
 constexpr int kStillPixel = 6;
 
 double relative_size(int quantizer) {
@@ -60,18 +62,16 @@ double unrest_of(const Picture& held, const Picture& input) {
 
 }  // namespace
 
-FilmCoder::Coder::Coder(PictureSize size, bool alone)
-    : encoder(size, alone ? AomEncoder::Tiles::kOneOfFilm : AomEncoder::Tiles::kOneOnThreads),
-      is_alone(alone) {
+FilmCoder::Coder::Coder(PictureSize size, AomEncoder::Use its_use) : encoder(size, its_use), use(its_use) {
   encoder.warm_up();
 }
 
-AomEncoder& FilmCoder::encoder_for(PictureSize window, bool is_alone) {
+AomEncoder& FilmCoder::encoder_for(PictureSize window, AomEncoder::Use use) {
   const auto found = std::ranges::find_if(
-      coders_, [&](const Coder& each) { return each.encoder.size() == window && each.is_alone == is_alone; });
+      coders_, [&](const Coder& each) { return each.encoder.size() == window && each.use == use; });
   if (found == coders_.end()) {
     if (coders_.size() == kKeptCoders) coders_.pop_back();
-    coders_.emplace_front(window, is_alone);
+    coders_.emplace_front(window, use);
   } else {
     coders_.splice(coders_.begin(), coders_, found);
   }
@@ -94,7 +94,7 @@ int FilmCoder::quantizer_for(PictureSize window, int level, double step_bytes) c
 }
 
 std::optional<FilmCoder::Film> FilmCoder::encode(const Scene& scene, int level, int quantizer,
-                                                 double most_bytes) {
+                                                 double most_bytes, Gear gear) {
   if (most_bytes <= 0) return std::nullopt;
   const PictureSize size = scene.window.size;
   double& cost = costs_[level];
@@ -108,7 +108,12 @@ std::optional<FilmCoder::Film> FilmCoder::encode(const Scene& scene, int level, 
     too_much_unrest_ *= 1.02;
     return std::nullopt;
   }
-  AomEncoder& encoder = encoder_for(size, is_alone);
+  AomEncoder& encoder = encoder_for(size, {.has_one_tile = true,
+                                           .has_one_thread = size.width * size.height < kLeastSharedPixels,
+                                           .is_of_film = is_alone});
+  const int speed = gear != Gear::kFull                    ? kFastestSpeed
+                    : size.width * size.height > 1'000'000 ? 9
+                                                           : kUsualSpeed;
   encoder.load(0, held);
   for (double expected = expected_bytes(size, level, quantizer), aim = 0.9;; aim *= 0.8) {
     const double each = expected / relative_size(quantizer);
@@ -117,7 +122,6 @@ std::optional<FilmCoder::Film> FilmCoder::encode(const Scene& scene, int level, 
     // harm to an inner frame, and to set it takes a third of the time.
     if (scene.is_spine)
       encoder.encode(held, {.kind = FrameKind::kSpine, .read_slot = 0}, {kCoarsestQuantizer, kFastestSpeed});
-    const int speed = size.width * size.height > 1'000'000 ? 9 : kUsualSpeed;
     const Bytes frame = encoder.encode(input, {.kind = FrameKind::kInner, .read_slot = 0},
                                        {quantizer, speed, has_text && !is_alone});
     expected = static_cast<double>(frame.size());
@@ -134,12 +138,13 @@ std::optional<FilmCoder::Film> FilmCoder::encode(const Scene& scene, int level, 
   }
 }
 
-void smooth_film(FrameTools& tools, int quantizer, bool may_dering) {
+void smooth_film(FrameTools& tools, int quantizer, bool is_alone) {
   const double step = step_of_quantizer(quantizer);
   tools.deblocking = static_cast<unsigned>(std::min(2.5 + (0.36 * step), 48.0));
   tools.has_level_offsets = true;
   tools.damping = 2;
-  if (may_dering)
+  tools.deblocks_only_first_reference = !is_alone;
+  if (is_alone)
     tools.deringing = (std::min(static_cast<unsigned>(1 + (step / 32)), 5U) << 2) | (step > 40 ? 2 : 1);
 }
 

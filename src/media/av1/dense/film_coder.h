@@ -6,6 +6,7 @@
 
 #include "media/av1/aom_encoder.h"
 #include "media/av1/dense/survey.h"
+#include "media/av1/gearbox.h"
 #include "media/av1/splice.h"
 
 namespace holdfast::inline media {
@@ -25,19 +26,19 @@ class FilmCoder {
   [[nodiscard]] double expected_bytes(PictureSize window, int level, int quantizer) const;
 
   // It is coarser than asked if it must be. Gives nothing if even the coarsest takes over `most_bytes`.
-  std::optional<Film> encode(const Scene& scene, int level, int quantizer, double most_bytes);
+  std::optional<Film> encode(const Scene& scene, int level, int quantizer, double most_bytes, Gear gear);
 
  private:
   static constexpr int kLevels = 4;
 
   struct Coder {
-    Coder(PictureSize size, bool is_alone);
+    Coder(PictureSize size, AomEncoder::Use its_use);
 
     AomEncoder encoder;
-    bool is_alone;  // in its frame
+    AomEncoder::Use use;
   };
 
-  AomEncoder& encoder_for(PictureSize window, bool is_alone);
+  AomEncoder& encoder_for(PictureSize window, AomEncoder::Use use);
 
   std::list<Coder> coders_;  // the last used first
   // For each level, the bytes of a pixel at a step of 1.
@@ -45,7 +46,8 @@ class FilmCoder {
   double too_much_unrest_ = std::numeric_limits<double>::infinity();  // for each byte
 };
 
-// Sets the filters that libaom would, had it been left to.
-void smooth_film(FrameTools& tools, int quantizer, bool may_dering);
+// Sets the filters that libaom would, had it been left to. One that is not alone in its frame is only
+// deblocked.
+void smooth_film(FrameTools& tools, int quantizer, bool is_alone);
 
 }  // namespace holdfast::inline media

@@ -12,6 +12,7 @@ namespace {
 constexpr int kWarming = 8;
 constexpr int kFilmFrom = 14;
 constexpr int kWarmest = 30;
+constexpr int kLeastStep = kCellPixels * 5 / 4;
 constexpr int kLeastFilmCells = 8;
 // A film may have still parts this many cells wide.
 constexpr int kWidestGap = 3;
@@ -45,10 +46,23 @@ bool has_little_text(const Picture& picture) {
   constexpr int kEvery = 7;
   const Grid grid(picture.size());
   int drawn = 0;
-  for (int number = 0; number < grid.count(); number += kEvery)
+  for (int number = 0; number < grid.count(); number += kEvery) {
     drawn +=
         Shades(Square(picture.view(), grid.area(number)).plane(0)).look() == Shades::Look::kDrawn ? 1 : 0;
+  }
   return drawn * kEvery * 5 < grid.count();
+}
+
+bool still_plays(const Picture& before, const Picture& picture) {
+  constexpr int kEvery = 23;
+  const Grid grid(picture.size());
+  int moving = 0;
+  for (int number = 0; number < grid.count(); number += kEvery) {
+    const Square now(picture.view(), grid.area(number));
+    const int step = Difference(now.plane(0), Square(before.view(), grid.area(number)).plane(0)).sizes;
+    moving += step > kLeastStep && Shades(now.plane(0)).look() == Shades::Look::kPhoto ? 1 : 0;
+  }
+  return moving * kEvery * 2 > grid.count();
 }
 
 }  // namespace
@@ -61,7 +75,9 @@ void FilmFinder::watch(const SharedPicture& picture) {
     is_film_.resize(warmth_.size());
     last_ = picture;
   }
-  warm(*std::exchange(last_, picture), *picture);
+  const SharedPicture before = std::exchange(last_, picture);
+  if (is_full_screen_ && still_plays(*before, *picture)) return;
+  warm(*before, *picture);
   const Area film = largest_film(size);
   // Each new size costs libaom some tens of milliseconds.
   const Area both = union_of(film, window_);
@@ -92,7 +108,7 @@ void FilmFinder::warm(const Picture& before, const Picture& picture) {
     if (picture.part(area) == before.part(area)) continue;
     const Square now(picture.view(), area);
     const Difference step(now.plane(0), Square(before.view(), area).plane(0));
-    if (step.sizes <= kCellPixels * 5 / 4) continue;
+    if (step.sizes <= kLeastStep) continue;
     if (!is_film_[number] && step.most > 64) ++others;
     const Shades::Look look = Shades(now.plane(0)).look();
     if (look == Shades::Look::kPhoto) {

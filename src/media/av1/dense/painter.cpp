@@ -157,7 +157,7 @@ double Painter::step_for_photos(double bytes) const {
     samples.emplace_back(wants, luma_error(wants, held) < luma_error(wants, flat) ? held : flat);
   }
   double step = step_of_quantizer(kSharpQuantizer);
-  for (; step < kCoarsestStep; step *= 1.3) {
+  while (step < kCoarsestStep) {
     double bits = 0;
     for (const auto& [wants, base] : samples) {
       Stroke stroke{.base = base};
@@ -165,6 +165,7 @@ double Painter::step_for_photos(double bytes) const {
       bits += stroke.bits + 10;
     }
     if (bits / 8 * static_cast<double>(photos_.size()) <= bytes * static_cast<double>(count)) break;
+    step *= 1.3;
   }
   return step;
 }

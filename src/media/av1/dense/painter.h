@@ -57,7 +57,7 @@ class Painter {
   [[nodiscard]] bool is_leaving(const Area& area) const;
   Cell paint_cell(Pass& pass, const Area& tile, int number, double spent);
   Stroke draw(Pass& pass, int number, const Square& wants, const Stroke& kept, const Square& guess,
-              double spare);
+              double spent);
   [[nodiscard]] Square guess_from_neighbours(const Area& tile, int number) const;
   [[nodiscard]] Rim rim_at(int number, int plane) const;
   [[nodiscard]] Square held_at(int number) const;

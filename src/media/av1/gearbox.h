@@ -1,0 +1,66 @@
+#pragma once
+
+#include <algorithm>
+#include <cstdint>
+
+#include "core/base/time.h"
+
+namespace holdfast::inline media {
+
+// How much of its picture a lecture gives up for want of cores.
+enum class Gear : std::uint8_t {
+  kFull,
+  kLight,  // the page is painted, a film is coded in a hurry, and one that fills the screen is halved
+  kSmall,  // that one is halved again, and any other large film halves the screen
+};
+
+// Shifts down when the frames take longer than their captures last, before many are lost. A lower gear hides
+// what the higher one would take, so that is tried again after a wait, which doubles while it fails.
+class Gearbox {
+ public:
+  explicit Gearbox(Duration period) : period_(period) {}
+
+  [[nodiscard]] Gear gear() const { return gear_; }
+
+  // For each frame but a key.
+  void on_frame(Instant now, Duration took) {
+    if (++frames_in_gear_ <= kFramesToSettle) return;
+    // One slow frame is a page, or a pause of the process.
+    debt_ = std::max(Duration{}, debt_ + std::min(took - period_, kMostForOneFrame));
+    usual_ += (std::min(took, 2 * period_) - usual_) / 16;
+    if (debt_ > kMostDebt && gear_ != Gear::kSmall) {
+      if (has_risen_) wait_ = now - shifted_at_ < kFirstWait ? std::min(2 * wait_, kLongestWait) : kFirstWait;
+      shift(now, gear_ == Gear::kFull ? Gear::kLight : Gear::kSmall);
+    } else if (gear_ != Gear::kFull && now - shifted_at_ >= wait_ && usual_ < period_ / 2) {
+      shift(now, gear_ == Gear::kSmall ? Gear::kLight : Gear::kFull);
+    }
+    debt_ = std::min(debt_, kMostDebt);
+  }
+
+ private:
+  // Those find the film, and set libaom up for its size.
+  static constexpr std::uint64_t kFramesToSettle = 3;
+  static constexpr Duration kMostForOneFrame = 60ms;
+  static constexpr Duration kMostDebt = 170ms;
+  static constexpr Duration kFirstWait = 5s;
+  static constexpr Duration kLongestWait = 80s;
+
+  void shift(Instant now, Gear to) {
+    has_risen_ = to < gear_;
+    gear_ = to;
+    shifted_at_ = now;
+    debt_ = {};
+    frames_in_gear_ = 0;
+  }
+
+  Duration period_;
+  Gear gear_ = Gear::kFull;
+  Duration debt_{};
+  Duration usual_{};  // a frame's time
+  Duration wait_ = kFirstWait;
+  Instant shifted_at_ = kLongAgo;
+  std::uint64_t frames_in_gear_ = kFramesToSettle;
+  bool has_risen_ = false;
+};
+
+}  // namespace holdfast::inline media
