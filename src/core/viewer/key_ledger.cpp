@@ -12,8 +12,6 @@ using wire::Stage;
 
 // Longer than a relay can stand still and keep its session.
 constexpr Duration kSurelyLapsed = 2s;
-// For which a member is let go.
-constexpr Duration kShortestAbsence = 1s;
 
 }  // namespace
 
@@ -104,8 +102,7 @@ void KeyLedger::on_key(Instant now) {
 void KeyLedger::on_statement(Instant now, std::string_view contact, const wire::Statement& statement) {
   const auto former = std::ranges::find(tenures_, statement.former.tenure, &Tenure::number);
   // One who was watching elsewhere meanwhile was let go since that relay was unreachable, and so owes a key.
-  const bool was_away = former != tenures_.end() && former->able_at > former->stated_at + kShortestAbsence;
-  if (was_away || (former != tenures_.end() && statement.former.credit.proof == 0)) {
+  if (former != tenures_.end() && (former->was_away || statement.former.credit.proof == 0)) {
     hear(now, std::string(former->contact),
          {.tenure = former->number, .stage = Stage::kReleased, .credit = statement.former.credit});
   }

@@ -32,9 +32,10 @@ class KeyLedger {
     Instant stated_at = kLongAgo;
     Instant counts_until = kLongAgo;  // from then on the relay's loss is not the viewer's
     bool is_given_up = false;         // no release is expected
-    // These two are for whoever decides that.
+    // These three are for whoever decides that.
     Instant able_at = kLongAgo;
     bool is_cut_off = false;
+    bool was_away = false;  // the viewer itself, for long enough to be let go, and not long ago
   };
 
   [[nodiscard]] State state() const;

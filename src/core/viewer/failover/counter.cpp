@@ -3,6 +3,12 @@
 #include "core/viewer/failover/contact_book.h"
 
 namespace holdfast::inline core {
+namespace {
+
+// A little less than a member may trail.
+constexpr Duration kAbsence = 1s;
+
+}  // namespace
 
 void Counter::poll(Instant now, std::uint64_t next_report) {
   const Link* feeder = links_.feeder();
@@ -10,7 +16,10 @@ void Counter::poll(Instant now, std::uint64_t next_report) {
   // it.
   const bool has_witness = feeder != nullptr && feeder->answers(now) &&
                            now - feeder->seat.arrivals.answered_at() < Link::kLongestRoundTrip;
+  if (witnessed_at_ < now - kAbsence) away_until_ = now;
+  if (has_witness) witnessed_at_ = now;
   for (KeyLedger::Tenure& tenure : ledger_.tenures()) {
+    tenure.was_away = away_until_ > now - wire::kLease;
     if (!has_witness || is_able(now, tenure)) {
       tenure.able_at = now;
     } else if (tenure.is_spent() && !tenure.is_given_up &&

@@ -43,6 +43,8 @@ class Counter {
   const LinkSet& links_;
   Alarm& alarm_;
   KeyLedger ledger_;
+  Instant witnessed_at_ = kLongAgo;  // when its feeder last answered
+  Instant away_until_ = kLongAgo;
 };
 
 }  // namespace holdfast::inline core
