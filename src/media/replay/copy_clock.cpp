@@ -25,12 +25,22 @@ CopyClock CopyClock::read(const std::filesystem::path& copy) {
 CopyClock CopyClock::find(const std::filesystem::path& copy) {
   CopyClock clock = read(copy);
   if (!clock.pieces_.empty()) return clock;
-  ArchiveReader reader({copy.parent_path()}, CodecId::kAv1);
-  reader.read_to_end();
-  while (const std::optional<PlayedEntry> entry = reader.next()) clock.follow(*entry, {});
+  clock = run_on(copy).first;
   if (clock.pieces_.empty()) throw std::runtime_error("neither its copy nor its archive tells its times");
   clock.store(copy);
   return clock;
+}
+
+std::pair<CopyClock, Duration> CopyClock::run_on(const std::filesystem::path& copy) {
+  const CopyClock former = read(copy);
+  CopyClock clock;
+  Duration length{};
+  ArchiveReader reader({copy.parent_path()}, CodecId::kAv1);
+  reader.read_to_end();
+  while (const std::optional<PlayedEntry> entry = reader.next()) {
+    if (entry->kind != EntryKind::kCaption) length = std::max(length, clock.follow(*entry, former));
+  }
+  return {clock, length};
 }
 
 Duration CopyClock::follow(const PlayedEntry& entry, const CopyClock& former) {

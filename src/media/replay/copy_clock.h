@@ -21,6 +21,8 @@ class CopyClock {
   static CopyClock read(const std::filesystem::path& copy);
   // For a copy from before release 0.8.0, it reads the whole archive above it, and then stores the clock.
   static CopyClock find(const std::filesystem::path& copy);
+  // The same clock, run on beyond that copy's end through all of the archive, whose length it gives too.
+  static std::pair<CopyClock, Duration> run_on(const std::filesystem::path& copy);
 
   // Takes each entry in turn, and gives its time. A few more packets at an epoch's edge would move all that
   // follows, so it keeps to a `former` copy's times where they are nearly the same.

@@ -43,6 +43,18 @@ HttpResponse give_note(Library& library, LectureId id) {
   return answer(kJson, write_notes({note}));
 }
 
+// After a line with the time up to which they are sure.
+HttpResponse give_cuts(const Recording& recording, const PlayedSpan& span) {
+  const RecordingNote note = recording.note();
+  const std::filesystem::path copy = recording.copy_folder(note.copy);
+  const Duration copied = from_seconds(note.seconds);
+  auto [clock, length] = span.until <= copied || note.copy_state == RecordingNote::Copy::kWhole
+                             ? std::pair(CopyClock::find(copy), copied)
+                             : CopyClock::run_on(copy);
+  return answer(kBinary, std::to_string(length.count()) + '\n' +
+                             write_orders({{note.lecture, {.cuts = clock.cuts_of(span)}}}));
+}
+
 HttpResponse give_orders(const OrderBook& book, const HttpRequest& request) {
   const std::string edition = book.edition();
   return answer(kBinary, request.query("known") == edition ? "" : edition + '\n' + write_orders(book.all()));
@@ -82,12 +94,8 @@ HttpResponse answer_for_archives(Library& library, const std::string& fleet_secr
     return answer(kBinary, give_files(copy == 0 ? recording->folder() : recording->copy_folder(copy),
                                       copy != 0, request.body));
   }
-  if (request.path() == "/archives/cuts") {
-    const CopyClock clock = CopyClock::find(recording->copy_folder(recording->note().copy));
-    return answer(
-        kJson,
-        write_orders({{id, {.cuts = clock.cuts_of({Duration(number("from")), Duration(number("until"))})}}}));
-  }
+  if (request.path() == "/archives/cuts")
+    return give_cuts(*recording, {Duration(number("from")), Duration(number("until"))});
   if (request.path() == "/archives/entries") {
     const Bytes entries = recording->answer(request.body);
     return answer(kBinary, std::string(entries.begin(), entries.end()));

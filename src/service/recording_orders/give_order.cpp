@@ -59,24 +59,32 @@ class Recorders {
   const ServerSettings& settings_;
 };
 
-// Students' pages play the longest copy. Nothing if no recorder that has one answers.
-Cuts find_cuts(Recorders& recorders, const std::multimap<double, std::string, std::greater<>>& copies,
-               const RecordingOrder& order) {
-  // What has just been shown is not in the copy yet.
-  constexpr Duration kCopyLag = 10s;
-  for (const auto& [seconds, name] : copies) {
-    const Duration end = from_seconds(seconds) + kCopyLag;
-    if (order.from >= end) {
-      throw std::invalid_argument("that recording is only " + std::to_string(static_cast<int>(seconds)) +
-                                  " s long");
-    }
-    const std::string path = "/archives/cuts?lecture=" + format_lecture_id(order.lecture) +
-                             "&from=" + std::to_string(order.from.count()) +
-                             "&until=" + std::to_string(std::min(order.until, end).count());
-    for (const auto& [giver, answer] : recorders.ask(path, kWorkAwaited, "", name))
-      return read_orders(answer)[order.lecture].cuts;
+struct Holder {
+  std::string name;
+  RecordingNote note;
+};
+
+// Never less than was asked for. Nothing if no recorder that has the recording answers.
+Cuts find_cuts(Recorders& recorders, std::vector<Holder> holders, const RecordingOrder& order) {
+  // Students' pages play the longest copy.
+  std::ranges::sort(holders, std::greater(), [](const Holder& each) { return each.note.seconds; });
+  const std::string path = "/archives/cuts?lecture=" + format_lecture_id(order.lecture) +
+                           "&from=" + std::to_string(order.from.count()) +
+                           "&until=" + std::to_string(order.until.count());
+  std::optional<std::chrono::seconds> longest;
+  for (const auto& [name, note] : holders) {
+    const std::string answer = recorders.ask(path, kWorkAwaited, "", name)[name];
+    if (answer.empty()) continue;
+    const auto length =
+        std::chrono::ceil<std::chrono::seconds>(Duration(std::strtoll(answer.c_str(), nullptr, 10)));
+    const bool has_all = note.has_ended && !note.lacks_end && !note.is_damaged();
+    if (order.from < length && (order.until <= length || has_all))
+      return read_orders(answer.substr(answer.find('\n') + 1))[order.lecture].cuts;
+    longest = std::max(longest.value_or(length), length);
   }
-  return {};
+  if (!longest) return {};
+  throw std::invalid_argument("nothing is cut, since the recorders that answer have only " +
+                              std::to_string(longest->count()) + " s of that recording");
 }
 
 }  // namespace
@@ -101,20 +109,20 @@ OrderOutcome give_order(const std::map<std::string, std::string>& addresses, con
   RecordingOrders orders;
   std::uint64_t life = 0;
   bool is_known = false;
-  std::multimap<double, std::string, std::greater<>> copies;
+  std::vector<Holder> holders;
   for (const auto& [name, answer] : recorders.ask("/archives/note" + query, kQuestionAwaited)) {
     const RecordingNote note = read_notes(answer).at(0);
     orders.merge(note.orders);
     life = std::max({life, note.life, orders.life});
     is_known = is_known || (note.lecture == order.lecture && !note.is_deleted);
-    if (note.copy != 0) copies.emplace(note.seconds, name);
+    if (note.bytes > 0 || note.copy != 0) holders.push_back({name, note});
   }
   const bool is_restore = order.kind == Kind::kRestore;
   if (!is_known && !is_restore && recorders.failures.empty())
     throw NoSuchRecording("no recorder has a recording of that lecture");
   if (order.kind == Kind::kCut) {
     if (orders.cuts.size() >= kMostCuts) throw std::invalid_argument("that recording has 1000 cuts already");
-    Cuts cuts = find_cuts(recorders, copies, order);
+    Cuts cuts = find_cuts(recorders, std::move(holders), order);
     if (cuts.empty() && recorders.failures.empty())
       throw NoSuchRecording("that recording has nothing to play yet");
     if (cuts.empty()) return {.waiting = recorders.failures};

@@ -222,6 +222,16 @@ TEST_F(CutLecture, LeavesACopyAtOnceAndThenToTheFrame) {
   }
 }
 
+TEST_F(CutLecture, BeyondTheCopysEndGoesByTheArchive) {
+  const fs::path begun = make_copy("begun", {}, {}, 10s);
+  const ArchiveEntry& sound = *std::ranges::find(entries, EntryKind::kSound, &ArchiveEntry::kind);
+  ArchiveWriter(archive, LectureId{1})
+      .write(std::vector{ArchiveEntry{sound.kind, 8, 50s, ArchiveWallTime(1h), sound.body}});
+  const auto [clock, length] = CopyClock::run_on(begun);
+  EXPECT_EQ(length, 30s);
+  EXPECT_THAT(clock.cuts_of({20s, 31s}), testing::Contains(testing::Field(&Cut::epoch, 8)));
+}
+
 TEST_F(CutLecture, AnExportHasNoneOfItsTime) {
   export_mp4({archive}, root / "cut.mp4", {}, cuts);
   EXPECT_THAT(slides_in("cut.mp4"), ElementsAre(0, 2, 4, 6, 8, 22, 24, 26, 28));

@@ -168,6 +168,16 @@ TEST_F(Commanded, ThatMakesNoSenseIsRefused) {
     EXPECT_THROW(parse_played_time(text), std::invalid_argument) << text;
 }
 
+TEST_F(Commanded, ACutIsNeverShortenedToWhatARecorderHasSoFar) {
+  hosts[0].library.get()->find(id)->set_lacks_end(true);
+  stop(1);
+  EXPECT_THROW(order(Kind::kCut, 20s, 50s), std::invalid_argument);
+  EXPECT_THAT(served(0), HasSubstr("<picture 125>"));
+  start(1);
+  order(Kind::kCut, 20s, 50s);
+  EXPECT_THAT(hosts[0].library.get()->note_of(id).orders.cuts, testing::ElementsAre(Cut{1, 120s, 150s}));
+}
+
 TEST_F(Commanded, ALoneRecordersWholeDiskFromBeforeACutUndoesNothing) {
   back_up(0);
   order(Kind::kCut, 10s, 12s);
