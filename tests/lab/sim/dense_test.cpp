@@ -199,6 +199,16 @@ TEST(ALoneDenseLecture, SeatsTheRestOfItsClassInThatRoomOnceARelayIsLost) {
   EXPECT_EQ(run.report.viewers.admitted, 40);
 }
 
+TEST(ALoneDenseLecture, SeatsItsClassInThatRoomWhenStudentsCannotReachTheOtherRelay) {
+  Json json = lone_lecture_on_two_relays(40);
+  json.merge_patch(Json::parse(R"({"checks": {"refusals": "none"}, "stream": {"key_bytes": 25000},
+    "events": [{"at_s": 0.5, "kind": "partition", "who": {"relay_ids": [1]}, "peer": {"role": "its_viewers"},
+                "direction": "both", "effect": "drop", "for_s": null}]})"));
+  const SimulatedRun run = play(json);
+  expect_smooth(run);
+  EXPECT_EQ(run.report.viewers.admitted, 40);
+}
+
 TEST(ThePictureShare, IsWholeWithNoShrinkingAndCountsACaptureThatNobodySawAsNothing) {
   const SimulatedRun run(small_scenario(R"({"duration_s": 60, "stream": {"shrinks": true}})"));
   EXPECT_NEAR(run.report.picture_share.value(), 1, 0.02) << "the first viewer skips some as it catches up";

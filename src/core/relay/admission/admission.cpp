@@ -72,7 +72,8 @@ std::optional<wire::Refusal> Admission::judge(Instant now, const wire::Hello& he
   const bool is_here_for_it = is_owed && hello.stalled && !hello.borrows;
   const std::uint32_t free = free_seats(seated, is_here_for_it ? Ledger::Rank::kKept : Ledger::Rank::kOwed);
   if (!is_rescued && free <= closed + (is_owed ? 0 : held_seats(seated)) &&
-      !may_try_link(now, hello, is_watcher, seated) && !is_last_resort(now, hello, is_watcher, seated))
+      !may_try_link(now, hello, is_watcher, seated) && !is_last_resort(now, hello, is_watcher, seated) &&
+      (is_watcher || !is_back_for_reserve(now, hello, seated)))
     return hello.by_choice ? wire::Refusal{RefusalReason::kUnavailable} : turn_away(now, hello, is_watcher);
   if (!is_watcher && (must_newcomers_wait(now) || is_rush_ahead_of_gauge(seated)))
     return wire::Refusal{RefusalReason::kUnavailable, kRetryAfter};
@@ -262,6 +263,14 @@ std::uint32_t Admission::lent_reserve(std::size_t seated) const {
   const bool is_needed = key_room_.is_open(reviewed_at_ - wire::kLease) &&
                          free_seats(seated) < kReserveInUse * booked_.reserve();
   return is_needed ? 0 : booked_.reserve();
+}
+
+// One of the class that was sent on has come back, so it cannot reach the seats that are open elsewhere.
+bool Admission::is_back_for_reserve(Instant now, const wire::Hello& hello, std::size_t seated) {
+  if (lent_reserve(seated) == 0 || !booked_.is_anyone_awaited() || free_seats(seated) <= owed_here(seated) ||
+      kept_from_line_.size() >= kMostSentOn)
+    return false;
+  return now >= kept_from_line_.try_emplace(hello.viewer, now).first->second + kRedirectTakes;
 }
 
 Ledger::Claim Admission::seat_claim() const {

@@ -95,6 +95,7 @@ class Admission {
   [[nodiscard]] bool may_try_link(Instant now, const wire::Hello& hello, bool is_watcher, std::size_t seated);
   [[nodiscard]] std::uint32_t booked_by_others(std::size_t seated) const;
   [[nodiscard]] std::uint32_t lent_reserve(std::size_t seated) const;
+  bool is_back_for_reserve(Instant now, const wire::Hello& hello, std::size_t seated);
   [[nodiscard]] std::size_t lossy_seats() const;
   [[nodiscard]] std::int64_t key_bytes() const;
   // Nothing unless its link is what limits it.
@@ -132,7 +133,7 @@ class Admission {
   std::size_t lossy_ = 0;
   std::size_t overweight_ = 0;  // those of its lossy_seats() that no viewer may have
   KeyQueue key_queue_;
-  boost::unordered_flat_map<ViewerId, Instant> kept_from_line_;
+  boost::unordered_flat_map<ViewerId, Instant> kept_from_line_;  // of keys, or from the reserve
   std::uint32_t crowded_ = 0;
   Instant reviewed_at_ = kLongAgo;
   Instant fitted_at_ = kLongAgo;
