@@ -34,6 +34,7 @@ constexpr double kWeakLoss = 0.03;
 constexpr Duration kLongQueue = 40ms;
 // Further away, the gate itself may hold frames back.
 constexpr Duration kLongestTellingRoundTrip = 200ms;
+constexpr double kFramesToSpine = 4;  // in bytes
 constexpr double kBytesPerKbit = 1000.0 / 8;
 // With what its frames earn, this comes to the seat of a lossy viewer.
 constexpr double kExtraToCap = 0.35;
@@ -135,6 +136,11 @@ void Seat::replan(Instant now) {
 void Seat::pace_key(Instant now) {
   KeyPace::Crowd& crowd = is_from_other_site() ? context_.keys_abroad : context_.keys_at_home;
   const Duration queue = sender_.outward_queue() - context_.own_backlog.at(sender_.reached_at());
+  // The queue is of the keys' making and their pace answers it, so it must not slow the frames as well.
+  const Duration step = std::max<Duration>(context_.stream.stream_status.spine_period, 1ms);
+  const double for_frames = kFramesToSpine * context_.stream.cache.mean_spine_bytes() / to_seconds(step);
+  if (crowd.is_large() && crowd.queue > kTellingQueue && sender_.bytes_per_second() < for_frames)
+    sender_.set_need(now, for_frames);
   const double share = key_pace_.share(now, queue, crowd);
   if (is_from_other_site() || crowd.is_large())
     sender_.limit_key_rate(now, KeyDelivery::kMembershipRate * share);

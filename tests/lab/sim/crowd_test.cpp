@@ -57,6 +57,17 @@ TEST(ACrowd, ThinsNoJoinerWhoseKeyMeetsABurstOfLoss) {
   EXPECT_GT(SimulatedRun(scenario).report.all.fps_min.value(), 27);
 }
 
+TEST(ABuilding, ThatLosesItsRelayIsSeldomFrozenByItsKeys) {
+  Scenario scenario = load_scenario(HOLDFAST_SOURCE_DIR "/scenarios/crowd/building-relay.json");
+  scenario.duration_s = 37;
+  CohortSpec& building = scenario.cohorts.front();
+  building.count = building.joins.front().count = building.shared->size = 150;
+  building.shared->mbps = {414, 414};
+  const SimulatedRun run(scenario);
+  run.expect_all_checks();
+  EXPECT_LT(run.report.all.freezes, 16U);
+}
+
 SimulationFigures run_on_hosts(const std::string& hosts) {
   const Scenario scenario = small_scenario(R"({"duration_s": 12, "hosts": )" + hosts + R"(,
       "cohorts": [{"name": "class", "link": "plain", "count": 8, "relays": [0, 0],
