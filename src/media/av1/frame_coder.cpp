@@ -44,7 +44,7 @@ void FrameCoder::resume(std::uint8_t slot, const SharedPicture& decoded,
 }
 
 Instant FrameCoder::next_part_at() const {
-  if (!dense_) return fitter_.next_part_at();
+  if (!dense_) return is_in_window_ ? kLongAgo : fitter_.next_part_at();  // the first follows a key of paper
   return dense_->wants_spine() ? kLongAgo : kNever;
 }
 

@@ -242,7 +242,7 @@ INSTANTIATE_TEST_SUITE_P(Av1, RandomDenseLecture, testing::Range(1, 9));
 TEST_P(RandomDenseLecture, EveryCaptureFitsAndIsExactThroughJoinsAnchorsAndTakeovers) {
   Random random(GetParam());
   const std::uint64_t lag = 4 + random.below(20);  // captures until a spine frame is common
-  while (captures < 130 && !HasFailure()) {
+  while (captures < (anchors > 0 ? 130 : 600) && !HasFailure()) {
     const std::uint64_t scene = random.below(6);
     const auto top = static_cast<int>(2 * random.below(600));
     const auto speed = static_cast<int>(2 * random.below(12));

@@ -59,7 +59,8 @@ Painter::Allowance allowance_of(const Scene& scene, double bytes, double sketch,
   const double for_sharpening = scene.scroll != Shift{} ? spare : for_polish.value_or(bytes);
   return {.bytes = bytes,
           .for_photos = std::max(0.25 * bytes, (scene.is_spine ? 0.6 : 0.9) * (bytes - sketch)),
-          .for_sharpening = std::min(bytes, for_sharpening)};
+          .for_sharpening = std::min(bytes, for_sharpening),
+          .for_clearing = bytes};
 }
 
 }  // namespace
@@ -126,7 +127,7 @@ void DenseCoder::note(const Made& made, bool is_spine, FrameRoom room) {
   // Early steps are few, and the next turn of a page needs one.
   wants_spine_ =
       undrawn_bytes_ > 0
-          ? next_room >= std::min((1.3 * undrawn_bytes_) + room.refill, kWorthASpine * room.window)
+          ? next_room >= std::min((kSketchDoubt * undrawn_bytes_) + room.refill, kWorthASpine * room.window)
           : unsharpened_bytes_ > room.refill &&
                 next_room >= std::min<double>((1.5 * unsharpened_bytes_) + room.refill, room.window);
 }
@@ -183,7 +184,8 @@ std::optional<DenseCoder::Made> DenseCoder::try_frame(const Job& job, const Scen
   double most = std::min(left, std::max({kShares[level_of(job.request)] * bytes, left - kept,
                                          painter.bytes_to_clear(), for_edits}));
   for (int tries = 0; tries < 3; ++tries, most = (most - kUpkeepBytes) / 2) {
-    const Painter::Allowance allowance = allowance_of(scene, most, sketch, left - kept, for_polish);
+    Painter::Allowance allowance = allowance_of(scene, most, sketch, left - kept, for_polish);
+    if (tries == 0) allowance.for_clearing = std::min(left, most + room.refill);
     const double photo_step = painter.step_for_photos(allowance.for_photos);
     const bool has_coarse_photos = photo_step > step_of_quantizer(kSharpQuantizer);
     const int quantizer = film ? film->quantizer : has_coarse_photos ? quantizer_of_step(photo_step) : sharp;

@@ -15,7 +15,7 @@ using Look = Shades::Look;
 
 // Smooth letters, against their sketch.
 constexpr double kSmoothCost = 3.2;
-constexpr double kClearingBytes = 0.75;
+constexpr double kClearingBytes = 1;
 constexpr double kCoarsestStep = 1200;
 constexpr std::size_t kSampledPhotos = 48;
 
@@ -207,11 +207,11 @@ Cell Painter::paint_cell(Pass& pass, const Area& tile, int number, double spent)
     pass.sketch_bytes -= need.sketch_bits / 8;
     if (need.look == Look::kPhoto) pass.photo_bytes -= pass.bytes_per_photo;
   }
-  const double promised = spent + pass.clearing_bytes + pass.sketch_bytes + pass.photo_bytes;
+  const double promised = spent + pass.clearing_bytes + (kSketchDoubt * pass.sketch_bytes) + pass.photo_bytes;
   const bool is_sharpening = need.kind == Kind::kSharpening;
   if (is_sharpening && sharpening_bytes(number, pass.sharp_quantizer) == 0) return {.from = need.from};
   if (need.kind == Kind::kDrawing
-          ? spent >= pass.allowance.bytes
+          ? spent >= pass.allowance.for_clearing
           : promised >= (is_sharpening ? pass.allowance.for_sharpening : pass.allowance.bytes)) {
     pass.painting.undrawn_bytes += need.kind == Kind::kDrawing ? (need.sketch_bits / 8) + 4 : 0;
     pass.painting.unsharpened_bytes += sharpening_bytes(number, kSharpQuantizer);
@@ -251,7 +251,7 @@ Painter::Stroke Painter::draw(Pass& pass, int number, const Square& wants, const
   const Need& need = needs_[number];
   const bool is_whole = is_whole_cell(grid_.area(number).size);
   const double room = pass.allowance.bytes - spent - pass.clearing_bytes;
-  const double spare = room - pass.sketch_bytes - pass.photo_bytes;
+  const double spare = room - (kSketchDoubt * pass.sketch_bytes) - pass.photo_bytes;
   Stroke stroke{.cell = {.from = From::kFresh}, .base = guess};
   if (need.look == Look::kPhoto && is_whole) {
     if (luma_error(wants, kept.base) < luma_error(wants, guess)) stroke = kept;

@@ -13,6 +13,9 @@ namespace holdfast::inline media {
 inline constexpr int kSharpQuantizer = 27;
 inline constexpr int kPolishQuantizer = 18;
 
+// Small letters can take this many times what is guessed for their sketch.
+inline constexpr double kSketchDoubt = 1.8;
+
 // For each cell, the error at which each of those two last found nothing worth its bits.
 using Settled = std::vector<std::array<int, 2>>;
 
@@ -25,6 +28,7 @@ class Painter {
     double bytes = 0;
     double for_photos = 0;      // of those
     double for_sharpening = 0;  // it stops once the frame has so many
+    double for_clearing = 0;    // and this too, which may be more than `bytes`
   };
 
   struct Painting {

@@ -9,8 +9,8 @@ namespace {
 
 constexpr int kPlainContrast = 4;
 constexpr int kStrokeContrast = 64;
-// The presenter's codec stirs a plain ground by about this much.
-constexpr int kGroundReach = 5;
+// The presenter's codec stirs a plain ground by about a shade for so much contrast.
+constexpr int kContrastPerStir = 36;
 
 template <int kSide>
 void gather(const PictureView& picture, int plane, const Area& area, std::uint8_t* into) {
@@ -96,7 +96,7 @@ int Shades::near(int shade, int reach) const {
 
 Shades::Look Shades::look() const {
   if (contrast() <= kPlainContrast) return Look::kPlain;
-  const bool has_ground = near(ground, kGroundReach) * 4 >= kCellPixels;
+  const bool has_ground = near(ground, contrast() / kContrastPerStir) * 4 >= kCellPixels;
   return has_ground && contrast() >= kStrokeContrast ? Look::kDrawn : Look::kPhoto;
 }
 
