@@ -19,7 +19,9 @@ class DenseCampus(ControlTest):
 
     def test_a_booking_says_what_its_class_gets_and_opens_with_that(self):
         self.serve_relay(1, "--egress-mbps", 1000, "--max-viewers", 2000)
-        self.until_hosts(2)
+        self.serve("recorder", "--config", self.hosts_config, "--id", 1, "--dir", self.folder / "recordings",
+                   "--address", f"127.0.0.1:{free_port()}", "--listen", f"127.0.0.1:{free_port()}")
+        self.until_hosts(3)
         self.assertIn("its class gets 8 Mbit/s.", self.add("seminar", 7200, 20))
         self.assertIn("seats left at a guaranteed 0.85 Mbit/s", self.add("crowd", 14400, 1000, code=1))
         file = self.folder / "term.csv"
@@ -47,7 +49,7 @@ class DenseHall(ProcessTest):
         return self.run_to_end(HOLDFAST, *arguments, "--config", self.config)
 
     def test_five_gigabits_seat_three_thousand_once_their_links_are_stated(self):
-        self.assertIn("state relay.egress_mbps = 1000 if that is sure, which seats it at a guaranteed 0.85", self.init())
+        self.assertIn("egress_mbps = 1000 if that is sure, which seats it at a guaranteed 0.85", self.init())
         self.assertRegex(self.init("--egress-mbps", 1000), "guaranteed 0.85 Mbit/s.*enough for a class of 3000")
 
         text = self.config.read_text()
