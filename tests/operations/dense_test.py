@@ -4,6 +4,7 @@ import subprocess
 import unittest
 
 from control_rig import ControlTest, in_seconds
+from pool_rig import PoolRig
 from rig import HOLDFAST, ProcessTest, free_port, until
 
 
@@ -37,6 +38,17 @@ class DenseCampus(ControlTest):
         self.serve_relay(1, "--max-viewers", 2000)
         self.until_hosts(2)
         self.assertIn("or state relay.egress_mbps on relay-1", self.add("physics", 7200, 700, code=1))
+
+
+class DensePool(PoolRig):
+    def serve_relay(self, number, *arguments):
+        return super().serve_relay(number, *arguments, "--egress-mbps", 1000, "--max-viewers", 2000)
+
+    def test_the_pools_encoders_keep_to_the_rate_of_the_plan(self):
+        lecture, _ = self.book("physics", 0, 3600, "--class-size", 1400, "--input", "test")
+        rate = until("a plan", lambda: self.api(f"/lectures/{lecture}").get("plan"))["guaranteed_mbps"]
+        until("that rate on the fleet page",
+              lambda: f"guaranteed {rate:g} Mbit/s" in self.call("/status?stream=physics")[1])
 
 
 class DenseHall(ProcessTest):
