@@ -25,8 +25,7 @@ export class Stage {
   view: View = "off";
   isPaused = false;
   private readonly frames: Partial<Record<Source, VideoFrame>> = {};
-  /** It has the newest screen on it. */
-  private both: OffscreenCanvasRenderingContext2D | undefined;
+  private readonly both = penOf(new OffscreenCanvas(1, 1));
 
   get showsBoth(): boolean {
     return this.shows("screen") && this.shows("camera") && this.frames.camera !== undefined;
@@ -37,14 +36,17 @@ export class Stage {
   }
 
   put(source: Source, frame: VideoFrame | undefined): void {
-    this.frames[source]?.close();
+    const last = this.frames[source];
+    const isSameShape =
+      frame?.displayWidth === last?.displayWidth && frame?.displayHeight === last?.displayHeight;
+    last?.close();
     this.frames[source] = frame;
-    if (source === "screen" || !frame) this.both = undefined;
+    if (source === "screen" || !isSameShape) this.paintScreen();
   }
 
   setView(view: View): void {
     this.view = view;
-    this.both = undefined;
+    this.paintScreen();
   }
 
   /** A card has the size that is given. The caller closes the picture. */
@@ -52,15 +54,21 @@ export class Stage {
     const { screen, camera } = this.frames;
     if (this.isPaused) return drawCard(size.width, size.height, "The instructor has paused the lecture");
     if (this.view === "alone") return camera?.clone() ?? drawCard(size.width, size.height, "");
-    return screen && camera && this.view !== "off" ? this.drawBoth(screen, camera) : screen?.clone();
+    return screen && camera && this.view !== "off" ? this.addCamera(camera) : screen?.clone();
   }
 
-  private drawBoth(screen: VideoFrame, camera: VideoFrame): VideoFrame {
+  /** It is done as the screen comes, while the encoder is busy with the last picture. */
+  private paintScreen(): void {
+    const { screen, camera } = this.frames;
+    if (!screen || !camera || this.view === "off" || this.view === "alone") return;
     const { displayWidth: width, displayHeight: height } = screen;
-    if (!this.both) {
-      this.both = penOf(new OffscreenCanvas(width, height));
-      this.both.drawImage(screen, 0, 0);
-    }
+    const { canvas } = this.both;
+    if (canvas.width !== width || canvas.height !== height) Object.assign(canvas, { width, height });
+    this.both.drawImage(screen, 0, 0);
+  }
+
+  private addCamera(camera: VideoFrame): VideoFrame {
+    const { width, height } = this.both.canvas;
     const cameraWidth = Math.round(width * cornerShare);
     const cameraHeight = Math.round((cameraWidth * camera.displayHeight) / camera.displayWidth);
     const left = this.view === "left" ? 0 : width - cameraWidth;
