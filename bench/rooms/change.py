@@ -36,7 +36,8 @@ class Change(RoomRig):  # type: ignore[misc]
 
     def test_change(self) -> None:
         with ThreadPoolExecutor() as pool:
-            clips = list(pool.map(lambda room: make_clip(room, BEFORE_S, AFTER_S, 1 + room % 10), range(ROOMS)))
+            making = [pool.submit(make_clip, room, BEFORE_S, AFTER_S, 1 + room % 10) for room in range(ROOMS)]
+        clips = [each.result() for each in making]
         keys = [self.add_room(f"Hall {room}") for room in range(ROOMS)]
         outputs = [[SrtOutput(each[way][0]) for way in ("presenter_urls", "backup_urls")] for each in keys]
         hour = int(time.time()) + BEFORE_S + 2

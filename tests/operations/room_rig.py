@@ -209,7 +209,8 @@ class RoomRig(WithRecorders, ControlTest):
         def decode(*form):
             return subprocess.run(["ffmpeg", "-v", "error", "-i", film, *form, "-"], capture_output=True).stdout
         video = decode("-vsync", "passthrough", "-s", f"{WIDTH}x{HEIGHT}", "-pix_fmt", "gray", "-f", "rawvideo")
-        numbers = [number_in(video[each:each + WIDTH * HEIGHT // 2]) for each in range(0, len(video), WIDTH * HEIGHT // 2)]
+        half = WIDTH * HEIGHT // 2
+        numbers = [number_in(video[each:each + half]) for each in range(0, len(video), half)]
         sound = array.array("h", decode("-ac", "1", "-ar", str(SAMPLES_A_SECOND), "-f", "s16le"))
         return Got(set(numbers[::2]), [each / FPS - before_s for each in numbers[1::2]], tones_in(sound))
 

@@ -19,9 +19,10 @@ def outputs_of(keys, **options):
 
 
 class RoomsTest(RoomRig):
-    def begin(self, *rooms, key_s=2):
+    def begin(self, *rooms, key_s=2, is_lost=lambda _made: False):
         """Each is its outputs, and how late it sends. Gives their lectures, once the early ones are recorded."""
         clips = self.make_clips(len(rooms), BEFORE_S, AFTER_S, key_s)
+        clips = [[each for each in clip if not is_lost(each[0])] for clip in clips]
         self.hour = int(time.time()) + BEFORE_S + 2
         turns = [self.book_turn(f"Hall {number}", number, self.hour) for number in range(len(rooms))]
         self.send(self.hour, [(clip, *room) for clip, room in zip(clips, rooms)])
@@ -68,6 +69,21 @@ class RoomsTest(RoomRig):
             (outputs_of(self.add_room("Hall 1"))[:1], queue),
             (outputs_of(self.add_room("Hall 2", delay_s=8))[:1], lambda _: 8),
             (outputs_of(self.add_room("Hall 3"))[:1], lambda _: 2.2)))
+
+    def test_no_part_of_an_old_picture_crosses_where_its_successor_was_lost(self):
+        self.assert_nothing_crossed(self.begin((outputs_of(self.add_room("Hall 0"))[:1], on_time), key_s=16,
+                                               is_lost=lambda made: -2 < made < -0.7))
+
+    def test_a_lecture_that_is_booked_after_its_start_gets_nothing_from_before_the_booking(self):
+        slow = outputs_of(self.add_room("Hall 0"), latency_ms=6000)
+        [(early, late)] = self.begin((slow, on_time))
+        self.api(f"/lectures/{late}/remove", "")
+        self.api(f"/lectures/{early}/end", "")
+        booked_at = time.time()
+        late = self.api("/lectures", {"stream": "law", "room": "Hall 0", "from": at(int(booked_at) - 60),
+                                      "until": at(self.hour + 600), "record": True})["lecture"]
+        self.until_pictures(late)
+        self.assertGreaterEqual(min(self.got(late, BEFORE_S).pictures), booked_at - self.hour)
 
     def test_a_new_key_hangs_up_on_the_old_one_and_the_fleet_page_shows_it(self):
         def row():

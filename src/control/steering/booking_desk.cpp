@@ -206,6 +206,8 @@ BookingOutcome BookingDesk::book(BookedLecture booking, const OmittedFields& omi
     if (is_of_a_past_course) course.name = booking.stream;
     return {booking, refusal, false, is_of_a_past_course};
   }
+  const bool gets_room = !booking.room.empty() && (is_new || !same->second.is_in(room_id(booking.room)));
+  if (gets_room && booking.has_room_from() <= now_) booking.orders[Ordered::kLateRoom] = now_ + 1s;
   if (!is_new) {
     in_rooms_[room_id(same->second.room)].erase({booking.from, booking.id});
     course.by_start.erase(same);

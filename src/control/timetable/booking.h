@@ -36,6 +36,7 @@ enum class Ordered : std::uint8_t {
   kEarlyStartOfPage,  // which shows nothing but what a presenter's page sends
   kRoom,
   kWithdrawal,  // no order: its calendar has removed it, and so may book it again
+  kLateRoom,    // no order, but when it got its room, if that was after its start
 };
 
 // When each was last ordered. No file changes those, and of two copies the later order holds.

@@ -26,8 +26,12 @@ std::vector<LectureId> lectures_to_feed(std::chrono::sys_time<Duration> now,
   std::vector<LectureId> fed;
   for (const BookedLecture& lecture : lectures) {
     const sys_seconds from = lecture.has_room_from();
-    const bool may_be_of_the_last =
-        sending.late > kHarmlessLateness && sent >= from && sent - sending.late < from + kRunUpOfARoom;
+    // Its encoders go by its start, and may not know of a queue.
+    const auto late_room = lecture.orders.find(Ordered::kLateRoom);
+    const bool is_unguarded =
+        late_room != lecture.orders.end() || (sending.late > kHarmlessLateness && sent >= from);
+    const sys_seconds own_from = late_room == lecture.orders.end() ? from : std::max(from, late_room->second);
+    const bool may_be_of_the_last = is_unguarded && sent - sending.late < own_from + kRunUpOfARoom;
     if (lecture.input.empty() && now >= from - lead && now < lecture.until && !may_be_of_the_last &&
         !(is_disputed && is_on(lecture)))
       fed.push_back(lecture.id);

@@ -78,6 +78,7 @@ class Outlet {
   void hear(Instant sent_at);
   void note_call(Instant at);
   void note_sender(bool is_page) { gate_->note_sender(is_page); }
+  [[nodiscard]] bool is_held_back(Instant now) const { return gate_->is_holding(now); }
   void note_damage();
   SenderStamps& stamps() { return source_.stamps(); }
   SenderClock& sender_clock() { return *sender_clock_; }

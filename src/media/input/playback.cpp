@@ -34,6 +34,8 @@ constexpr Duration kLongestBacklog = 30s;
 constexpr Duration kEnoughInHand = 1s;
 constexpr Duration kFilePollPeriod = 20ms;
 constexpr Duration kKeepUpPeriod = 100ms;
+// So many that came before a loss may be read after it is noticed.
+constexpr int kPicturesInTheDemuxer = 2;
 // A photograph may have a few images behind it, such as a depth map, or any other bytes. More are a film.
 constexpr std::size_t kMaxPartsOfImage = 8;
 
@@ -223,9 +225,19 @@ void Playback::notice_own_pause() {
 void Playback::notice_loss() {
   const Instant now = monotonic_now();
   if (is_silent_) back_at_ = now;
-  if (!demuxer_->take_loss() || !has_shown_a_picture()) return;
+  if (!demuxer_->take_loss()) return;
+  if (pictures_.track && output_.is_held_back(now)) pictures_since_loss_ = 0;
+  if (!has_shown_a_picture()) return;
   output_.note_damage();
   if (now < back_at_ + kInterleave && !before_long_loss_) before_long_loss_ = newest_picture_;
+}
+
+// A decoder fills what was lost with what it had, which is from before the lecture's start.
+bool Playback::may_show_the_past(const AVPacket& picture) {
+  if (!pictures_since_loss_) return false;
+  const bool is_key = (picture.flags & (AV_PKT_FLAG_KEY | AV_PKT_FLAG_CORRUPT)) == AV_PKT_FLAG_KEY;
+  if (++*pictures_since_loss_ > kPicturesInTheDemuxer && is_key) pictures_since_loss_.reset();
+  return pictures_since_loss_.has_value();
 }
 
 void Playback::notice_damage() {
@@ -301,6 +313,7 @@ tl::expected<void, std::string> Playback::deliver(const std::stop_token& stop, O
     return tl::unexpected<std::string>("it has sound but no video");
   }
   place_in_time(*packet, route);
+  if (is_video && !decoder && may_show_the_past(*packet)) return {};
   const std::optional<int> before = is_video ? std::exchange(joints_at_silence_, {}) : std::nullopt;
   const bool is_new_sender = before && *before != joints();
   route.track->push(stop, std::move(packet), std::move(decoder), is_new_sender);
@@ -347,7 +360,8 @@ void Playback::date(Instant now, Duration stamp, bool is_video, bool is_joint) {
   if (!may_be_late_) return;
   output_.sender_clock().on_read(now, stamp, splicer_.offset(is_video), is_joint);
   // A page's sound overtakes its pictures, so it repeats a still one itself.
-  if (!is_video && !demuxer_->is_page() && pictures_.track && stamp - kInterleave > pictures_.newest_stamp)
+  if (!is_video && !demuxer_->is_page() && pictures_.track && !pictures_since_loss_ &&
+      stamp - kInterleave > pictures_.newest_stamp)
     pictures_.track->confirm_still(stamp - kInterleave);
 }
 

@@ -71,6 +71,7 @@ class Playback {
   [[nodiscard]] int joints() const { return splicer_.joints() + new_senders_; }
   void notice_own_pause();
   void notice_loss();
+  bool may_show_the_past(const AVPacket& picture);
   void notice_damage();
   void tell_of_lost_part();
   Duration patience();
@@ -96,9 +97,10 @@ class Playback {
   std::int64_t samples_ = 0;  // that a microphone has given
   bool has_sound_ = false;    // even if it is not wanted
   bool is_silent_ = false;
-  bool may_be_late_;                      // it is made elsewhere, as the lecture goes on
-  int new_senders_ = 0;                   // up to the last packet
-  std::optional<int> joints_at_silence_;  // until the next picture is read
+  bool may_be_late_;                        // it is made elsewhere, as the lecture goes on
+  int new_senders_ = 0;                     // up to the last packet
+  std::optional<int> pictures_since_loss_;  // before the lecture's start, until a key comes
+  std::optional<int> joints_at_silence_;    // until the next picture is read
   Duration first_picture_{};
   Duration sound_at_last_picture_{};
   Duration still_until_ = Duration::min();

@@ -28,6 +28,11 @@ bool StartGate::passes_picture(Instant at, const std::optional<Made>& made, Stil
   return !held_;
 }
 
+bool StartGate::is_holding(Instant now) {
+  const std::scoped_lock lock(mutex_);
+  return held_ || !passes(now, {});
+}
+
 std::optional<StartGate::Still> StartGate::confirm(Instant at) {
   const std::scoped_lock lock(mutex_);
   return held_ && passes(at, {}) ? std::exchange(held_, std::nullopt) : std::nullopt;

@@ -34,6 +34,8 @@ class StartGate {
   // `at` is when it would be played.
   bool passes_sound(Instant at, const std::optional<Made>& made);
   bool passes_picture(Instant at, const std::optional<Made>& made, Still still);
+  // It holds a picture back, or the start is yet to come.
+  bool is_holding(Instant now);
   // The last picture was still on the sender's screen at that time. Gives it, if it was held back until now.
   std::optional<Still> confirm(Instant at);
 

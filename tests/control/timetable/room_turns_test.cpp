@@ -40,6 +40,12 @@ TEST_F(RoomTurns, GiveNobodyWhatALateSenderMadeBeforeTheHour) {
   EXPECT_THAT(fed(37s), ElementsAre(kLate));
 }
 
+TEST_F(RoomTurns, CountFromTheBookingIfThatCameAfterTheStart) {
+  lectures[1].orders = {{Ordered::kLateRoom, kTen + 10min}};
+  EXPECT_THAT(fed(10min + 2s), IsEmpty());
+  EXPECT_THAT(fed(10min + 3s), ElementsAre(kLate));
+}
+
 TEST_F(RoomTurns, GoToNeitherOfTwoThatARestoreHasBookedAtOnce) {
   lectures[0].until += 10min;
   EXPECT_THAT(fed(1min), IsEmpty());
