@@ -76,3 +76,18 @@ misses a presenter who is early. The second misses a lecture that ends early. So
 
 The page, its Worker and its WebAssembly were fetched by fixed names, from any relay, so a fleet in mid-upgrade could mix two releases. They now lie under one hash of them all. One hash for each file would need each script rewritten with the names of the next,
 and would save a download only when a release leaves a file unchanged. A relay answers 410 for another hash, and the page then reloads once.
+
+## No more guesses
+
+To let a new call begin the next lecture, encoders had to tell it from the last presenter's calling again. They went by its address, by whether its stamps carried on, by probes of its port, and by each other's word. That gave eight known issues and two untested ones. Four showed the last presenter to the next class, and most of the rest left the next one dark.
+
+| option | verdict |
+|---|---|
+| Make such a fleet a campus of one stream, and delete the rest. | Not built. Every fleet would need a migration and a control service, and most tests of real processes stand on one with none. |
+| A key for each lecture. | Not built. With no timetable, ids count the lectures that were held, so one sound check would spoil all keys that were handed out. |
+| End a lecture after a gap of seconds. | It still joins two presenters who follow each other at once, and ends a lecture at each reboot. |
+| **After `lecture end`, show nobody until an order or the timeout.** | Chosen. It took about 200 lines out. While a source is held back, any encoder renews the plan, so the timeout counts across restarts as a lecture's does. |
+
+The price is one more command. And a fleet with no control still cannot part two classes by itself, if nobody ends the first and the second follows within the timeout. So it is now for one course, and `init` writes a campus unless it is told otherwise.
+
+A presenter's place is kept through a break again, since a lecture's end now voids the places. They still go by address, but only to choose among callers with one key.

@@ -1,5 +1,7 @@
 # Three ways in which the next presenter is withheld
 
+**Closed in 0.8.0,** which [guesses no more](../lecture-end.md#no-more-guesses).
+
 **Found by** an independent test of [the fixes for herald/05 and 07](v06-ledger-01-source-of-the-last-lecture.md), which made all three. They are open.
 
 **How it showed.** A hall's presenter had stayed on after `lecture end`. The next one was shown to nobody, and `status` said that the last had never hung up.

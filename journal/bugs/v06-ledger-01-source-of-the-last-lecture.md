@@ -1,5 +1,7 @@
 # The last presenter was shown in the next lecture
 
+**Closed in 0.8.0,** which [guesses no more](../lecture-end.md#no-more-guesses).
+
 **Found by** an independent test of halls.
 
 **How it showed.** After `lecture end`, an outage of 1.5 s began the next lecture with a presenter who had never hung up. And an encoder that slept through the end showed the next class some 90 pictures of the last presenter.

@@ -1,5 +1,7 @@
 # A broken call was taken for a goodbye
 
+**Closed in 0.8.0,** which [guesses no more](../lecture-end.md#no-more-guesses).
+
 **Found by** an independent test of halls.
 
 **How it showed.** A presenter who stayed on after `lecture end` was shown to the next class after the copying relay's orderly stop, after a stall of the encoder, or after any outage with an SRT latency of 3 s. On a campus the last gave the class to a rival.

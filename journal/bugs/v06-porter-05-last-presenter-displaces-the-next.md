@@ -1,5 +1,7 @@
 # The last presenter displaced the next lecture's
 
+**Closed in 0.8.0,** which [guesses no more](../lecture-end.md#no-more-guesses).
+
 **Found by** an independent test of halls.
 
 **How it showed.** A presenter stayed on after `lecture end` and lost the network. The next began a lecture, and the first one's redial took the class.

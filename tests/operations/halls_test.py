@@ -64,6 +64,18 @@ class HallsTest(HallRig):
         until("either", lambda: presenter.poll() is not None or "is copied to" in self.ingest.log.read_text())
         self.assertIsNone(presenter.poll(), "it is hung up on")
 
+    def test_a_room_that_calls_by_whip_is_asked_for_a_key_when_it_gets_a_lecture(self):
+        self.open_doors("whip")
+        url, key = re.findall(r"(\S+/whip) with the bearer token (\S+)", self.holdfast("room", "add", "Annex"))[0]
+        self.key = lambda _: key
+        self.present_by_whip(url.split("/")[-2])
+        until("its call", lambda: "picture, sound" in self.holdfast("room", "list"))
+        for stream in ("law", "art"):
+            lecture, _ = self.book(stream, 0, 3600, "--room", "Annex")
+            self.until_pair(lecture)
+            self.holdfast("lecture", "end", lecture)
+        self.assertEqual(self.ingest.log.read_text().count("by WHIP"), 1)
+
     def test_a_browser_presents_by_whip(self):
         self.open_doors("whip")
         lecture, ticket = self.book("hall-a")

@@ -45,6 +45,8 @@ scopedTest("the fleet page shows lectures and hosts, and leads down to one lectu
   const cards = () => page.page.$eval("#findings", (all) => all.innerText);
   await until("six good cards", async () => (await page.page.$$("#findings > .good")).length === 6, cards);
   assert.ok((await page.text("now")).includes(title));
+  await campus.run("room", "add", title);
+  await page.expect("rooms", "Forces.* No call");
   assert.equal(await page.page.$("main img, main b"), null);
   assert.equal(await page.page.evaluate(() => document.documentElement.scrollWidth), phone.width);
   await page.screenshot("campus-phone");

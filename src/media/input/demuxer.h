@@ -80,6 +80,7 @@ class Demuxer {
   bool is_within_a_frame() { return gate_.is_within_a_frame(); }
   // Whether packets of MPEG-TS have gone missing since the last call.
   bool take_loss() { return gate_.take_loss(); }
+  [[nodiscard]] bool has_key_since_loss() const { return gate_.has_key_since_loss(); }
   // Only a page can be asked. Other senders make keys by themselves.
   void ask_for_key() {
     if (page_) page_->ask_for_key();

@@ -236,7 +236,8 @@ void Playback::notice_loss() {
 bool Playback::may_show_the_past(const AVPacket& picture) {
   if (!pictures_since_loss_) return false;
   const bool is_key = (picture.flags & (AV_PKT_FLAG_KEY | AV_PKT_FLAG_CORRUPT)) == AV_PKT_FLAG_KEY;
-  if (++*pictures_since_loss_ > kPicturesInTheDemuxer && is_key) pictures_since_loss_.reset();
+  const bool is_after_it = ++*pictures_since_loss_ > kPicturesInTheDemuxer || demuxer_->has_key_since_loss();
+  if (is_key && is_after_it) pictures_since_loss_.reset();
   return pictures_since_loss_.has_value();
 }
 

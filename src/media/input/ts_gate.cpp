@@ -105,7 +105,9 @@ TsGate::Stop TsGate::inspect(const TsPacket& packet) {
   if (is_out_of_turn(packet)) {
     if (has_paused_) return Stop::kNewSender;
     has_lost_ = true;
+    has_key_since_loss_ = false;
   }
+  if (packet.starts_key() && packet.starts_picture()) has_key_since_loss_ = true;
   if (const auto table = TsTable::of(packet); table && !remember_table(packet.pid, *table)) {
     return Stop::kNewTables;
   }
@@ -135,7 +137,7 @@ void TsGate::follow_pes(const TsPacket& packet) {
   if (packet.starts) {
     const int length = number_at(packet.payload, 4);
     Pes& started = open_[packet.pid];
-    started.is_video = (packet.payload[3] & 0xf0) == 0xe0;
+    started.is_video = packet.starts_picture();
     started.bytes_left = length == 0 ? -1 : kPesHeaderBytes + length;
     ++others_since_video_;
   }

@@ -40,6 +40,8 @@ class TsGate {
   [[nodiscard]] Stop stop() const { return stop_; }
   // Whether a PID's count has skipped since the last call.
   bool take_loss() { return std::exchange(has_lost_, false); }
+  // If its sender marks keys.
+  [[nodiscard]] bool has_key_since_loss() const { return has_key_since_loss_; }
   // Whether the last picture, or the last bunch of sound, lacks its end.
   bool is_within_a_frame();
   void go_on();
@@ -80,6 +82,7 @@ class TsGate {
   std::map<int, int> stream_types_;
   std::map<int, int> counters_;
   bool has_lost_ = false;
+  bool has_key_since_loss_ = false;
   Duration silence_{};
   bool has_paused_ = false;  // since the last picture
   bool holds_picture_ = false;

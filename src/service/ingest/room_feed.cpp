@@ -42,6 +42,7 @@ std::optional<Reception::Refusal> RoomFeed::pass_on(ByteView bytes) {
   turn_to(lectures_to_feed(reception_.time_at(now), room_->lectures,
                            {latency_, room_->delay + watch_.lateness(), watch_.key_interval(now)}));
   if (bytes.empty()) return std::nullopt;
+  has_begun_ = true;
   for (const auto& [lecture, copies] : copies_) copies->put(bytes);
   return std::nullopt;
 }
@@ -86,7 +87,8 @@ void RoomFeed::turn_to(const std::vector<LectureId>& lectures) {
                    .tell = [lecture](const std::string& notice) { log_call(lecture, notice); },
                    .copier = reception_.copier_,
                    .kind = called_.kind,
-                   .latency = latency_});
+                   .latency = latency_,
+                   .has_begun = has_begun_});
     aim(lecture, *copies_[lecture]);
   }
 }

@@ -30,6 +30,7 @@ class RoomFeed final : public CallFeed {
   std::multimap<RoomId, Reception::CallOfARoom>::iterator entry_;
   std::shared_ptr<const Reception::ServedRoom> room_;
   TsWatch watch_;
+  bool has_begun_ = false;
   Instant heard_at_;
   Instant next_look_at_ = kLongAgo;
   std::optional<Reception::Refusal> refusal_;

@@ -1,5 +1,6 @@
 #include "service/relay_server/served_stream.h"
 
+#include "control/plan/lecture_life.h"
 #include "core/fleet/envelope.h"
 #include "core/wire/lecture_id.h"
 #include "service/server/input_log.h"
@@ -89,7 +90,13 @@ ServedStream::ServedStream(const RelaySettings& settings, const Server& server, 
            .dependants = [this] { return relay_ == nullptr ? std::vector<Address>{} : relay_->children(); },
            .on_ended = [this] { begin_lecture(encoders()); }}),
       calls_(open_call_file(settings, server.basics.loop())),
-      splitter_(open_splitter(settings, encoders_, calls_.get())) {}
+      splitter_(open_splitter(settings, encoders_, calls_.get())) {
+  tell_splitter();
+}
+
+void ServedStream::tell_splitter() {
+  if (splitter_) splitter_->follow(keeper_.plan().id, !awaits_start(keeper_.plan()));
+}
 
 void ServedStream::start(const std::string& contact, const Address& fleet_address) {
   contact_ = contact;
@@ -170,6 +177,7 @@ void ServedStream::on_detached(LectureId lecture) {
 void ServedStream::on_datagram(const Address& from, ByteView datagram) {
   due_at_ = kLongAgo;
   const auto [message, is_foreign] = keeper_.sort(from, datagram);
+  tell_splitter();
   if (!settings_.server.is_of_campus() && !is_between_lectures())
     router_->desk().set_hour(CaptionDesk::Hour::kInLecture);
   // A standby's trains are timed as they are read.

@@ -77,6 +77,7 @@ class ServedStream {
   void follow_plan(const std::vector<Address>& encoders);
   void begin_lecture(const std::vector<Address>& encoders);
   void let_relay_go();
+  void tell_splitter();
   void end_if_run_out(Instant now, const RelayStatus& status, const EndVote::Time& time);
   void send_upward(const Address& to, ByteView message);
   // Its totals are of all its lectures so far.

@@ -98,7 +98,8 @@ void CallCopies::aim_at(std::span<const EncoderInlet> inlets) {
     auto idle = std::ranges::find_if(copies_, &EncoderCopy::is_idle);
     // With no room for its thread, the next call tries again.
     const auto add = [&] { idle = copies_.emplace(idle, call_, [this] { return start(); }); };
-    if (idle != copies_.end() || try_to_start(add)) idle->aim_at(inlet, /*is_late=*/heard_at_ != kLongAgo);
+    if (idle != copies_.end() || try_to_start(add))
+      idle->aim_at(inlet, /*is_late=*/call_.has_begun || heard_at_ != kLongAgo);
   }
 }
 

@@ -15,7 +15,13 @@ constexpr std::uint64_t kHeardStep = 1s / 1us;
 
 void CallPlaces::note(std::uint64_t now, const Place& place, bool may_be_broken) {
   const std::scoped_lock lock(mutex_);
-  places_[place] = {now, may_be_broken};
+  if (!is_closed_) places_[place] = {now, may_be_broken};
+}
+
+void CallPlaces::set_closed(bool is_closed) {
+  const std::scoped_lock lock(mutex_);
+  is_closed_ = is_closed;
+  if (is_closed) places_.clear();
 }
 
 void CallPlaces::give_up(const Place& place) {

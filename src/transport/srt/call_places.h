@@ -22,6 +22,8 @@ class CallPlaces {
   // For as long as a call has it. If that `may_be_broken`, it can be claimed at once.
   void note(std::uint64_t now, const Place& place, bool may_be_broken);
   void give_up(const Place& place);
+  // While it is closed it has no places, and notes none.
+  void set_closed(bool is_closed);
   // What a new call would get: just after the one that it follows, or zero for a newcomer.
   std::uint64_t kept_for(std::uint64_t now, const std::string& presenter);
   struct Claim {
@@ -47,6 +49,7 @@ class CallPlaces {
   std::map<Place, Holder>::iterator find_free(std::uint64_t now, const std::string& presenter);
 
   std::mutex mutex_;
+  bool is_closed_ = false;
   std::map<Place, Holder> places_;
 };
 

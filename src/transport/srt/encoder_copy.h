@@ -28,6 +28,7 @@ struct CopiedCall {
   CallPlaces* places = nullptr;
   std::string lecture;  // if those are of several
   Duration latency{};
+  bool has_begun = false;  // before these copies, which lack its first key
 };
 
 // One call's way to one encoder. An encoder that is slow or away holds up no other.

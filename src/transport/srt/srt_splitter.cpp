@@ -93,6 +93,11 @@ void SrtSplitter::set_hosts(const std::vector<Address>& hosts, const std::vector
   }
 }
 
+void SrtSplitter::follow(LectureId lecture, bool has_started) {
+  if (std::exchange(lecture_, lecture).value_or(lecture) != lecture) places_->set_closed(true);
+  places_->set_closed(!has_started);
+}
+
 // Returns how the call ended.
 std::string SrtSplitter::pass_on(const std::stop_token& stop, SrtCall& call) {
   CallCopies copies({.presenter = call.peer(),
@@ -121,11 +126,7 @@ std::string SrtSplitter::pass_on(const std::stop_token& stop, SrtCall& call) {
 }
 
 void SrtSplitter::run(const std::stop_token& stop) {
-  while (const std::unique_ptr<SrtCall> call = listener_->answer(stop)) {
-    tell_(pass_on(stop, *call));
-    // A hall's next lecture may have begun by the time that a broken call comes back.
-    if (!stop.stop_requested()) places_->claim(wall_us_now(), format_ip(call->peer()));
-  }
+  while (const std::unique_ptr<SrtCall> call = listener_->answer(stop)) tell_(pass_on(stop, *call));
 }
 
 }  // namespace holdfast::inline transport

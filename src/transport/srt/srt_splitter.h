@@ -7,6 +7,7 @@
 #include <tl/expected.hpp>
 #include <vector>
 
+#include "core/base/ids.h"
 #include "transport/srt/encoder_copy.h"
 #include "transport/srt/srt_listener.h"
 
@@ -37,6 +38,8 @@ class SrtSplitter {
   // Where the targets' hosts are, in their order. The splitter looks up no name itself. A host that is about
   // to replace a target's is sent a copy too, which goes on unbroken when it has.
   void set_hosts(const std::vector<Address>& hosts, const std::vector<Address>& successors = {});
+  // A place is good for one lecture, from its start on. The first call tells which the kept ones are of.
+  void follow(LectureId lecture, bool has_started);
   [[nodiscard]] ServedCalls served() { return listener_->served(); }
   [[nodiscard]] std::string places() { return places_->write(wall_us_now()); }
 
@@ -51,6 +54,7 @@ class SrtSplitter {
   SrtListener::Tell tell_;
   std::string copier_;
   std::shared_ptr<CallPlaces> places_;
+  std::optional<LectureId> lecture_;
   std::mutex mutex_;
   std::vector<EncoderInlet> inlets_;
   std::jthread thread_;

@@ -20,6 +20,7 @@ struct TsPacket {
   explicit TsPacket(ByteView packet);
 
   [[nodiscard]] bool starts_pes() const;
+  [[nodiscard]] bool starts_picture() const { return starts_pes() && (payload[3] & 0xf0) == 0xe0; }
   [[nodiscard]] bool starts_key() const;
   [[nodiscard]] bool is_stuffed() const;
 

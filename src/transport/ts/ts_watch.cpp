@@ -41,7 +41,7 @@ void TsWatch::read(Instant now, const TsPacket& packet) {
   constexpr std::uint8_t kPrivateStream = 0xbd;  // as for Opus and AC-3
   if (!packet.starts_pes()) return;
   const std::uint8_t stream = packet.payload[3];
-  const bool is_picture = (stream & 0xf0) == 0xe0;
+  const bool is_picture = packet.starts_picture();
   if (!is_picture && (stream & 0xe0) != 0xc0 && stream != kPrivateStream) return;
   (is_picture ? picture_at_ : sound_at_) = now;
   if (is_picture && packet.starts_key()) {

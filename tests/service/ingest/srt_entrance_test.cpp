@@ -3,7 +3,6 @@
 #include <gtest/gtest.h>
 
 #include "core/wire/lecture_id.h"
-#include "kits/known_kit/known_issue.h"
 #include "service/ingest/rtmp_entrance.h"
 #include "service/server/snapshot.h"
 #include "transport/net/clock.h"
@@ -421,41 +420,47 @@ TEST(APresentersPlace, OutlastsARestartOfAHallsRelayAndOfItsEncoder) {
   }
 }
 
-TEST(APresentersPlace, OutlastsNoBreakInAHall) {
+// A rival has called while the first presenter's call was broken. Gives who has the class once that is back.
+std::uint32_t presenter_after_a_break(const std::function<void(SrtSplitter&)>& meanwhile) {
   const Inlet inlet("");
   const Address port = free_address();
   const auto relay = start_relay(port, inlet, "");
-  Link link(port);
-  std::optional<Presenter> last(std::in_place, link.address(), "", "", 1);
-  ASSERT_TRUE(inlet.comes_to_hear(1));
-  last->is_silent = link.is_cut_toward_presenter = true;
-  std::this_thread::sleep_for(kSilenceOfABreak + 200ms);
-  last.reset();
-  const Instant broke_at = monotonic_now();
-  ASSERT_TRUE(eventually([&] { return relay->places().empty(); }));
-  EXPECT_LT(monotonic_now() - broke_at, kPlaceIsKept / 2);
-}
-
-TEST(APresentersPlace, IsKeptFromARivalThroughABreakInAHall) {
-  const Inlet inlet("");
-  const Address port = free_address();
-  const auto relay = start_relay(port, inlet, "");
+  relay->follow(LectureId{1}, /*has_started=*/true);
   const Address desk = parse_address("127.0.0.2:0").value();
   std::optional<Link> link(std::in_place, port, desk);
   std::optional<Presenter> first(std::in_place, link->address(), "", "", 1);
-  ASSERT_TRUE(inlet.comes_to_hear(1));
+  EXPECT_TRUE(inlet.comes_to_hear(1));
   link.reset();
   first.reset();
   std::optional<Presenter> rival;
-  ASSERT_TRUE(eventually([&] {
+  EXPECT_TRUE(eventually([&] {
     if (!rival || !rival->socket.is_connected()) rival.emplace(port, "", "", 2);
     return inlet.heard().last_mark == 2;
   }));
+  meanwhile(*relay);
   first.emplace(link.emplace(port, desk).address(), "", "", 1);
-  ASSERT_TRUE(eventually([&] { return !first->socket.is_connected() || inlet.heard().last_mark == 1; }));
-  // Only a stall of the test's own, in which the rival lapses, hides it.
-  const KnownIssue issue("place-lost-in-a-hall", "the rival keeps the class", KnownIssue::kSometimes);
-  EXPECT_EQ(inlet.heard().last_mark, 1U) << "the rival keeps the class";
+  EXPECT_TRUE(eventually([&] { return !first->socket.is_connected() || inlet.heard().last_mark == 1; }));
+  return inlet.heard().last_mark;
+}
+
+TEST(APresentersPlace, IsKeptFromARivalThroughABreakInAHall) {
+  EXPECT_EQ(presenter_after_a_break([](SrtSplitter& /*relay*/) {}), 1U);
+}
+
+TEST(APresentersPlace, OutlastsNoLecturesEndInAHall) {
+  for (const bool has_started : {false, true})
+    EXPECT_EQ(presenter_after_a_break([&](SrtSplitter& relay) { relay.follow(LectureId{2}, has_started); }),
+              2U);
+}
+
+TEST(APresentersPlace, ThatARelayHasKeptOverItsRestartIsVoidOnceItHearsOfAnEnd) {
+  const Inlet inlet("");
+  const std::string now = std::to_string(wall_us_now());
+  const auto relay = start_relay(free_address(), inlet, "127.0.0.1 " + now + ' ' + now + '\n');
+  relay->follow(LectureId{1}, /*has_started=*/true);
+  EXPECT_NE(relay->places(), "");
+  relay->follow(LectureId{2}, /*has_started=*/true);
+  EXPECT_EQ(relay->places(), "");
 }
 
 TEST(APresentersPlace, CountsAtAHallsRelayToo) {

@@ -1,0 +1,48 @@
+# Rooms
+
+## The problem
+
+A room's encoder needed a new address and key for every lecture, so nobody could leave one alone. With one lasting call, the timetable alone must part the classes, and nothing of one may reach another.
+
+## Who parts them
+
+| option | verdict |
+|---|---|
+| The ingest host turns the call to the next lecture at the hour. | Reasoned only. The next would wait for a key, up to 10 s with x264's default, and get all that was still on its way. |
+| The same, and it keeps what came since the last key. | Not built. The encoder would read a burst of old pictures, and take the first for live. |
+| The encoders' [gate](orders-and-starts.md) alone. | It closes only by a time that control has told, lets a second more through at the end, and trusts a queue only up to 10 s, and only one that it saw grow. |
+| **Both.** | Chosen. The ingest host ends a lecture's copies by arrival, since nothing arrives before it is made. It starts the next one's early, and the gate holds those back. |
+
+The early call costs the pool a decoder for each output and encoder. So it begins two key intervals and 15 s before the hour, and 5 minutes before if the interval is not known yet.
+
+The ingest host has seen the whole call, so it measures the queue: the newest stamp's delay over the least of the last 10 minutes. What is over 1 s late and was made before the hour goes to nobody.
+With no limit to that memory, a slow clock would make a room later each day. The price is that a queue which has stood for longer passes for the sender's clock.
+
+A delay inside the sender cannot be seen at all. By default x264 holds about 2 s, which is more than the second that a lecture's own call is given. So a room's lecture skips 2.5 s, and the operator can state more.
+
+An encoder of 0.7.0 has no gate. A room's copy has a passphrase of its own, so such an encoder gets nothing, with no word between the hosts.
+
+## Leaks of the first version
+
+Each picture of the tests shows its room and its number, and the tone changes at the hour. Two leaks were thought of afterwards, and both then showed.
+
+| case | what the next class got | cure |
+|---|---|---|
+| Packets are lost just before the hour. | Parts of a picture from 4 s before it, until the next key. The decoder fills a loss with what it has. | After a loss ahead of its start, an encoder waits for a key. That holds for any call on a campus. |
+| One lecture is ended, and the next is booked from the same minute. | 4.2 s from before the booking, at a latency of 6 s. Its start was long past, so the gate was open. | A booking notes when it got its room, if that is after its start. |
+
+## Smaller choices
+
+- **The key** follows from the secrets and from when it was last changed. A random one would outlast a change of secrets, but whoever had those could have read it too. Rooms are never deleted, and copies merge to the newest key, so no restore brings an old one back.
+- **An open lecture keeps its room.** An ingest host that control cannot reach would go on giving it the old one.
+- **A lecture's own key goes before its room.** By age, the room would always win.
+- **Two bookings that a restore has doubled** both get nothing, and the fleet page is red.
+
+## Many rooms at once
+
+`bench/rooms/change.py` kills an ingest host and control 0.2 s before the hour. With 8 rooms on 3 cores of a busy machine, nothing crossed among 7,173 pictures, and each waiting student had a frame 3.11 to 3.19 s after the hour. 2.5 s of that is the run-up.
+
+## Next
+
+- A lecture that follows one of its own stream opens only at the other's end, so it needs control and waits for a key.
+- The fleet page knows that sound arrives, and not how loud it is. That needs a decoder between lectures.
