@@ -16,7 +16,7 @@ holdfast_install_in_both(FILES packaging/holdfast-relay@.service packaging/holdf
                          DESTINATION lib/systemd/system)
 holdfast_install_in_both(FILES packaging/00-holdfast.conf DESTINATION lib/sysctl.d)
 holdfast_install_in_both(FILES packaging/holdfast.conf DESTINATION lib/modules-load.d)
-holdfast_install_in_both(FILES packaging/alerts.yml DESTINATION ${CMAKE_INSTALL_DATADIR}/holdfast)
+holdfast_install_in_both(FILES packaging/alerts.yml packaging/replay-cache.conf DESTINATION ${CMAKE_INSTALL_DATADIR}/holdfast)
 install(DIRECTORY scenarios DESTINATION ${CMAKE_INSTALL_DATADIR}/holdfast)
 # Laid out as in the repository, so that the links between them work in both.
 holdfast_install_in_both(DIRECTORY docs journal TYPE DOC)

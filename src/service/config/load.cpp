@@ -340,8 +340,10 @@ void list_recorders(const std::vector<RecorderSettings>& recorders, RelaySetting
   const std::string own = host_in(relay.advertise.empty() ? relay.listen : relay.advertise);
   for (const RecorderSettings& recorder : recorders) {
     relay.recorders.push_back({recorder.id.value(), recorder.address, recorder.url});
-    if (!own.empty() && (own == host_in(recorder.address) || own == host_in(recorder.advertise)))
-      relay.recorders_mbps += recorder.egress_mbps;
+    if (!own.empty() && (own == host_in(recorder.address) || own == host_in(recorder.advertise))) {
+      relay.recorders_mbps +=
+          recorder.egress_mbps > 0 ? recorder.egress_mbps : RecorderSettings::kMbpsBesideARelay;
+    }
   }
 }
 

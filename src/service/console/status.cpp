@@ -149,6 +149,7 @@ json ask_recorders(json status, const RecorderSettings& settings) {
   if (status.value("protocol", 0) != kFleetProtocolVersion || status.at("role") != "encoder") return status;
   const std::regex is_fed("\nholdfast_recorder_unfed_lectures\\S* 0\n");
   const std::regex is_failing("\nholdfast_recorder_failing\\S* 1\n");
+  const std::regex is_strained("\nholdfast_strained\\S* 1\n");
   const std::regex expiry("\nholdfast_recorder_certificate_expiry\\S* ([1-9]\\S*)\n");
   for (const ListedRecorder& recorder : settings.listed) {
     const auto reply = fetch(AdminPort(recorder.address, settings.server.admin_token).call("/metrics"));
@@ -164,6 +165,10 @@ json ask_recorders(json status, const RecorderSettings& settings) {
       add_fault(
           status, "encoder",
           fmt::format("Recorder {}'s certificate has expired, so no recording plays from it.", recorder.id));
+    }
+    if (reply && std::regex_search(reply->body, is_strained)) {
+      add_fault(status, "encoder",
+                fmt::format("Recorder {} is overloaded, and its log says how.", recorder.id));
     }
     if (reply && std::regex_search(reply->body, is_failing))
       add_fault(status, "encoder", fmt::format("Recorder {} is failing, and its log says why.", recorder.id));

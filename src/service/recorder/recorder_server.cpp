@@ -15,6 +15,7 @@
 #include "service/server/once_ready.h"
 #include "service/server/own_address.h"
 #include "transport/net/places.h"
+#include "transport/net/process_room.h"
 #include "transport/net/renewal.h"
 #include "transport/net/thread_start.h"
 
@@ -34,7 +35,10 @@ constexpr Duration kScrubPeriod = 1s;
 constexpr Duration kControlLag = 250ms;
 constexpr Duration kCertificatePeriod = 1min;
 constexpr int kMostErrands = 64;
-constexpr std::size_t kMostStudentConnections = 8192;
+constexpr std::size_t kMostStudentConnections = 20'000;
+constexpr unsigned kMostDoors = 16;
+// The rest is for the lectures that come in, and the other recorders.
+constexpr double kShareOfItsLink = 0.9;
 
 // There it outlasts a restore of the recordings' whole disk.
 std::filesystem::path spare_book(const RecorderSettings& settings) {
@@ -113,8 +117,9 @@ RecorderServer::RecorderServer(const RecorderSettings& settings, ServerClock& cl
       HttpServerConfig{.listen = bindable(resolve_setting("recorder.listen", settings.listen)),
                        .handler = [this](const HttpRequest& request) { return answer_student(request); },
                        .identity = certificate ? serve(*certificate) : nullptr,
-                       .max_connections = kMostStudentConnections});
-  students_->limit_downloads(settings.egress_mbps);
+                       .max_connections = kMostStudentConnections,
+                       .doors = std::min(measure_room().busy_threads(), kMostDoors),
+                       .is_for_downloads = true});
   ServerSettings own = settings.server;
   own.admin_listen = settings.address;
   HttpServerConfig config = admin_listener_config(
@@ -445,9 +450,20 @@ bool RecorderServer::judge(Instant now, Tape& tape, HostReport& report) {
   return tape.tap.feeders() > 0 && !is_left_out && !(is_live && is_unwritten);
 }
 
+// A relay on its host leaves it only so much, unless more is stated.
+double RecorderServer::egress_mbps() const {
+  if (settings_.egress_mbps > 0) return settings_.egress_mbps;
+  std::vector<Address> relays =
+      control_ ? relays_beside(offer_.id, control_->bulletin()) : std::vector<Address>();
+  for (const auto& [relay, heard_at] : callers_) relays.push_back(relay);
+  const bool is_shared = std::ranges::count(relays, offer_.address.ip, &Address::ip) > 0;
+  return is_shared ? RecorderSettings::kMbpsBesideARelay : kShareOfItsLink * link_mbps_;
+}
+
 void RecorderServer::keep_house(Instant now) {
   if (keeper_) follow_own_fleet(now);
   revocations_.keep_house(now, !control_ || control_->is_current());
+  students_->limit_downloads(egress_mbps());
   close_tapes(now);
   keep_time(now);
   HostReport report{

@@ -8,6 +8,7 @@
 #include "service/server/fleet_socket.h"
 #include "service/server/lecture_keeper.h"
 #include "service/server/server_basics.h"
+#include "transport/net/link_speed.h"
 
 namespace holdfast::inline service {
 
@@ -61,6 +62,7 @@ class RecorderServer {
   void close_tapes(Instant now);
   // Whether it keeps that lecture. What is wrong goes into the report.
   static bool judge(Instant now, Tape& tape, HostReport& report);
+  [[nodiscard]] double egress_mbps() const;
   void keep_house(Instant now);
   void publish_news();
   void publish_figures(std::size_t fed, std::size_t unfed);
@@ -69,6 +71,7 @@ class RecorderServer {
   [[nodiscard]] HttpResponse answer_operator(const HttpRequest& request) const;
 
   RecorderSettings settings_;
+  double link_mbps_ = default_egress_mbps();
   HostOffer offer_;
   ServerBasics basics_;
   std::shared_ptr<Library> library_;

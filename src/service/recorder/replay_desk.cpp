@@ -1,8 +1,5 @@
 #include "service/recorder/replay_desk.h"
 
-#include <fcntl.h>
-#include <sys/stat.h>
-
 #include <nlohmann/json.hpp>
 #include <ranges>
 #include <sstream>
@@ -61,51 +58,6 @@ bool is_from_this_machine(const HttpRequest& request) {
   const auto host = parse_advertised(request.header("host"), 1);
   const auto origin = parse_page_url(request.header("origin"));
   return host && is_loopback(*host) && (request.header("origin").empty() || (origin && is_loopback(*origin)));
-}
-
-// It is read in pieces, so that a thousand slow downloads cost little memory, and a bad sector fails only its
-// own.
-class Download {
- public:
-  Download(int file, std::function<void()> on_failure) : file_(file), on_failure_(std::move(on_failure)) {}
-
-  std::string_view read() {
-    const auto got = ::read(file_.get(), piece_.data(), piece_.size());
-    if (got > 0) return {piece_.data(), static_cast<std::size_t>(got)};
-    on_failure_();
-    return {};
-  }
-
- private:
-  Descriptor file_;
-  std::function<void()> on_failure_;
-  std::array<char, 32 << 10> piece_{};
-};
-
-// The file's maker only ever renames over it.
-HttpResponse respond_with(const std::filesystem::path& path, const char* type, const HttpRequest& request,
-                          const std::function<void()>& on_failure) {
-  const int file = ::open(path.c_str(), O_RDONLY | O_CLOEXEC);
-  if (file < 0) {
-    if (errno == EIO) on_failure();
-    return not_found();
-  }
-  const auto download = std::make_shared<Download>(file, on_failure);
-  struct stat status{};
-  check_system(::fstat(file, &status), path);
-  const auto size = static_cast<std::size_t>(status.st_size);
-  const std::string tag = '"' + std::to_string(size) + '-' + std::to_string(status.st_mtim.tv_nsec) + '"';
-  const bool is_fixed =
-      std::string_view(type).starts_with("video") || std::string_view(type).starts_with("image");
-  HttpResponse response{
-      .status = request.already_has(tag) ? 304 : 200,
-      .content_type = type,
-      .headers = {{"Cache-Control", is_fixed ? "private, max-age=3600" : "private, no-cache"},
-                  {"ETag", tag}}};
-  if (response.status == 304 || size == 0) return response;
-  response.rest_size = size;
-  response.read_rest = [download] { return download->read(); };
-  return response;
 }
 
 }  // namespace
@@ -232,8 +184,13 @@ HttpResponse ReplayDesk::file(sys_seconds now, const Revocations& revoked, const
   if (note.is_deleted || note.orders.is_hidden() || !recording->offers_copy(number) || type == kTypes.end() ||
       name.find('\0') != std::string::npos)
     return not_found();
-  return respond_with(recording->copy_folder(number) / name, type->second, request,
-                      [recording, number] { recording->doubt_copy(number); });
+  HttpResponse response = files_.respond(recording->copy_folder(number) / name, type->second, request,
+                                         [recording, number] { recording->doubt_copy(number); });
+  // No shared cache may answer for it unasked. A list changes.
+  const bool is_fixed = extension == ".mp4" || extension == ".m4s" || extension == ".jpg";
+  if (response.status < 400)
+    response.headers.emplace("Cache-Control", is_fixed ? "private, max-age=3600" : "private, no-cache");
+  return response;
 }
 
 }  // namespace holdfast::inline service

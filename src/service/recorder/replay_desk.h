@@ -3,11 +3,11 @@
 #include "control/bulletin/bulletin.h"
 #include "service/access/ticket.h"
 #include "service/recorder/library.h"
-#include "transport/http/message.h"
+#include "transport/http/file_response.h"
 
 namespace holdfast::inline service {
 
-// Every request to a recorder's public port: /recordings, and the files under /replay/.
+// Every request to a recorder's public port: /recordings, and the files under /replay/. For one at a time.
 class ReplayDesk {
  public:
   // Throws as Keyring does.
@@ -33,6 +33,7 @@ class ReplayDesk {
   ServerSettings server_;
   Keyring keys_;
   const Library& library_;
+  mutable FileResponder files_;
 };
 
 }  // namespace holdfast::inline service

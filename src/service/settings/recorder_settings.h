@@ -25,8 +25,9 @@ struct RecorderSettings {
   std::string certificate;
   std::string private_key;
   std::string dir;
-  double keep_days = 0;  // zero for good
-  double egress_mbps = 100;
+  double keep_days = 0;    // zero for good
+  double egress_mbps = 0;  // zero for most of default_egress_mbps(), or what a relay beside it leaves
+  static constexpr double kMbpsBesideARelay = 100;
   std::string url;
   std::vector<ListedRecorder> listed;  // each that has a section in the file
 };

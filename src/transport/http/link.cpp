@@ -12,7 +12,6 @@ namespace holdfast::inline transport {
 namespace asio = boost::asio;
 
 constexpr std::size_t kBatchBytes = TlsSocket::kRecordBytes;
-constexpr std::size_t kFileStepBytes = 2 * kBatchBytes;
 
 // A WebSocket's work is counted in bytes read. These are added for a try at reading, and a ping or a pong.
 constexpr std::size_t kReadWork = 32;
@@ -199,7 +198,7 @@ void HttpLink::write_outbox() {
   if (backlog() == 0) {
     // It held the file's start, and a client that does not read would keep that room.
     writing_.shrink_to_fit();
-    const std::string_view part = file_.substr(0, kFileStepBytes);
+    const std::string_view part = file_.substr(0, downloads_->step_bytes());
     file_.remove_prefix(part.size());
     return downloads_->in_turn(part.size(), [self = shared_from_this(), part] { self->send(part); });
   }

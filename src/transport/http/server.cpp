@@ -26,6 +26,7 @@ namespace asio = boost::asio;
 using asio::ip::tcp;
 
 constexpr int kUnsentLowWaterBytes = 16 << 10;
+constexpr int kUnsentOfADownload = 128 << 10;
 constexpr auto kAcceptErrorGap = 100ms;
 // The kernel cuts it to net.core.somaxconn. The C library's own maximum is only that setting's default.
 constexpr int kListenQueue = 65535;
@@ -56,6 +57,7 @@ class HttpServer::Core {
     std::size_t& cap = commons_.config.max_connections;
     cap = std::min(cap,
                    commons_.config.websockets != nullptr ? files_for_connections() : raise_file_limit() / 3);
+    commons_.downloads.is_main_work = commons_.config.is_for_downloads;
     // No thread starts until it listens, since that may fail.
     asio::io_context unrun;
     tcp::acceptor listening = listen(unrun);
@@ -115,7 +117,8 @@ class HttpServer::Core {
     if (endpoint.address().is_v6()) acceptor.set_option(asio::ip::v6_only(false));
     // Connections inherit these three.
     acceptor.set_option(tcp::no_delay(true));
-    setsockopt(acceptor.native_handle(), IPPROTO_TCP, TCP_NOTSENT_LOWAT, &kUnsentLowWaterBytes, sizeof(int));
+    setsockopt(acceptor.native_handle(), IPPROTO_TCP, TCP_NOTSENT_LOWAT,
+               commons_.config.is_for_downloads ? &kUnsentOfADownload : &kUnsentLowWaterBytes, sizeof(int));
     has_bbr_ = setsockopt(acceptor.native_handle(), IPPROTO_TCP, TCP_CONGESTION, "bbr", 3) == 0;
     HttpLink::Error error;
     if (acceptor.bind(endpoint, error) || acceptor.listen(kListenQueue, error)) {
@@ -138,7 +141,9 @@ class HttpServer::Core {
           if (error == asio::error::no_descriptors) note_reached(HostLimit::kFiles);
           if (!error) {
             door.admit(ConnectionId{kWebSocketIdBit | ++accepted_},
-                       TlsSocket(std::move(socket), commons_.config.identity));
+                       TlsSocket(std::move(socket), commons_.config.identity,
+                                 commons_.config.is_for_downloads ? TlsSocket::kLargestRecordBytes
+                                                                  : TlsSocket::kRecordBytes));
             return accept();
           }
           accept_timer_->expires_after(kAcceptErrorGap);

@@ -37,6 +37,9 @@ struct HttpServerConfig {
   std::size_t max_connections = 256;
   std::size_t senders = 1;  // threads that send on WebSockets
   std::size_t doors = 1;    // threads for handshakes, requests and files
+  // Its work is large files. It sends them in larger steps, for which a client that does not read costs more
+  // memory, and it is strained while they must wait.
+  bool is_for_downloads = false;
   // Whether a request with these headers may have a body of up to 8 MiB, and not only of 16 KiB. Optional.
   std::function<bool(const HttpRequest&)> may_send_much;
   int messages_per_second = 1000;  // that are read from one WebSocket

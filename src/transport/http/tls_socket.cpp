@@ -36,8 +36,11 @@ bool has_hung_up(TlsSocket::Plain& socket) {
 
 }  // namespace
 
-TlsSocket::TlsSocket(Plain socket, HttpsIdentity identity)
-    : socket_(std::move(socket)), identity_(std::move(identity)), tls_(nullptr, SSL_free) {
+TlsSocket::TlsSocket(Plain socket, HttpsIdentity identity, std::size_t record_bytes)
+    : socket_(std::move(socket)),
+      identity_(std::move(identity)),
+      record_bytes_(record_bytes),
+      tls_(nullptr, SSL_free) {
   socket_.non_blocking(true);
 }
 
@@ -114,7 +117,7 @@ TlsSocket::Outcome TlsSocket::handshake() {
     // Without auto-retry, a record that has no data for us ends the call.
     SSL_clear_mode(tls_.get(), SSL_MODE_AUTO_RETRY);
     SSL_set_mode(tls_.get(), SSL_MODE_RELEASE_BUFFERS);
-    SSL_set_max_send_fragment(tls_.get(), kRecordBytes);
+    SSL_set_max_send_fragment(tls_.get(), static_cast<long>(record_bytes_));
   }
   const Outcome outcome = call_tls([this](std::size_t& /*bytes*/) { return SSL_accept(tls_.get()); });
   handshake_bytes_ = used_bytes_ = received_bytes();

@@ -23,6 +23,7 @@ class TlsSocket {
 
   // About one burst of pieces. TLS keeps a copy of this much for a client that does not read.
   static constexpr std::size_t kRecordBytes = 10 << 10;
+  static constexpr std::size_t kLargestRecordBytes = 16 << 10;
 
   struct Outcome {
     std::size_t bytes = 0;
@@ -31,7 +32,7 @@ class TlsSocket {
   };
 
   // With no TLS if `identity` is null.
-  TlsSocket(Plain socket, HttpsIdentity identity);
+  TlsSocket(Plain socket, HttpsIdentity identity, std::size_t record_bytes = kRecordBytes);
 
   // Leaves it to the thread of `io`. Nothing may be waiting on it.
   void move_to(boost::asio::io_context& io);
@@ -64,6 +65,7 @@ class TlsSocket {
 
   Plain socket_;
   HttpsIdentity identity_;
+  std::size_t record_bytes_;
   std::unique_ptr<ssl_st, void (*)(ssl_st*)> tls_;  // made for the handshake
   std::size_t handshake_bytes_ = 0;
   std::size_t used_bytes_ = 0;  // received_bytes() when a call last came to its end

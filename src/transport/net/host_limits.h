@@ -20,6 +20,7 @@ enum class HostLimit : std::uint8_t {
   kReceiveBuffer,
   kBatches,
   kLogLines,
+  kDownloads,
 };
 
 struct HostLimitTerms {
@@ -52,6 +53,8 @@ inline constexpr auto kHostLimits = std::to_array<HostLimitTerms>({
      "Its host refuses batches of UDP packets, so sending takes up to three times the CPU.", true},
     {HostLimit::kLogLines, "log_lines", 10, "Some lines come so often that its log leaves most of them out.",
      true},
+    {HostLimit::kDownloads, "downloads", 5,
+     "Recordings are sent too slowly to play. Raise recorder.egress_mbps, or add cores or a cache."},
 });
 
 constexpr const HostLimitTerms& terms_of(HostLimit limit) {
