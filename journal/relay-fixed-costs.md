@@ -23,3 +23,35 @@ Nearly all that is left goes to the fifth of the viewers whose links are lossy o
 | `thin-links` | 8 | 0.163 | 0.164 | not run |
 
 Gaps, freezes and uneven time did not move.
+
+A seat whose sound rides knows until when nothing can be due, and is not visited before. Choosing the packets had been 6.4% of a full thread, since it worked out the link's terms anew for each of 32. Neither change moves a run.
+
+## Longer rounds
+
+`bench/relay/side_by_side.py --count` gave a relay of 75 viewers 280 to 300 wake-ups a second, and one with an empty lecture 190 to 290. Sleeping was a tenth of the profile. But each wake-up also finds the caches cold, and in all costs about 60 µs.
+These are `sim` with [rounds](relay-rounds-sim.patch), on eight seeds of 150 viewers of the lecture's links at two relays.
+
+| rounds | wake-ups a second | worst gap, ms | uneven, % | delay p99, ms | first picture p50, ms |
+|---|---|---|---|---|---|
+| 4 ms, as in 0.7.0 | 301 | 95 | 0.211 | 431 | 363 |
+| 8 ms | 156 | 95 | 0.256 | 434 | 378 |
+| 8 ms, but 4 while a burst waits for its pacer | 195 | 95 | 0.235 | 428 | 369 |
+| **that, and a far viewer's delay counts the longer wait** | 195 | 95 | 0.223 | 440 | 367 |
+| 4 ms also while any frame is nearly late | 254 | 121 | 0.213 | 425 | 368 |
+| the same with 12 ms | 259 | 118 | 0.216 | 420 | 366 |
+
+So the price is about 9 ms of the far viewers' delay. We had hoped to wake only when some viewer needs it. But each relay has a dozen weak or far links, and one of them nearly always does.
+Paced bursts are cheap to serve in time, since all viewers have them at once. On six seeds of `lecture-fifth.json` the worst gap was 126 ms with rounds of 4 ms and of 8.
+
+A relay with 500 connections keeps 4 ms, since waking is under 3% of its profile. One with none has 16 ms, which is within what a parent waits for a receipt. It keeps 4 ms while it counts a child, has a second thread, or times a standby's trains.
+
+## Not built
+
+| idea | why not |
+|---|---|
+| Three frames in a batch while they are tiny | Sound would wait 100 ms, and a viewer would turn to its spare 33 ms later. The gain is a sixth of the sends. |
+| No visit for a leaf | It is at most 2% of the profile, and it moves every run. |
+| Dropping bare ACKs in the kernel, by their size | They are nearly half of what a relay reads. But a browser's probe after an outage is as small, and the holes in our own ACKs would hide its feedback. |
+| No spare parent for an empty lecture | That is most of what relays say to each other. But an empty relay votes, and would then call for the standby whenever its own link to the leader broke. |
+| Fewer receipts | They would fall from 33 to 20 a second. Old parents would probe for them, and a dense lecture's loans would come later. |
+| Sealing straight into the socket's queue | Under 1%, by the profile. |
