@@ -235,7 +235,7 @@ Seat::Ration Seat::ration(Instant now) const {
     return Ration::kUnclear;
   double made = 0;
   double held = 0;
-  for (const FrameHeader& header : std::views::reverse(stream.timely.all())) {
+  for (const TimelyFrames::Entry& header : std::views::reverse(stream.timely.all())) {
     const Duration age = stream.clock.at(now) - header.captured - path().least_round_trip();
     if (age > kRationSpan) break;
     if (age < kConfirmedWithin || header.level > stream.deepest_level) continue;

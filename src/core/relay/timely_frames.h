@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <memory>
 #include <vector>
 
 #include "core/fleet/frame_cache.h"
@@ -12,25 +13,38 @@ namespace holdfast::inline core {
 // what the relay's own link carries.
 class TimelyFrames {
  public:
+  struct Entry {
+    Epoch epoch{};
+    FrameId id{};
+    SourceTime captured{};
+    std::uint8_t level = 0;
+  };
+
   // After the cache has taken it.
   void add(const FrameHeader& frame, const FrameCache& cache, SourceTime now) {
-    std::erase_if(frames_, [&](const FrameHeader& each) {
-      return each.epoch != frame.epoch || now - each.captured > kKept;
+    Frames kept;
+    kept.reserve(frames_->size() + 1);
+    std::ranges::copy_if(*frames_, std::back_inserter(kept), [&](const Entry& each) {
+      return each.epoch == frame.epoch && now - each.captured <= kKept;
     });
-    if (frame.kind != FrameKind::kInner || now - frame.captured > kFrameInTime) return;
     // A hole in the spine holds every viewer up.
-    if (cache.spine_age(cache.chain_from(), now) < kKept) return;
-    if (cache.find_spine(frame.reference) ||
-        std::ranges::count(frames_, frame.reference, &FrameHeader::id) > 0)
-      frames_.push_back(frame);
+    const bool is_timely = frame.kind == FrameKind::kInner && now - frame.captured <= kFrameInTime &&
+                           cache.spine_age(cache.chain_from(), now) >= kKept;
+    if (is_timely &&
+        (cache.find_spine(frame.reference) || std::ranges::count(kept, frame.reference, &Entry::id) > 0))
+      kept.push_back({frame.epoch, frame.id, frame.captured, frame.level});
+    frames_ = std::make_shared<const Frames>(std::move(kept));
   }
 
-  [[nodiscard]] const std::vector<FrameHeader>& all() const { return frames_; }
+  [[nodiscard]] const std::vector<Entry>& all() const { return *frames_; }
 
  private:
+  using Frames = std::vector<Entry>;
+
   static constexpr Duration kKept = 2s;
 
-  std::vector<FrameHeader> frames_;
+  // Shared, since each section of each lecture is sent a copy of this object in most rounds.
+  std::shared_ptr<const Frames> frames_ = std::make_shared<const Frames>();
 };
 
 }  // namespace holdfast::inline core
