@@ -2,7 +2,7 @@
 """What a student sees of a dense lecture that is lent nothing. It makes fresh clips, codes them at the guaranteed
 rate with av1_floor_bench, and exits with 1 if a figure misses its target.
 
-Build the whole project first. Beside what make_lecture.py needs, it needs tesseract-ocr, which reads the words.
+Build the whole project, and run `tools/install.sh test bench`, first. Tesseract reads the words.
 """
 
 import argparse

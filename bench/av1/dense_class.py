@@ -1,0 +1,46 @@
+#!/usr/bin/python3
+"""The live encoder in a trial with one full dense relay, on a fresh lecture with a camera. Two Chromiums and two
+Firefoxes watch among the viewers, who are those of scenarios/dense-gigabit.json: a third join at first, and the
+rest within 10 s. The relay has 1 Gbit/s for each 750. Build the whole project, and run tools/install_npm.sh, first.
+"""
+
+import argparse
+import json
+import subprocess
+import sys
+import tempfile
+from pathlib import Path
+
+ROOT = Path(__file__).resolve().parents[2]
+
+
+def scenario(viewers: int, seed: int) -> str:
+    world = json.loads((ROOT / "scenarios/dense-gigabit.json").read_text())
+    cohorts = [cohort for cohort in world["cohorts"] if not cohort["name"].startswith("late")]
+    share = viewers / sum(cohort["count"] for cohort in cohorts)
+    for cohort in cohorts:
+        cohort["count"] = max(1, round(cohort["count"] * share))
+    cohorts[0]["count"] += viewers - sum(cohort["count"] for cohort in cohorts)
+    for cohort in cohorts:
+        cohort["joins"][0]["count"] = cohort["count"]
+    world["sites"][0]["egress_mbps"] = round(viewers / 0.75)
+    checks = {"refusals": "none", "min_admitted": [{"at_s": 54, "count": viewers}]}
+    return json.dumps(world | {"cohorts": cohorts, "class_size": viewers, "seeds": [seed], "checks": checks})
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--seed", type=int, required=True)
+    parser.add_argument("--viewers", type=int, default=750)
+    options = parser.parse_args()
+    with tempfile.TemporaryDirectory() as name:
+        folder = Path(name)
+        (folder / "class.json").write_text(scenario(options.viewers, options.seed))
+        subprocess.run([ROOT / "bench/av1/make_lecture.py", folder / "clip", "--camera", "--seconds", "62",
+                        "--seed", str(options.seed)], check=True)
+        run = subprocess.run(["node", ROOT / "bench/browser/crowd.mjs", folder / "class.json", folder / "clip.ts"])
+    sys.exit(run.returncode)
+
+
+if __name__ == "__main__":
+    main()
