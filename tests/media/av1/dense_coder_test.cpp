@@ -203,6 +203,16 @@ TEST_F(DenseLecture, TheKeyOfANewSizeFitsTheWindowTooAndItsPageFollows) {
   EXPECT_GT(ink_shown(*resized, *shown), 0.98);
 }
 
+TEST_F(DenseLecture, PicturesOfEveryShapeAreExact) {
+  for (const PictureSize size :
+       {PictureSize{16, 16}, {18, 330}, {66, 70}, {130, 34}, {4096, 100}, {98, 2304}}) {
+    SCOPED_TRACE(testing::PrintToString(size));
+    for (int capture = 0; capture < 14; ++capture)
+      show(capture < 10 ? drifting_film(size, capture) : noise(size, capture, 200));
+    join();
+  }
+}
+
 TEST_F(DenseLecture, WithNoRoomACaptureIsPutOffAndNothingIsLost) {
   rest(page(0), 2);
   for (const std::uint32_t room : {0, 10, 60, 300, 450, 700}) {

@@ -9,8 +9,8 @@
 
 namespace holdfast::inline media {
 
-// One quantizer takes a page to about 45 dB, and the other to 50.
-inline constexpr int kSharpQuantizer = 27;
+// One quantizer takes a page to about 46 dB, and the other to 48.
+inline constexpr int kSharpQuantizer = 26;
 inline constexpr int kPolishQuantizer = 18;
 
 // Small letters can take this many times what is guessed for their sketch.
