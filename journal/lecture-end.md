@@ -88,6 +88,8 @@ To let a new call begin the next lecture, encoders had to tell it from the last 
 | End a lecture after a gap of seconds. | It still joins two presenters who follow each other at once, and ends a lecture at each reboot. |
 | **After `lecture end`, show nobody until an order or the timeout.** | Chosen. It took about 200 lines out. While a source is held back, any encoder renews the plan, so the timeout counts across restarts as a lecture's does. |
 
+At first the order took whatever call was up. A browser test then showed the last presenter to the next class: their sender had been killed a moment before, and its call still seemed live. So the order takes only a later call, unless it says otherwise.
+
 The price is one more command. And a fleet with no control still cannot part two classes by itself, if nobody ends the first and the second follows within the timeout. So it is now for one course, and `init` writes a campus unless it is told otherwise.
 
 A presenter's place is kept through a break again, since a lecture's end now voids the places. They still go by address, but only to choose among callers with one key.

@@ -11,8 +11,8 @@ ENDS_AFTER_S = 20
 
 
 class RedialTest(SplitFleetTest):
-    def lecture(self, command):
-        return self.run_to_end(HOLDFAST, "lecture", command, "--config", self.config)
+    def lecture(self, *command):
+        return self.run_to_end(HOLDFAST, "lecture", *command, "--config", self.config)
 
     def call_again_after_the_end(self, breaking, *stamping):
         """Gives the process that holds the new call."""
@@ -64,6 +64,12 @@ class RedialTest(SplitFleetTest):
 
     def test_nor_does_one_that_is_killed_and_started_anew(self):
         self.call_again_after_the_end(signal.SIGKILL)
+        self.lecture("start")
+        time.sleep(4)
+        self.assertIn("has not begun", self.lecture("list"))
+        self.assertIn("--this-call", str(self.status(1)))
+        self.assertIn("02 of lecture has begun", self.lecture("start", "--this-call"))
+        self.await_sources("live")
 
     def test_the_next_one_begins_a_lecture_after_a_power_cut_once_the_timeout_has_passed(self):
         self.config.write_text(f"encoder.ends_after_s = {ENDS_AFTER_S}\n{self.config.read_text()}")

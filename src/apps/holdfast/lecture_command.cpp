@@ -60,6 +60,9 @@ std::function<int()> declare_lecture(CLI::App& app) {
   const CLI::App* list = app.add_subcommand("list", "Show the timetable, or with none the stream's lecture");
   CLI::App* start = app.add_subcommand(
       "start", "Begin an open lecture before its hour, or with no timetable the next after an end");
+  const CLI::Option* this_call =
+      start->add_flag("--this-call")
+          ->description("With no timetable: show the call that is up, and not only a later one");
   start->add_option("id", *id, "On a campus: which one, or its stream");
   app.add_subcommand("end", "End a lecture for every student, and for good")
       ->add_option("id", *id, "Which one; else the one that has begun");
@@ -88,7 +91,7 @@ std::function<int()> declare_lecture(CLI::App& app) {
       asks_control ? list_bookings(sources(), std::cout) : list_lectures(sources(), *admin, std::cout);
     } else if (start->parsed()) {
       asks_control ? give_order(sources(), "start", *id, std::cout)
-                   : start_lecture(sources(), *admin, std::cout);
+                   : start_lecture(sources(), *admin, this_call->count() > 0, std::cout);
     } else {
       return asks_control ? close_booking(sources(), "end", *id, std::cout)
                           : end_lecture(sources(), *admin, *id, std::cout);

@@ -65,6 +65,11 @@ bool LectureLife::seems_over(Instant now, const PlanExchange& plans) const {
 // An encoder that has slept through the end learns its time only from the other's clock.
 void LectureLife::follow(Instant now, const PlanExchange& plans) {
   const LecturePlan& plan = plans.plan();
+  // The last presenter's call may still be up at the order, or seem to be.
+  if (plan.needs_new_source && plan.phase == LecturePhase::kAwaited && !awaits_start(plan)) {
+    followed_ = plan.id;
+    last_ended_at_ = plans.revised_at();
+  }
   if (std::exchange(followed_, plan.id) == plan.id || !plan.needs_new_source) return;
   const auto wall_s = static_cast<std::uint64_t>(wall().time_since_epoch().count());
   const std::chrono::seconds ago(wall_s - std::min(wall_s, plan.last_end));

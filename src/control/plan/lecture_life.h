@@ -61,7 +61,7 @@ class LectureLife {
   std::function<std::chrono::system_clock::time_point()> clock_;
   Instant live_at_ = kLongAgo;  // if it has led ever since
   LectureId followed_{};
-  Instant last_ended_at_ = kLongAgo;  // of the lecture before that one
+  Instant last_ended_at_ = kLongAgo;  // of the lecture before that one, or when this was ordered to start
   Instant parted_since_ = kNever;
   Instant earliest_end_ = kLongAgo;
 };

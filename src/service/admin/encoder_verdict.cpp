@@ -263,8 +263,8 @@ EncoderVerdict judge_encoders(const FleetWatch& watch, std::vector<RelayVerdict>
   }
   if (watch.encoders().status().is_call_in_doubt) {
     add(finding, kBad,
-        "It shows nothing of a call that has come since the last lecture was ended. If that is the next "
-        "presenter's, run `holdfast lecture start`.");
+        "It shows nothing of a call that may be the last presenter's. If it is the next one's, run "
+        "`holdfast lecture start --this-call`.");
   }
   judge_keys(watch, finding);
   judge_stops(watch, finding);

@@ -60,10 +60,10 @@ class Fleet {
 
   [[nodiscard]] const Lecture& current() const { return current_; }
 
-  [[nodiscard]] Lecture order(const std::string& verb, LectureId lecture) const {
+  [[nodiscard]] Lecture order(const std::string& verb, LectureId lecture, std::string_view more = "") const {
     const std::string id = format_lecture_id(lecture);
     return read_lecture(*encoder_,
-                        encoder_->call(fmt::format("/lecture/{}?lecture={}", verb, id),
+                        encoder_->call(fmt::format("/lecture/{}?lecture={}{}", verb, id, more),
                                        lecture_proof(settings_.encoder.server.fleet_secret, verb, id)));
   }
 
@@ -136,11 +136,14 @@ bool end_lecture(const Sources& sources, const std::string& admin, const std::st
   return is_end_known(fleet, out) && next.not_stored.empty();
 }
 
-void start_lecture(const Sources& sources, const std::string& admin, std::ostream& out) {
+void start_lecture(const Sources& sources, const std::string& admin, bool takes_this_call,
+                   std::ostream& out) {
   const Fleet fleet(sources, admin);
-  const Lecture started = fleet.order("start", fleet.current().id);
+  const Lecture started = fleet.order("start", fleet.current().id, takes_this_call ? "&this-call=yes" : "");
   out << started.title()
-      << (started.phase == "awaited" ? " begins as soon as it has a source.\n" : " has begun.\n");
+      << (started.phase == "awaited"
+              ? " begins with the next source to come. For a call that is up already, add --this-call.\n"
+              : " has begun.\n");
 }
 
 LectureId find_lecture(const Sources& sources, const std::string& admin, const std::string& which) {

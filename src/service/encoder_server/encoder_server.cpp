@@ -252,7 +252,9 @@ void EncoderServer::keep_house(Instant now) {
                               life_.seems_over(monotonic_now(), lecture_.plans());
   const bool is_live = source_->state() == SourceState::kLive;
   const bool is_new_call = life_.has_called_since_the_end(called_at());
-  status.is_call_in_doubt = is_live && is_new_call && awaits_start(lecture_.plan());
+  status.is_call_in_doubt = is_live && lecture_.plan().phase == LecturePhase::kAwaited &&
+                            life_.is_left_over(lecture_.plans(), SourceState::kLive, called_at()) &&
+                            (is_new_call || !awaits_start(lecture_.plan()));
   status.has_other_recording =
       source_->refuse_if_other_than(status.leads ? RecordingMark{} : heartbeats_.leaders_recording());
   status.recording = source_->recording();
@@ -272,10 +274,11 @@ void EncoderServer::keep_house(Instant now) {
   heartbeats_.on_turn(
       monotonic_now(), status, encoder_.peer(),
       sound_ ? sound_->read(monotonic_now(), status.source == SourceState::kLive) : SoundReading{});
-  published_.publish({std::move(status),
-                      fleet_.refused_datagrams(),
-                      {is_live, is_new_call, life_.last_live(monotonic_now(), lecture_.plans()),
-                       lecture_.plans().clock_ahead(monotonic_now(), basics_.clock().wall())}});
+  published_.publish(
+      {std::move(status),
+       fleet_.refused_datagrams(),
+       {is_live, source_->is_called(), is_new_call, life_.last_live(monotonic_now(), lecture_.plans()),
+        lecture_.plans().clock_ahead(monotonic_now(), basics_.clock().wall())}});
 }
 
 }  // namespace holdfast::inline service

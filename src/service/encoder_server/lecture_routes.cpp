@@ -42,6 +42,7 @@ struct LectureRoutes {
       return plain(409, "this stream has had no such lecture");
     const SourceSight seen = source();
     const auto now = std::chrono::system_clock::now() + seen.clock_ahead;
+    const bool may_be_the_last = plan.phase == LecturePhase::kAwaited && plan.needs_new_source;
     if (ends) {
       if (id == plan.id) {
         // Whoever has come since its last picture is waiting for the next lecture.
@@ -51,7 +52,7 @@ struct LectureRoutes {
       }
     } else if (id < plan.id) {
       return plain(409, "that lecture has ended");
-    } else if (seen.is_live) {
+    } else if (seen.is_live && (!seen.is_called || !may_be_the_last || request.query("this-call") == "yes")) {
       // The operator's word that this source is of this lecture.
       if (plan.phase == LecturePhase::kAwaited) plan.began = static_cast<std::uint64_t>(std::time(nullptr));
       plan.phase = LecturePhase::kBegun;

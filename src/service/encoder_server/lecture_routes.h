@@ -6,7 +6,8 @@
 namespace holdfast::inline service {
 
 struct SourceSight {
-  bool is_live = false;      // even if it is left over from the last lecture
+  bool is_live = false;  // even if it is left over from the last lecture
+  bool is_called = false;
   bool is_new_call = false;  // since that one's end
   std::chrono::sys_seconds last_live;
   std::chrono::seconds clock_ahead{};  // as PlanExchange's

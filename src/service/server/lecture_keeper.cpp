@@ -142,16 +142,16 @@ void LectureKeeper::remind(std::span<const Address> servers) {
   }
 }
 
-void LectureKeeper::adopt(const LecturePlan& plan) {
+void LectureKeeper::adopt(const LecturePlan& plan, Instant revised_at) {
   const LecturePlan before = this->plan();
   if (is_pinned_ && plan.id != before.id) return;
-  plans_.adopt(monotonic_now(), plan);
+  plans_.adopt(revised_at, plan);
   spread_if_newer_than(before);
 }
 
 std::optional<std::string> LectureKeeper::commit(const LecturePlan& plan) {
   if (is_pinned_) return "only the control service ends a lecture of a campus";
-  loop_.post([this, plan] { adopt(plan); });
+  loop_.post([this, plan, now = monotonic_now()] { adopt(plan, now); });
   if (!disk_) return "it has no config file and no fleet.state_dir";
   return disk_->store({write_plan(plan), system_clock::now()});
 }

@@ -9,6 +9,7 @@
 #include "service/server/side_thread.h"
 #include "service/server/snapshot.h"
 #include "service/settings/server_settings.h"
+#include "transport/net/clock.h"
 
 namespace holdfast::inline service {
 
@@ -44,7 +45,7 @@ class LectureKeeper final : public ServerPort {
   Sorted sort(const Address& from, ByteView datagram, bool is_in_doubt = false);
   // Now and then it tells them its plan, and one that has a newer answers.
   void remind(std::span<const Address> servers);
-  void adopt(const LecturePlan& plan);
+  void adopt(const LecturePlan& plan, Instant revised_at = monotonic_now());
   // From any thread. The loop adopts it, and it is on the disk once this returns. Gives why it is not.
   std::optional<std::string> commit(const LecturePlan& plan);
 

@@ -203,9 +203,11 @@ TEST_F(AfterAnEnd, NoSourceIsShownThroughNewCallsAndRestartsWhileOneKeepsComing)
   }
 }
 
-TEST_F(AfterAnEnd, AnOrderLetsInAnyCallButOneFromBeforeIt) {
+TEST_F(AfterAnEnd, AnOrderLetsInOnlyACallThatComesAfterIt) {
   run(1s, kWithholding);
   encoder.adopt(now, started());
+  life.follow(now, encoder);
+  EXPECT_TRUE(withholds(now - 500ms));
   EXPECT_FALSE(withholds(now));
   EXPECT_FALSE(withholds(kNever)) << "a camera";
   EXPECT_TRUE(withholds(kStart));
