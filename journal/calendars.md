@@ -36,8 +36,16 @@ All 553 zones with a slash gave the same 360 daily starts as Python's `zoneinfo`
 A CSV file removes nothing. A calendar must, or a moved lecture would be booked twice. So a table notes each booking's feed and UID.
 A UID counts only together with its course, since two departments' files may both number their events from 1. A removal by a calendar is marked among the booking's orders, which copies and bulletins carry already. So the calendar can take it back, and cannot take back an operator's.
 
+## What the independent tester found
+
+| find | cause | now |
+|---|---|---|
+| "FALL 2027 Biology" and "FALL 2027 Law" shared a class. | Any capitals and a number passed for a code. | A colon or a dash must follow, and terms and rooms are no codes. Refusing every year would have refused MATH 2010. |
+| A lecture that was ordered off the record was recorded after a move. | The order stayed with the old booking. | Orders move too. Which new date is the moved one is a guess where a repeat both moves and changes its length. |
+| A refused change of room left the class with whoever came there. | Only calendars left rooms first, and an open lecture cannot. | Both kinds of file do, and an open lecture is booked anew. |
+| A new control host kept cancelled lectures. | We had argued that the table of origins needs no copy. | It is copied. |
+
 ## Next
 
 - Control could fetch feeds itself, and show one that fails in `status`. Today a timer runs the command.
 - `RANGE=THISANDFUTURE`, and a list of a term's holidays.
-- In a CSV file, two lectures that swap rooms at one hour are each in the other's way. A calendar first takes both out of theirs.

@@ -79,6 +79,44 @@ class CalendarTest(ControlTest):
         self.assertEqual(rooms("B", "A"), ["B", "A"])
         self.assertEqual(rooms("A", "A", code=1), ["", "A"])
 
+    def test_lectures_that_have_opened_swap_rooms_and_keep_their_orders(self):
+        start = f"{datetime.now(timezone.utc) + timedelta(minutes=10):%Y%m%dT%H%M%SZ}"
+
+        def rooms(*places):
+            self.read(*(event(n, f"Law {n}", start, f"LOCATION:{each}") for n, each in enumerate(places)),
+                      flags=["--record"])
+            return [(each["room"], each.get("record", False)) for n in range(2)
+                    for each in self.booked(f"Law-{n}").values()]
+        rooms("A", "B")
+        for n in range(2):
+            self.until_door(self.holdfast("ticket", "--bare", "--stream", f"Law {n}").strip(), "open")
+        # The rig's agent runs no encoder that could confirm it.
+        self.assertIn("that is stored", self.holdfast("lecture", "no-record", "Law 0", code=1))
+        self.assertEqual(rooms("B", "A"), [("B", False), ("A", True)])
+
+    def test_a_file_of_rows_swaps_rooms_too(self):
+        span = f"{FIRST.isoformat()},{(FIRST + timedelta(hours=1)).isoformat()}"
+        for art, law in ("AB", "BA"):
+            (file := self.folder / "term.csv").write_text(f"course,from,until,room\nart,{span},{art}\nlaw,{span},{law}")
+            self.holdfast("lecture", "add", "--csv", file)
+        self.assertEqual([self.booked(each)[0]["room"] for each in ("art", "law")], ["B", "A"])
+
+    def test_a_moved_lecture_takes_its_orders_along_and_a_cancelled_one_leaves_its_room(self):
+        def read(hours, *more):
+            self.read(event("p", "PHYS 101", at(0, hours), "RRULE:FREQ=DAILY;COUNT=3", "LOCATION:A", *more),
+                      flags=["--record"])
+            return {hour: (each.get("room"), each.get("record", False)) for hour, each in self.booked().items()}
+        read(0)
+        self.holdfast("lecture", "no-record", self.booked()[24]["lecture"])
+        for _ in range(2):
+            self.assertEqual(read(20), {20: ("A", True), 44: ("A", False), 68: ("A", True)})
+        self.assertEqual(read(20, f"EXDATE:{at(1, 20)}"), {20: ("A", True), 44: (None, False), 68: ("A", True)})
+
+    def test_one_date_can_be_given_to_another_course(self):
+        self.read(physics())
+        self.read(physics(), event("p", "Guest", at(1), f"RECURRENCE-ID:{at(1)}", "X-HOLDFAST-STREAM:law"))
+        self.assertEqual((list(self.booked()), list(self.booked("law"))), ([0, 48, 72], [24]))
+
     def test_a_feed_removes_what_it_no_longer_has_unless_it_fails(self):
         answer = {}
 

@@ -5,6 +5,7 @@ import signal
 import time
 import unittest
 
+import calendar_test
 from control_rig import READER, SECRET, derive, in_seconds
 from course_rig import CourseTest
 from rig import HOLDFAST, until
@@ -53,6 +54,19 @@ class CatalogueCopyTest(CourseTest):
                     for each in self.api("/lectures")["lectures"]]
         return [lectures, *map(self.call, ("/courses", "/revocations", "/students?find=a",
                                            f"/attendance?lecture={self.lecture}"))]
+
+    def test_a_new_control_host_knows_what_a_calendar_had_booked(self):
+        start = calendar_test.at(0)
+
+        def read(*more):
+            return self.api("/timetable", calendar_test.calendar(calendar_test.event("l", "Law", start, *more)))
+        self.assertEqual(read()["booked"], 1)
+        self.replace_control()
+        until("the timetable", lambda: "Law" in self.call("/lectures")[1])
+        other = self.term([(1, in_seconds(9000), in_seconds(9600))])
+        until("a keeper", lambda: self.call("/timetable", other)[0] == 200)
+        read("STATUS:CANCELLED")
+        self.assertNotIn("Law", self.call("/lectures")[1])
 
     def test_all_that_was_confirmed_outlasts_two_control_hosts_and_an_old_backup(self):
         self.run_to_end("sqlite3", self.database(), ".timeout 9000", f"VACUUM INTO '{self.folder}/old'")

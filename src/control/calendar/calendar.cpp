@@ -17,8 +17,11 @@ using Series = std::vector<const Component*>;
 // Outlook marks a cancelled meeting so, and does not always give it the status.
 const std::regex kCancelled("^Cancell?ed: *", std::regex::icase);
 // Any other beginning, such as "Lecture:", might be shared by two courses, whose classes would then get each
-// other's lectures.
-const std::regex kCourseCode("^([A-Z]{2,8}[ -]?[0-9]{3,5}[A-Z]{0,2})($|[ :,])");
+// other's lectures. So may a code that only a space follows, as in "CS 101 Section A".
+const std::regex kCourseCode("^([A-Z]{2,8}[ -]?[0-9]{3,5}[A-Z]{0,2})($|:| - | – )");
+const std::regex kTermOrPlace(
+    "^(FALL|AUTUMN|WINTER|SPRING|SUMMER|TERM|SEMESTER|SEM|YEAR|AY|FA|SP|SU|WS|SS|WISE|SOSE|HS|FS|HT|VT|"
+    "ROOM|RM|RAUM|SALLE|AULA|HALL|LAB|BUILDING|BLDG)[ -]?[0-9]");
 const std::regex kNoRoom("^(https?://.*|(microsoft )?teams( meeting)?|zoom( meeting)?|online|tb[acd]|n/a)$",
                          std::regex::icase);
 
@@ -56,7 +59,8 @@ std::string course_of(const Component& event) {
   const std::string summary = std::regex_replace(summary_of(event), kCancelled, "");
   require_of_calendar(!summary.empty(), "has no SUMMARY to name its course");
   std::smatch code;
-  return std::regex_search(summary, code, kCourseCode) ? code.str(1) : summary;
+  const bool has_code = std::regex_search(summary, code, kCourseCode);
+  return has_code && !std::regex_search(summary, kTermOrPlace) ? code.str(1) : summary;
 }
 
 bool is_change(const Component* event) {
@@ -169,7 +173,8 @@ class Reader {
     const auto own_or_whole = [&](icalproperty_kind kind) -> const Component& {
       return event.first(kind) != nullptr || event.first(ICAL_SUMMARY_PROPERTY) != nullptr ? event : whole;
     };
-    std::map<std::string_view, std::string> cells{{"stream", course_of(whole)},
+    const bool is_told = !event.extension("X-HOLDFAST-STREAM").empty();
+    std::map<std::string_view, std::string> cells{{"stream", course_of(is_told ? event : whole)},
                                                   {"title", summary_of(own_or_whole(ICAL_SUMMARY_PROPERTY))},
                                                   {"room", room_of(own_or_whole(ICAL_LOCATION_PROPERTY))},
                                                   {"from", format_time(spans.rbegin()->first)},

@@ -41,6 +41,10 @@ void CalendarTable::note(sys_seconds now, const std::map<LectureId, CalendarOrig
   std::vector<Database::Row> rows;
   for (const auto& [id, origin] : origins)
     rows.push_back({format_lecture_id(id), origin.feed, origin.event, origin.stream, text_of(origin.from)});
+  take_rows(std::move(rows));
+}
+
+void CalendarTable::take_rows(std::vector<Database::Row> rows) {
   database_.insert("origins", std::move(rows),
                    "ON CONFLICT (lecture) DO UPDATE SET event = excluded.event, "
                    "feed = COALESCE(NULLIF(excluded.feed, ''), origins.feed)");

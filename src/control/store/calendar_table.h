@@ -14,8 +14,8 @@ struct CalendarOrigin {
   sys_seconds from;
 };
 
-// It needs no copy, since the next reading of a calendar fills it again. It repeats a booking's stream and
-// start, which never change, because PostgreSQL plans a join badly just after a large booking.
+// It repeats a booking's stream and start, which never change, because PostgreSQL plans a join badly just
+// after a large booking.
 class CalendarTable {
  public:
   explicit CalendarTable(Database& database) : database_(database) {}
@@ -26,6 +26,7 @@ class CalendarTable {
                                                            const std::set<std::string>& events);
   // It also forgets those that are long past. A file leaves a booking with its feed.
   void note(sys_seconds now, const std::map<LectureId, CalendarOrigin>& origins);
+  void take_rows(std::vector<Database::Row> rows);
 
  private:
   Database& database_;

@@ -410,6 +410,7 @@ void Catalogue::take_rows(std::span<const CopiedRow> rows) {
     std::ranges::transform(tables["bookings"], std::back_inserter(bookings), booking_of_copy);
     if (!bookings.empty()) change_bookings([&] { take_newer(bookings); });
     if (!tables["rooms"].empty()) change_bookings([&] { RoomTable(*database_).take_rows(tables["rooms"]); });
+    calendars().take_rows(tables["origins"]);
     revocations().take_rows(tables["revocations"]);
     students().take_rows(tables["courses"], tables["students"], tables["stays"]);
   });

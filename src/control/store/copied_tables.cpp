@@ -20,13 +20,14 @@ struct CopiedTable {
 };
 
 // Whoever writes a table that is joined here writes the first table's row too.
-constexpr std::array<CopiedTable, 7> kTables{
+constexpr std::array<CopiedTable, 8> kTables{
     {{CopyPart::kTimetable, "streams", "name"},
      {CopyPart::kTimetable, "bookings",
       "id, stream, title, starts_at, ends_at, state, class_size, max_kbps, site, input, record, "
       "COALESCE(changed_at, 0), COALESCE(stamps, ''), room",
       "LEFT JOIN changes ON lecture = id LEFT JOIN orders ON ordered = id"},
      {CopyPart::kTimetable, "rooms", "id, name, keyed_at, delay_s, removed, changed_at"},
+     {CopyPart::kTimetable, "origins", "lecture, feed, event, stream, due_at"},
      {CopyPart::kTimetable, "courses", "id, title, stream, COALESCE(linked_at, 0)",
       "LEFT JOIN course_links ON course = id"},
      {CopyPart::kTimetable, "revocations", "id, stamp, lapses_at, undone, kind, student, stream"},

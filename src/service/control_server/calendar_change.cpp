@@ -6,11 +6,17 @@
 #include "control/timetable/times.h"
 #include "core/wire/lecture_id.h"
 #include "service/access/secrets.h"
+#include "service/control_server/file_booking.h"
 
 namespace holdfast::inline service {
 namespace {
 
 using nlohmann::ordered_json;
+using Event = std::pair<std::string, std::string>;  // the key of its UID, and its stream
+using Start = std::pair<std::string, sys_seconds>;  // of a stream
+
+// A date that is further from the one that has gone is taken for a new lecture, as at the horizon.
+constexpr std::chrono::days kFarthestMove{60};
 
 // The query may give these for all its lectures.
 constexpr std::array kSharedFields{"class_size", "max_mbps", "site", "input", "record"};
@@ -75,6 +81,8 @@ class CalendarChange {
         refused_.add(line, booking, outcome.refusal);
         continue;
       }
+      if (const auto old = moved_.find({booking.stream, booking.from}); old != moved_.end())
+        carry_orders(catalogue_, view_, old->second, outcome.booking);
       outcome.is_change ? booked.push_back(outcome.booking) : void(++unchanged);
       const CalendarOrigin origin{outcome.booking.id, feed_, key_of(uid), booking.stream, booking.from};
       const auto last = known.find(origin.lecture);
@@ -104,39 +112,64 @@ class CalendarChange {
     return is_first;
   }
 
-  // A lecture that cannot have its new room must yet leave the old one, where another class will be. That
-  // also lets two swap.
   std::vector<BookingOutcome> book() {
-    const auto book_all = [this](const std::vector<BookedLecture>& bookings,
-                                 const std::vector<std::string>& stated) {
-      return catalogue_.book(view_.now, view_.hosts, bookings, fields_other_than(stated), Asker::kFile);
-    };
     std::vector<BookedLecture> wanted(calendar_.lectures.size());
     std::ranges::transform(calendar_.lectures, wanted.begin(), &CalendarLecture::booking);
-    std::vector<BookingOutcome> outcomes = book_all(wanted, stated_);
-    std::vector<std::size_t> refused;
-    std::vector<BookedLecture> again;
-    std::vector<BookedLecture> leaving;
-    for (std::size_t at = 0; at < outcomes.size(); ++at) {
-      if (outcomes[at].refusal.empty()) continue;
-      refused.push_back(at);
-      again.push_back(wanted[at]);
-      const std::optional<BookedLecture> old = catalogue_.find(outcomes[at].booking.id);
-      if (old && !old->room.empty() && !wanted[at].is_in(room_id(old->room)))
-        leaving.emplace_back(*old).room.clear();
+    return book_from_file(catalogue_, view_, wanted, fields_other_than(stated_));
+  }
+
+  // By the start of a lecture that is gone, the start to which its event has moved it. If as many dates have
+  // come as gone, they pair in order. Otherwise each new one comes from the nearest.
+  static std::map<sys_seconds, sys_seconds> pair_dates(const std::set<sys_seconds>& gone,
+                                                       const std::set<sys_seconds>& come) {
+    std::map<sys_seconds, sys_seconds> moves;
+    auto in_order = gone.begin();
+    for (const sys_seconds to : come) {
+      const auto distance = [to](sys_seconds from) { return std::chrono::abs(to - from); };
+      const sys_seconds from =
+          gone.size() == come.size() ? *in_order++ : std::ranges::min(gone, {}, distance);
+      if (distance(from) <= kFarthestMove) moves.try_emplace(from, to);
     }
-    if (leaving.empty()) return outcomes;
-    book_all(leaving, {"room"});
-    const std::vector<BookingOutcome> retried = book_all(again, stated_);
-    for (std::size_t at = 0; at < refused.size(); ++at) outcomes[refused[at]] = retried[at];
-    return outcomes;
+    return moves;
+  }
+
+  // Those that orders have changed. One that has moved takes its orders along.
+  std::map<Start, BookedLecture> settle_ordered(const std::map<Event, std::set<sys_seconds>>& gone,
+                                                const std::map<Event, std::vector<BookedLecture>>& ordered,
+                                                const std::map<LectureId, CalendarOrigin>& known,
+                                                ordered_json& answer) {
+    std::set<Start> old_starts;
+    for (const auto& [id, origin] : known) old_starts.emplace(origin.stream, origin.from);
+    std::map<Event, std::set<sys_seconds>> come;
+    for (const auto& [line, uid, booking] : calendar_.lectures) {
+      if (!ordered.empty() && !uid.empty() && !old_starts.contains({booking.stream, booking.from}))
+        come[{key_of(uid), booking.stream}].insert(booking.from);
+    }
+    std::map<Start, BookedLecture> moved;
+    std::vector<BookedLecture> kept;
+    for (const auto& [event, bookings] : ordered) {
+      const std::map<sys_seconds, sys_seconds> moves = pair_dates(gone.at(event), come[event]);
+      for (const BookedLecture& booking : bookings) {
+        if (moves.contains(booking.from)) {
+          catalogue_.withdraw(view_.now, booking);
+          moved[{booking.stream, moves.at(booking.from)}] = booking;
+          continue;
+        }
+        if (!booking.room.empty()) kept.push_back(booking);
+        answer["kept"].push_back({{"lecture", format_lecture_id(booking.id)},
+                                  {"stream", booking.stream},
+                                  {"from", format_time(booking.from)}});
+      }
+    }
+    leave_rooms(catalogue_, view_, kept);
+    return moved;
   }
 
   // Gives the origins that it knew.
   std::map<LectureId, CalendarOrigin> withdraw_the_rest(ordered_json& answer) {
     std::set<std::string> events;
     std::set<std::string> unread;
-    std::set<std::pair<std::string, std::string>> whole;
+    std::set<Event> whole;
     std::set<std::tuple<std::string, std::string, sys_seconds>> called_off;
     for (const std::string& uid : calendar_.unread_events) unread.insert(key_of(uid));
     for (const auto& [uid, stream] : calendar_.whole_events)
@@ -147,6 +180,8 @@ class CalendarChange {
     const bool is_whole_feed = !feed_.empty() && !calendar_.lectures.empty();
     std::map<LectureId, CalendarOrigin> known = catalogue_.calendars().coming(view_.now, feed_, events);
     std::size_t removed = 0;
+    std::map<Event, std::set<sys_seconds>> gone;
+    std::map<Event, std::vector<BookedLecture>> ordered;
     for (const auto& [id, origin] : known) {
       if (firsts_.contains({origin.stream, origin.from}) || unread.contains(origin.event)) continue;
       const bool is_of_another_feed = !feed_.empty() && !origin.feed.empty() && origin.feed != feed_;
@@ -154,18 +189,18 @@ class CalendarChange {
           !((is_whole_feed && origin.feed == feed_) || whole.contains({origin.event, origin.stream}) ||
             called_off.contains({origin.event, origin.stream, origin.from})))
         continue;
-      const BookedLecture booking = catalogue_.find(id).value();
-      if (booking.state != BookedLecture::State::kPlanned) continue;
-      if (booking.orders.empty()) {
-        catalogue_.withdraw(view_.now, booking);
+      const std::optional<BookedLecture> booking = catalogue_.find(id);
+      if (!booking || booking->state != BookedLecture::State::kPlanned) continue;
+      gone[{origin.event, origin.stream}].insert(origin.from);
+      if (booking->orders.empty()) {
+        catalogue_.withdraw(view_.now, *booking);
         ++removed;
       } else {
-        answer["kept"].push_back({{"lecture", format_lecture_id(id)},
-                                  {"stream", booking.stream},
-                                  {"from", format_time(booking.from)}});
+        ordered[{origin.event, origin.stream}].push_back(*booking);
       }
     }
-    answer["removed"] = removed;
+    moved_ = settle_ordered(gone, ordered, known, answer);
+    answer["removed"] = removed + moved_.size();
     return known;
   }
 
@@ -174,7 +209,8 @@ class CalendarChange {
   const std::string feed_;
   std::vector<std::string> stated_{"stream", "from", "until", "title", "room"};
   Calendar calendar_;
-  std::map<std::pair<std::string, sys_seconds>, CalendarLecture> firsts_;
+  std::map<Start, CalendarLecture> firsts_;
+  std::map<Start, BookedLecture> moved_;  // with orders, by where they have gone
   Remarks refused_;
 };
 

@@ -10,6 +10,7 @@
 #include "service/access/ticket.h"
 #include "service/control_server/calendar_change.h"
 #include "service/control_server/descriptions.h"
+#include "service/control_server/file_booking.h"
 #include "service/control_server/lent_secret.h"
 #include "service/control_server/requests.h"
 #include "service/control_server/room_routes.h"
@@ -231,8 +232,7 @@ class Exchange {
     std::vector<BookedLecture> bookings(rows.size());
     std::ranges::transform(rows, bookings.begin(), &TimetableRow::booking);
     return change([&]() -> ordered_json {
-      const std::vector<BookingOutcome> outcomes =
-          catalogue_.book(now_, view_.hosts, bookings, omitted, Asker::kFile);
+      const std::vector<BookingOutcome> outcomes = book_from_file(catalogue_, view_, bookings, omitted);
       ordered_json overruled = ordered_json::array();
       for (std::size_t at = 0; at < rows.size(); ++at) {
         if (!outcomes[at].overruled.empty())
