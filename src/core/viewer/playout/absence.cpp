@@ -33,6 +33,7 @@ void Absence::on_displayed(Instant at) {
   served_at_ = at;
   due_at_ = at + kAnswerDue + kReturnExtra;
   search_left_ = kReturnExtra;
+  told_of_block_ = {};
 }
 
 void Absence::on_served(Instant now) {
@@ -68,8 +69,10 @@ bool Absence::is_only_slow(Instant now) const {
 }
 
 void Absence::on_starved(Instant now) {
-  if (starved_at_ > now - kUnserved) {
+  // Between two such words, with no relay that served it, the block went on.
+  if (starved_at_ > now - kUnserved || starved_at_ > served_at_) {
     starved_for_ += now - starved_at_;
+    told_of_block_ += now - starved_at_;
   } else if (served_at_ == asked_at_ && starved_for_ == Duration{}) {
     // Its first answer says so, and so the block was likely on while it dialed.
     starved_for_ = std::min(now - asked_at_, search_left_);
@@ -93,7 +96,9 @@ Duration Absence::time_left(Instant now) const {
 }
 
 Instant Absence::likely_deadline(Instant now) const {
-  return due_at_ + blocked_until(now) + 2 * round_trip_;
+  // One who sat a block out at a relay has not used up its time to find one. An encoder may have.
+  const Duration unused = dark_from_ == asked_at_ ? Duration{} : std::min(told_of_block_, kReturnExtra) / 2;
+  return due_at_ + blocked_until(now) + unused + 2 * round_trip_;
 }
 
 Duration Absence::blocked_until(Instant now) const {

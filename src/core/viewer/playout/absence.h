@@ -64,6 +64,7 @@ class Absence {
   Duration first_wait_{};
   Instant queued_at_ = kLongAgo;
   Duration starved_for_{};
+  Duration told_of_block_{};  // since its last picture
   Duration search_left_{};
   Duration round_trip_{};
   bool has_been_fed_ = false;  // with no break since its last picture
