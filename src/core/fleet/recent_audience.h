@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <array>
 #include <utility>
 
 #include "core/base/load.h"
@@ -19,14 +20,15 @@ class RecentAudience {
   std::uint32_t update(Instant now, const Load& fleet) {
     if (now - lost_at_ > kMemory) before_loss_ = 0;
     const std::uint32_t viewers = minus_or_zero(fleet.members + fleet.guests, fleet.lent);
-    candidate_ = std::min(candidate_, viewers);
+    if (fleet.relays < relays_) take_back_double_count();
     if (fleet.relays < relays_ && steady_ > viewers) {
       before_loss_ = std::max(before_loss_, former_audience(fleet));
       lost_at_ = now;
     }
     if (std::exchange(relays_, fleet.relays) != fleet.relays) changed_at_ = now;
     if (now - changed_at_ > kSettled) {
-      weigh(now, viewers);
+      steady_ = viewers;
+      remember(now);
       newcomers_ = fleet.newcomers;
     }
     return std::max(before_loss_, former_audience(fleet));
@@ -35,15 +37,19 @@ class RecentAudience {
  private:
   // While the tree changes, a relay may be summed many times over.
   static constexpr Duration kSettled = 600ms;
+  // Until a dead relay is missed, its viewers are summed both there and at their spares.
   static constexpr Duration kSummedTwice = 600ms;
+  // Fewer may as well be newcomers, who are owed their seats too.
+  static constexpr std::uint32_t kFewestSummedTwice = 16;
 
-  // The viewers of a relay that has just died are summed both there and at their spares, so a rise counts
-  // only once it has outlasted that. A new leader is told its figure before it has any relay.
-  void weigh(Instant now, std::uint32_t viewers) {
-    steady_ = relays_ == 0 ? viewers : std::min(steady_, viewers);
-    if (now - weighed_at_ < kSummedTwice) return;
-    steady_ = std::max(steady_, std::exchange(candidate_, viewers));
-    weighed_at_ = now;
+  void take_back_double_count() {
+    if (steady_ >= earlier_.front() + kFewestSummedTwice) steady_ = earlier_.front();
+  }
+
+  void remember(Instant now) {
+    if (now - remembered_at_ < kSummedTwice) return;
+    earlier_ = {now - remembered_at_ < 2 * kSummedTwice ? earlier_.back() : steady_, steady_};
+    remembered_at_ = now;
   }
 
   // Relays leave the newcomers out of those who are present. If they were expected too, each would count as
@@ -54,10 +60,10 @@ class RecentAudience {
 
   std::uint32_t relays_ = 0;
   Instant changed_at_ = kLongAgo;
-  std::uint32_t candidate_ = 0;  // the least sum since `weighed_at_`
-  Instant weighed_at_ = kLongAgo;
   std::uint32_t steady_ = 0;
   std::uint32_t newcomers_ = 0;  // among them
+  std::array<std::uint32_t, 2> earlier_{};
+  Instant remembered_at_ = kLongAgo;
   std::uint32_t before_loss_ = 0;
   Instant lost_at_ = kLongAgo;
 };
