@@ -144,10 +144,7 @@ TEST_F(ALinkGauge, ForgetsASqueezeThatHasPassedAndIsSlowerToDoSoAgain) {
   for (const int calm : {10, 40}) {
     sample = jam;
     hear(4);
-    sample = {.viewer_queues = {1ms, 1ms, 1ms, 1ms},
-              .arrived_bytes = 200'000,
-              .whole_viewers = 4,
-              .leaves_frames_out = true};
+    sample = {.viewer_queues = {1ms, 1ms, 1ms, 1ms}, .arrived_bytes = 400'000, .whole_viewers = 4};
     hear(calm - 1);
     EXPECT_TRUE(gauge.mbps(now));
     hear(1);

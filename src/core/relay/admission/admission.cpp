@@ -205,8 +205,7 @@ bool Admission::must_newcomers_wait(Instant now) const {
   return (reservations_.is_blind() || stood_still) && open_seats_ == 0;
 }
 
-void Admission::measure_link(Instant now, LinkGauge::Sample sample) {
-  sample.leaves_frames_out = deepest_level() < kDeepestLevel;
+void Admission::measure_link(Instant now, const LinkGauge::Sample& sample) {
   if (!sample.viewer_queues.empty()) reservations_.on_seats_answered(now);
   // A queue at the parent would hold up no viewer.
   const auto is_long = [](Duration queue) { return queue > kJam; };

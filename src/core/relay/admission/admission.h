@@ -34,7 +34,7 @@ class Admission {
 
   // `children` are all the relays that it feeds. The `crowded` are more than their own threads can carry.
   void review(Instant now, std::size_t seated, std::size_t lossy, std::size_t children, std::size_t crowded);
-  void measure_link(Instant now, LinkGauge::Sample sample);
+  void measure_link(Instant now, const LinkGauge::Sample& sample);
   void set_cpu_budget(CpuBudget budget) { cpu_ = budget; }
   void set_reachable(bool is_reachable) { is_reachable_ = is_reachable; }
   // For a drain.

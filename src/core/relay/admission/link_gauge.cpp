@@ -22,7 +22,6 @@ constexpr double kDisproof = 1.5;
 constexpr std::size_t kCalmSamples = 10;
 // Of the figure. With any less, the screen may only be still.
 constexpr double kMoreThanThen = 1.15;
-constexpr double kThinned = 0.4;
 constexpr std::size_t kFewestViewers = 4;
 // Seats leave this much of a link free, so one that is no further off changes nothing.
 constexpr double kNearlyAsTold = 0.8;
@@ -68,7 +67,6 @@ void LinkGauge::add(Instant now, const Sample& sample, double cpu_busy, const vo
   gathered_.arrived_bytes += sample.arrived_bytes;
   gathered_.short_viewers += sample.short_viewers;
   gathered_.whole_viewers += sample.whole_viewers;
-  gathered_.leaves_frames_out = gathered_.leaves_frames_out || sample.leaves_frames_out;
   if (readings_.empty() || now - readings_.back().at > 2 * kReportInterval) pacer_ = lecture;
   if (lecture == pacer_) judge(now, std::exchange(gathered_, {}), cpu_busy);
 }
@@ -102,13 +100,13 @@ void LinkGauge::judge(Instant now, const Sample& sample, double cpu_busy) {
   }
 }
 
-// It serves the same viewers with no queue, and more than it then carried. While frames are left out for the
-// figure, it could never carry more. If the squeeze is not over after all, the next calm must be longer.
+// It serves the same viewers with no queue, and carries more than it then did. If the squeeze is not over
+// after all, the next calm must be longer.
 bool LinkGauge::may_have_passed(Instant now, const Sample& sample) const {
   const int times = now < passed_.at + kBelieved ? passed_.times : 0;
   return figure_.failed_tries == 0 && was_full_lately(now) && have_most_stayed(sample) &&
          static_cast<double>(served_) >= kCalmSamples * std::pow(kLongerBy, times) &&
-         arrived_mbps(kCalmSamples) > (sample.leaves_frames_out ? kThinned : kMoreThanThen) * figure_.mbps;
+         arrived_mbps(kCalmSamples) > kMoreThanThen * figure_.mbps;
 }
 
 bool LinkGauge::have_most_stayed(const Sample& sample) const {

@@ -21,7 +21,6 @@ class LinkGauge {
     std::size_t arrived_bytes = 0;        // at viewers and at the relays that it feeds
     std::size_t short_viewers = 0;        // of those that answered
     std::size_t whole_viewers = 0;        // they have had every frame, with no more than a usual loss
-    bool leaves_frames_out = false;
   };
 
   // What was carried when the link was last full. It may be kept across a restart.
