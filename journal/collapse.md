@@ -1,0 +1,34 @@
+# A network that queues, and hosts that stall
+
+**Problem.** A campus of 100 lectures collapsed twice on real hosts with no fault. `scenarios/cases/collapse.json` repeats that in `sim`: twelve lectures' hosts stall for up to 120 ms,
+and for 5 s their cards carry less than the calm traffic. [Its first reading](crowd.md#the-collapse) found what amplifies. These are the causes.
+
+| cause | cure |
+|---|---|
+| A silence of 110 ms elected the standby, whose host was no better. Each election sent a replay through the same cards. | A standby takes no silence for a vote that is as short as its own recent stalls, or under four times the queue that it meets itself (`Lateness`). |
+| A parent's pace had a floor of 24 Mbit/s, which twelve thin streams never reach. The queue grew to 3 s, every session ended, and all viewers needed a key. | A queue that goes on growing past 80 ms brings the pace down as far as one stream (`DeepQueue`). The first relays are fed, and feed the others. |
+| Each child's probes took 2.4 Mbit/s, five times its stream. | They take no more than the stream's cap. |
+| Sound was repeated every 15 ms into a queue in which no repeat could come in time. | It is not. |
+| The link gauge kept the squeeze's figure for a minute. Only half as much again would disprove it, and its seats allowed no more. | A second of calm drops the figure, if the same viewers then get 15% more than it. Each further time takes four times as long. |
+| Watchers who lost touch in the jam were then refused. | They get their seats back, up to as many as the relay had. |
+
+## What each change gains
+
+These are of seeds 1, 2 and 101, as the changes were added.
+
+| change | new leaders from 7 s on | the encoders' longest queue, s | viewers refused |
+|---|---|---|---|
+| before, on seed 1 | 69 | 2.9 | 0 |
+| lateness by stalls, and the pace | 16; 20; 18 | 2.1; 1.4; 1.6 | 42; 2; 194 |
+| sound, the gauge and the seats | 16; 15; 26 | 0.5; 1.3; 2.1 | 0; 13; 0 |
+| probes, and lateness by the relays' queues | 13; 6; 18 | 1.0; 1.1; 0.9 | 1; 0; 0 |
+
+With the same lectures on hosts that stand still for 20 to 340 ms about every 0.4 s, and no squeeze, seed 1 went from 328 new leaders to 1, from 410 needless keys to none, and from 158 viewers left out to 24.
+Those 24 are left out when the common frame is 3.3 s old, and a parent can wait no longer.
+
+## Wrong guesses
+
+- A floor of half a stream drained the queue sooner, but no relay then had every frame, and all of them voted for the standby.
+- We first counted only the standby's queue on the way out. Most of the needless elections came while the relays' own cards queued.
+- A gauge that dropped its figure after any calm would have let newcomers fill a link that is really slow. So it must carry more than the figure.
+- We thought that frames were left out for the gauge's figure, and built a rule for that. They go by the stated rate, and the rule is gone.
