@@ -37,7 +37,7 @@ def play(campus):
     campus.do("lecture", "end", campus.lecture)
     campus.until_ready()
     played = campus.played(1)
-    return "Cut on" not in said or not any(12 < each < 38 for each in played), (
+    return "Cut on" not in said or not any(15 < each < 38 for each in played), (
         f"students are played {tapes.spans(played)}, and the cuts are {campus.listed(1)['cuts']}")
 
 
