@@ -99,9 +99,9 @@ TEST(ACampusWhoseNetworkQueues, KeepsItsLeadersThroughStallsAndSeatsEveryoneAfte
   EXPECT_GE(count_from(run, EventKind::kDisplayed, 30s), 240 * 12 * 28);
 }
 
-TEST(ACampusWhoseNetworkQueues, SendsLittleMoreThanWhenCalm) {
+double growth_in_collapse(std::uint64_t seed) {
   const Scenario scenario = load_scenario(HOLDFAST_SOURCE_DIR "/scenarios/cases/collapse.json");
-  const SimulationFigures figures = simulate(World(scenario, 1), *make_memory_store());
+  const SimulationFigures figures = simulate(World(scenario, seed), *make_memory_store());
   const auto busiest = [&](std::size_t from_s, std::size_t to_s) {
     std::uint64_t most = 0;
     for (const std::vector<CardSecond>& seconds : figures.relay_cards) {
@@ -110,7 +110,16 @@ TEST(ACampusWhoseNetworkQueues, SendsLittleMoreThanWhenCalm) {
     }
     return static_cast<double>(most);
   };
-  const double growth = busiest(20, 42) / busiest(12, 20);
+  return busiest(20, 42) / busiest(12, 20);
+}
+
+TEST(ACampusWhoseNetworkQueues, SendsLittleMoreThanWhenCalm) {
+  EXPECT_LT(growth_in_collapse(1), 1.3);
+}
+
+// On this seed the two queues together outlast the sessions' leases.
+TEST(ACampusWhoseNetworkQueues, SendsLittleMoreThoughAllItsViewersNeedKeys) {
+  const double growth = growth_in_collapse(2);
   const KnownIssue issue("collapse", "growth");
   EXPECT_LT(growth, 1.3);
 }

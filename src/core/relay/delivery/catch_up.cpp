@@ -11,6 +11,7 @@ using wire::kAlwaysReplayed;
 using wire::kOldestKey;
 
 constexpr Duration kAgingKey = 2200ms;
+constexpr Duration kJammedRoundTrip = 1s;
 // No replay begins further back, so its picture would stay for ever.
 constexpr Duration kOldestStandInKey = 20s;
 
@@ -28,6 +29,12 @@ bool stands_in(const FeedView& view, RecoveryCase known) {
 bool is_outrun(const FeedView& view) {
   const Path& path = view.sender.path();
   return path.is_measured() && path.least_round_trip_ever() > view.spine_period() * 3 / 4;
+}
+
+// The answers that waited in it come together, and only the next few will show how quick a replay is.
+bool has_jam_just_ended(const Path& path) {
+  return path.round_trip() > kJammedRoundTrip &&
+         path.least_round_trip() + path.queue() < path.round_trip() / 2;
 }
 
 // Its spine loses ground with every step, and its link has room for every key. Each key then starts a run of
@@ -119,8 +126,9 @@ RecoveryCase CatchUp::recovery_case(const FeedView& view, Duration behind, bool 
   const Duration longest_lag = is_outrun(view) ? kRootLagLimit : least_behind_ + kAlwaysReplayed;
   const bool is_owed_key = is_lost || (behind > longest_lag && (view.gate.report().settled || !can_replay));
   const bool has_made_do = is_picture_key_old_ && picture_key_ == FrameId{} && view.position != FrameId{};
-  const bool may_use_key = is_owed_key && ((has_made_do && !keys_.is_sending()) ||
-                                           keys_.may_start(view.now, KeyDelivery::Purpose::kPicture));
+  const bool may_use_key =
+      is_owed_key && !(can_replay && has_jam_just_ended(view.sender.path())) &&
+      ((has_made_do && !keys_.is_sending()) || keys_.may_start(view.now, KeyDelivery::Purpose::kPicture));
   // An anchor saves round trips, and a queue would only grow by it.
   const bool is_queued = view.sender.path().round_trip() > 2 * view.sender.path().least_round_trip();
   const bool is_cached_key_of_use = key && key->header().id > view.position &&
