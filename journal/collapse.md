@@ -32,3 +32,9 @@ Those 24 are left out when the common frame is 3.3 s old, and a parent can wait 
 - We first counted only the standby's queue on the way out. Most of the needless elections came while the relays' own cards queued.
 - A gauge that dropped its figure after any calm would have let newcomers fill a link that is really slow. So it must carry more than the figure.
 - We thought that frames were left out for the gauge's figure, and built a rule for that. They go by the stated rate, and the rule is gone.
+
+## What is next
+
+On seeds such as 2 the encoder's queue and the relay's together still outlast the sessions' leases. The encoder hears of its own queue only through the relay's, a second late.
+All viewers then need a key, and a relay sends 1.7 times its calm rate for one second. Its own bucket should follow the gauge while its card queues, and come back by steps.
+Standbys whose cards are idle are still elected in the squeeze. That may be right, but nothing keeps all of a host's lectures from moving at once.

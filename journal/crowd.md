@@ -136,7 +136,7 @@ A scenario's `hosts` gives `sim` hosts that stall, cards with deep queues both w
 | seats and handshakes | about four of each for a viewer |
 | the link gauge, on seed 101 | Relays take the squeeze for their link's rate, and refuse 35 watchers to the end of the run. |
 
-That last one is what lasts. None of the five is cured.
+That last one is what lasts. [The cures](collapse.md) have a page of their own.
 
 The standbys' link trials are not in `sim`. By their constants each sends at least 12 Mbit/s for 5.6 s, whatever the stream needs, so a hundred offer 1.2 Gbit/s. That fits the 700 Mbit/s seen on real hosts.
 Eight at most now run at once on a host, and half of those stop after 0.8 s. That was not run on real hosts.
