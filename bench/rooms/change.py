@@ -20,7 +20,7 @@ from room_rig import HIGH_HZ, LOW_HZ, RoomRig, SrtOutput, make_clip  # noqa: E40
 
 ROOMS = int(os.environ.get("ROOMS", 100))
 FAULT = os.environ.get("FAULT", "both")
-BEFORE_S, AFTER_S = 60, 12
+BEFORE_S, AFTER_S = 70, 12
 PROMISED_S = 4
 
 
@@ -38,13 +38,16 @@ class Change(RoomRig):  # type: ignore[misc]
         with ThreadPoolExecutor() as pool:
             making = [pool.submit(make_clip, room, BEFORE_S, AFTER_S, 1 + room % 10) for room in range(ROOMS)]
         clips = [each.result() for each in making]
-        keys = [self.add_room(f"Hall {room}") for room in range(ROOMS)]
+        names = [f"Hall {room}" for room in range(ROOMS)]
+        callers = self.enterContext(ThreadPoolExecutor(16))
+        keys = list(callers.map(self.add_room, names))
         outputs = [[SrtOutput(each[way][0]) for way in ("presenter_urls", "backup_urls")] for each in keys]
         hour = int(time.time()) + BEFORE_S + 2
         self.send(hour, [(clip, own, lambda _: 0) for clip, own in zip(clips, outputs)])
-        turns = [self.book_turn(f"Hall {room}", room, hour) for room in range(ROOMS)]
+        turns = list(callers.map(self.book_turn, names, range(ROOMS), [hour] * ROOMS))
         tokens = [[self.api(f"/lectures/{each}/keys", "")["caption_token"] for each in turn] for turn in turns]
         students = [self.seat(late, room) for room, (_, late) in enumerate(turns)]
+        print(f"set up {hour - time.time():.0f} s before the hour")
         time.sleep(hour - 3 - time.time())
         crossed = sum(self.caption(late, "Of the early class.") == 202 for _, late in tokens)
         time.sleep(max(hour - 0.2 - time.time(), 0))

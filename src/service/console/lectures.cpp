@@ -126,9 +126,10 @@ bool end_lecture(const Sources& sources, const std::string& admin, const std::st
   }
   const Lecture next = fleet.order("end", ended.id);
   out << ended.title() << " has ended.\n";
-  if (next.awaits_start)
+  if (next.awaits_start) {
     out << "Nothing is shown until `holdfast lecture start`, or until there has been no source for "
            "encoder.ends_after_s.\n";
+  }
   if (!next.not_stored.empty()) {
     out << "But the encoder could not store that, and may forget it if every server restarts: "
         << next.not_stored << '\n';

@@ -110,7 +110,7 @@ HttpResponse await_hosts(const Board& board, const std::vector<BookedLecture>& b
 HttpResponse confirm_changes(const Board& board, Catalogue& catalogue, const HttpRequest& request,
                              HttpResponse stored, Instant deadline) try {
   if (is_about_rooms(request) && is_change(request) && stored.status == 200)
-    return confirm_room(board, catalogue, std::move(stored), deadline);
+    return confirm_room(board, catalogue, stored, deadline);
   const bool is_timetable = request.path() == "/timetable";
   const bool is_order = request.path() == "/lectures" || request.path().ends_with("record");
   if (request.method != "POST" || stored.status != 200 || !(is_timetable || is_order)) return stored;

@@ -172,7 +172,8 @@ HttpResponse route_rooms(const ControlSettings& settings, Catalogue& catalogue, 
   return api_response(RoomExchange(settings, catalogue, view).answer(request));
 }
 
-HttpResponse confirm_room(const Board& board, Catalogue& catalogue, HttpResponse stored, Instant deadline) {
+HttpResponse confirm_room(const Board& board, Catalogue& catalogue, const HttpResponse& stored,
+                          Instant deadline) {
   const RoomId id = room_id(nlohmann::json::parse(stored.body).value("room", ""));
   CampusRooms changed = catalogue.rooms();
   std::erase_if(changed, [id](const auto& each) { return each.first != id; });

@@ -16,7 +16,8 @@ HttpResponse route_rooms(const ControlSettings& settings, Catalogue& catalogue, 
                          const HttpRequest& request);
 // Holds the answer to a change of a room back until every ingest host keeps it, since each takes any room's
 // call.
-HttpResponse confirm_room(const Board& board, Catalogue& catalogue, HttpResponse stored, Instant deadline);
+HttpResponse confirm_room(const Board& board, Catalogue& catalogue, const HttpResponse& stored,
+                          Instant deadline);
 
 // The calls of each room that has any, and the numbers of their ingest hosts.
 std::multimap<RoomId, std::pair<std::uint32_t, RoomCall>> calls_of_rooms(const CampusView& view);

@@ -38,7 +38,7 @@ SrtEntrance::SrtEntrance(const HostPort& listen, Reception& reception, const Ser
 
 tl::expected<std::string, SrtPort::Refusal> SrtEntrance::screen(std::string_view stream_id) {
   const std::optional<CalledName> called = parse_called_name(stream_id);
-  const std::string key = called ? reception_.key_of(*called) : "";
+  std::string key = called ? reception_.key_of(*called) : "";
   if (key.empty()) return tl::unexpected(SrtPort::Refusal::kUnknown);
   if (const std::optional<Reception::Refusal> refusal = reception_.screen(*called))
     return tl::unexpected(for_srt(*refusal));

@@ -448,9 +448,10 @@ TEST(APresentersPlace, IsKeptFromARivalThroughABreakInAHall) {
 }
 
 TEST(APresentersPlace, OutlastsNoLecturesEndInAHall) {
-  for (const bool has_started : {false, true})
+  for (const bool has_started : {false, true}) {
     EXPECT_EQ(presenter_after_a_break([&](SrtSplitter& relay) { relay.follow(LectureId{2}, has_started); }),
               2U);
+  }
 }
 
 TEST(APresentersPlace, ThatARelayHasKeptOverItsRestartIsVoidOnceItHearsOfAnEnd) {
