@@ -118,7 +118,10 @@ void Refusals::on_seated(Instant now) {
 // A viewer that was watching takes a refusal as its answer only when it has long been frozen. It goes on
 // asking the relay that had it, which gives the seat back if it wakes.
 void Refusals::hold(Instant now) {
-  const Instant frozen_since = std::max(playout_.last_displayed_at(), fed_unseen_at_);
+  // The old pictures of a relay that fails again and again put its answer off only for so long.
+  const Instant shown_at = std::min(playout_.last_displayed_at(),
+                                    is_stranded() ? playout_.counts().live_at + kLongestSearch : kNever);
+  const Instant frozen_since = std::max(shown_at, fed_unseen_at_);
   Instant final_at = std::max(refused_->final_at, frozen_since + wire::kAlwaysReplayed);
   // Its own relay may still have its seat, and it could not dial that one while it slept.
   final_at = std::max(final_at, woken_at_ + kChanceOfASeat);
