@@ -166,8 +166,11 @@ void Links::on_notice(Instant now, Link& link, const wire::Notice& notice) {
     // The time that it spent asking shows nothing in its favour.
     if (need_ != Need::kNothing) link.no_better_at = std::max(link.no_better_at, now);
     set_.seat(now, link);
-    refusals_.on_seated(now);
+    if (!refusals_.answer()) refusals_.on_seated(now);
   }
+  // Its old seat at a relay that has nothing to give is no reason to take the answer back.
+  const bool is_in_vain = notice.starved && refusals_.has_watched() && now < refusals_.retry_at();
+  if (refusals_.answer() && link.state == State::kSeated && !is_in_vain) refusals_.on_seated(now);
   alarm_.set(now);
 }
 
