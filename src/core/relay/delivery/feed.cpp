@@ -38,6 +38,15 @@ bool can_decode(const wire::ViewerReport& viewer, const FrameHeader& inner) {
   return fps > before && turn * (fps - before) % (before + 1) < fps - before;
 }
 
+// A whole building is sent a new slide at once. One who still lacks it after a step has had less than its
+// share of their link, which the others have now left.
+bool is_last_with_a_slide(const FeedView& view, const CutFrame& spine) {
+  const FrameCache& cache = view.stream.cache;
+  return view.stream.has_crowd() && view.gate.report().settled &&
+         spine.bytes() > 2 * cache.mean_spine_bytes() && cache.newest_spine() > spine.header().id &&
+         view.sender.bytes_per_second() * to_seconds(view.spine_period()) < 2.0 * spine.bytes();
+}
+
 // A key or an anchor has taken a viewer who watches late past this spine frame, which it can still show.
 bool fills_hole(const FeedView& view, const FrameHeader& spine) {
   const wire::ViewerReport& report = view.gate.report();
@@ -129,6 +138,8 @@ bool Feed::continue_spine(const FeedView& view) const {
       // A spare that only helps takes a standing queue for the path, and would push into it.
       if (view.gate.report().settled) view.sender.set_need(view.now, need_for(view, **frame));
       view.sender.start(*clearance);
+    } else if (is_last_with_a_slide(view, **frame)) {
+      view.sender.set_need(view.now, need_for(view, **frame));
     }
     return true;
   }
