@@ -417,8 +417,8 @@ void Links::say_hello(Instant now, Link& link) {
   const Duration ping = counter_.needs(link) ? wire::kIdleReport : link.round_trip + Link::kStall;
   const Duration least = refusals_.answer() ? Link::kSilence : waits ? ping : 30ms;
   const Duration longest = unanswered > Link::kPatience ? Link::kSilence : Link::kSilence / 2;
-  const bool is_urgent =
-      !waits || (set_.is_sounding_spares(now) && link.replied_at < feeder->heard_at + Link::kStall);
+  const bool is_urgent = !waits || (set_.is_sounding_spares(now) && playout_.counts().displayed > 0 &&
+                                    link.replied_at < feeder->heard_at + Link::kStall);
   const bool is_first = is_urgent && !refusals_.answer() && unanswered == Duration{};
   link.next_hello_at = now + (is_first ? 8ms : std::max(least, std::min(unanswered / 4, longest)));
   link.pings.on_hello(now, hello.report.number, waits);
