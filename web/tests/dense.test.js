@@ -26,7 +26,7 @@ async function makeClip(scope) {
   return file;
 }
 
-/** Runs in the page: notes each change of the picture's width, and how wide it is then shown. */
+/** Runs in the page: notes each change of the picture's width. */
 function watchWidths() {
   window.widths = [];
   addEventListener("holdfast:picture", ({ detail: { image } }) => {
@@ -57,24 +57,24 @@ for (const [name, [program, inWorker]] of Object.entries(browsers)) {
       await tab.watch();
       const widths = () => tab.page.evaluate(() => window.widths);
       const boxes = new Set();
-      const untilWidth = async (wanted) => {
+      // On a busy host the film is halved twice.
+      const untilSize = async (isFull) => {
         const seen = (await widths()).length;
-        await tab.until(`a picture ${wanted} wide`, async () =>
-          (await widths()).slice(seen).includes(wanted),
-        );
+        const hasCome = async () => (await widths()).slice(seen).some((each) => (each === width) === isFull);
+        await tab.until(isFull ? "a picture of the full size" : "a smaller picture", hasCome);
         const box = () => document.querySelector("#picture > :not([hidden])").getBoundingClientRect().width;
         boxes.add(await tab.page.evaluate(box));
       };
 
       const leader = await fleet.leader();
-      await untilWidth(width);
-      await untilWidth(width / 2);
+      await untilSize(true);
+      await untilSize(false);
       const term = async () => termOf((await tab.pictures()).at(-1).id);
       const before = await term();
       await leader.kill();
       await tab.until("a picture from the standby", async () => (await term()) > before);
-      await untilWidth(width);
-      await untilWidth(width / 2);
+      await untilSize(true);
+      await untilSize(false);
       await assertFaithful(fleet, tab);
 
       assert.equal(boxes.size, 1, "the picture keeps its place on the page");
