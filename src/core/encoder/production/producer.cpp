@@ -18,6 +18,8 @@ constexpr Duration kSameCapture = 16ms;
 constexpr Duration kElectionLasts = 1s;
 // The frame after a shared key pays for all that has changed since.
 constexpr Duration kLongestHold = 700ms;
+// A new relay is sent no older spine, so no viewer could go on from an older key.
+constexpr Duration kOldestUnsentKey = 8s;
 constexpr Duration kVotesTake = 150ms;
 constexpr Duration kFirstRenewalWait = 1s;
 constexpr Duration kLongestRenewalWait = 9s;
@@ -376,12 +378,16 @@ void Producer::release_key(Instant now) {
 }
 
 // A key needs its votes until a relay has it. If they lapse, as in a pause, the other encoder may have made
-// one since.
+// one since. Nor is one sent that has grown too old while no relay was there, since it would hold up the
+// next.
 void Producer::escort_key(Instant now) {
   const auto has_it = [&](const auto& child) { return child->has_key(cache_); };
+  const auto is_new = [](const auto& child) { return !child->progress(); };
+  const bool has_aged = !children_.list().empty() && std::ranges::all_of(children_.list(), is_new) &&
+                        source_time(now) - cache_.newest_key()->header().captured > kOldestUnsentKey;
   if (std::ranges::any_of(children_.list(), has_it)) {
     is_key_unaccepted_ = false;
-  } else if (!fence_.seek_votes(now)) {
+  } else if (has_aged || !fence_.seek_votes(now)) {
     is_key_unaccepted_ = false;
     needs_shared_key_ = needs_shared_key_ || cache_.newest_key()->header().kind == FrameKind::kSharedKey;
     cache_.forget_key();
