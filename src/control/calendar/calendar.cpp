@@ -21,7 +21,8 @@ const std::regex kCancelled("^Cancell?ed: *", std::regex::icase);
 const std::regex kCourseCode("^([A-Z]{2,8}[ -]?[0-9]{3,5}[A-Z]{0,2})($|:| - | – )");
 const std::regex kTermOrPlace(
     "^(FALL|AUTUMN|WINTER|SPRING|SUMMER|TERM|SEMESTER|SEM|YEAR|AY|FA|SP|SU|WS|SS|WISE|SOSE|HS|FS|HT|VT|"
-    "ROOM|RM|RAUM|SALLE|AULA|HALL|LAB|BUILDING|BLDG)[ -]?[0-9]");
+    "ROOM|RM|RAUM|SALLE|AULA|HALL|LAB|BUILDING|BLDG|FAL|AUT|WIN|WI|SPR|SUM)[ -]?[0-9]");
+const std::regex kSection(R"(\b(section|sec\.|group|gruppe|groupe|cohort) +\w{1,3}\b)", std::regex::icase);
 const std::regex kNoRoom("^(https?://.*|(microsoft )?teams( meeting)?|zoom( meeting)?|online|tb[acd]|n/a)$",
                          std::regex::icase);
 
@@ -60,7 +61,8 @@ std::string course_of(const Component& event) {
   require_of_calendar(!summary.empty(), "has no SUMMARY to name its course");
   std::smatch code;
   const bool has_code = std::regex_search(summary, code, kCourseCode);
-  return has_code && !std::regex_search(summary, kTermOrPlace) ? code.str(1) : summary;
+  const bool may_be_shared = std::regex_search(summary, kTermOrPlace) || std::regex_search(summary, kSection);
+  return has_code && !may_be_shared ? code.str(1) : summary;
 }
 
 bool is_change(const Component* event) {

@@ -7,16 +7,13 @@
 #include "core/wire/lecture_id.h"
 #include "service/access/secrets.h"
 #include "service/control_server/file_booking.h"
+#include "service/control_server/moved_dates.h"
 
 namespace holdfast::inline service {
 namespace {
 
 using nlohmann::ordered_json;
-using Event = std::pair<std::string, std::string>;  // the key of its UID, and its stream
 using Start = std::pair<std::string, sys_seconds>;  // of a stream
-
-// A date that is further from the one that has gone is taken for a new lecture, as at the horizon.
-constexpr std::chrono::days kFarthestMove{60};
 
 // The query may give these for all its lectures.
 constexpr std::array kSharedFields{"class_size", "max_mbps", "site", "input", "record"};
@@ -25,6 +22,35 @@ constexpr std::array kSharedFields{"class_size", "max_mbps", "site", "input", "r
 std::string key_of(const std::string& text) {
   return text.empty() ? "" : std::to_string(fingerprint("calendar", text));
 }
+
+// A summary that has gained or lost its topic is still of that event. Other courses may only share a UID.
+bool are_akin(const std::string& stream, const std::string& other) {
+  return (stream + '-').starts_with(other + '-') || (other + '-').starts_with(stream + '-');
+}
+
+// What a calendar says of events, by the keys of their UIDs.
+struct Mentions {
+  explicit Mentions(const Calendar& calendar) {
+    for (const std::string& uid : calendar.unread_events) unread.insert(key_of(uid));
+    for (const auto& [uid, stream] : calendar.whole_events)
+      whole.emplace(*all.insert(key_of(uid)).first, stream);
+    for (const auto& [uid, stream, from] : calendar.called_off)
+      called_off.emplace(*all.insert(key_of(uid)).first, stream, from);
+  }
+
+  std::set<std::string> all;
+  std::set<std::string> unread;
+  std::multimap<std::string, std::string> whole;
+  std::set<std::tuple<std::string, std::string, sys_seconds>> called_off;
+};
+
+// The lectures that an event no longer has.
+struct Losses {
+  std::set<sys_seconds> dates;
+  std::vector<BookedLecture> ordered;  // those of them that orders have changed
+};
+
+using NewDates = std::map<std::string, std::map<sys_seconds, std::string>>;
 
 // One reason for each event, since all its dates tend to have the same.
 class Remarks {
@@ -77,12 +103,12 @@ class CalendarChange {
       const auto& [line, uid, booking] = calendar_.lectures[at];
       const BookingOutcome& outcome = outcomes[at];
       if (!outcome.overruled.empty()) overruled.add(line, booking, outcome.overruled);
+      if (const std::optional<BookedLecture> stayed = finish_move(booking, outcome))
+        origins[stayed->id] = {stayed->id, feed_, key_of(uid), stayed->stream, stayed->from};
       if (!outcome.refusal.empty()) {
         refused_.add(line, booking, outcome.refusal);
         continue;
       }
-      if (const auto old = moved_.find({booking.stream, booking.from}); old != moved_.end())
-        carry_orders(catalogue_, view_, old->second, outcome.booking);
       outcome.is_change ? booked.push_back(outcome.booking) : void(++unchanged);
       const CalendarOrigin origin{outcome.booking.id, feed_, key_of(uid), booking.stream, booking.from};
       const auto last = known.find(origin.lecture);
@@ -118,41 +144,71 @@ class CalendarChange {
     return book_from_file(catalogue_, view_, wanted, fields_other_than(stated_));
   }
 
-  // By the start of a lecture that is gone, the start to which its event has moved it. If as many dates have
-  // come as gone, they pair in order. Otherwise each new one comes from the nearest.
-  static std::map<sys_seconds, sys_seconds> pair_dates(const std::set<sys_seconds>& gone,
-                                                       const std::set<sys_seconds>& come) {
-    std::map<sys_seconds, sys_seconds> moves;
-    auto in_order = gone.begin();
-    for (const sys_seconds to : come) {
-      const auto distance = [to](sys_seconds from) { return std::chrono::abs(to - from); };
-      const sys_seconds from =
-          gone.size() == come.size() ? *in_order++ : std::ranges::min(gone, {}, distance);
-      if (distance(from) <= kFarthestMove) moves.try_emplace(from, to);
-    }
-    return moves;
+  // Whether the calendar says that the booking is no more.
+  [[nodiscard]] bool drops(const CalendarOrigin& origin, const Mentions& events) const {
+    if (firsts_.contains({origin.stream, origin.from}) || events.unread.contains(origin.event)) return false;
+    if (!feed_.empty() && !origin.feed.empty() && origin.feed != feed_) return false;
+    // A feed with nothing ahead has more likely failed than been emptied, and some leave out what has begun.
+    if (!feed_.empty() && origin.feed == feed_ && !calendar_.lectures.empty() && origin.from > view_.now)
+      return true;
+    const auto [first, last] = events.whole.equal_range(origin.event);
+    return events.called_off.contains({origin.event, origin.stream, origin.from}) ||
+           std::any_of(first, last, [&](const auto& each) { return are_akin(each.second, origin.stream); });
   }
 
-  // Those that orders have changed. One that has moved takes its orders along.
-  std::map<Start, BookedLecture> settle_ordered(const std::map<Event, std::set<sys_seconds>>& gone,
-                                                const std::map<Event, std::vector<BookedLecture>>& ordered,
-                                                const std::map<LectureId, CalendarOrigin>& known,
-                                                ordered_json& answer) {
-    std::set<Start> old_starts;
-    for (const auto& [id, origin] : known) old_starts.emplace(origin.stream, origin.from);
-    std::map<Event, std::set<sys_seconds>> come;
-    for (const auto& [line, uid, booking] : calendar_.lectures) {
-      if (!ordered.empty() && !uid.empty() && !old_starts.contains({booking.stream, booking.from}))
-        come[{key_of(uid), booking.stream}].insert(booking.from);
+  // Gives the origins that it knew.
+  std::map<LectureId, CalendarOrigin> withdraw_the_rest(ordered_json& answer) {
+    const Mentions events(calendar_);
+    std::map<LectureId, CalendarOrigin> known =
+        catalogue_.calendars().coming(view_.now - kLongestLecture, feed_, events.all);
+    std::size_t removed = 0;
+    std::map<std::string, Losses> losses;
+    for (const auto& [id, origin] : known) {
+      if (!drops(origin, events)) continue;
+      const std::optional<BookedLecture> booking = catalogue_.find(id);
+      if (!booking || booking->is_over(view_.now)) continue;
+      losses[origin.event].dates.insert(origin.from);
+      if (booking->orders.size() == booking->orders.count(Ordered::kLateRoom)) {
+        catalogue_.withdraw(view_.now, *booking);
+        ++removed;
+      } else {
+        losses[origin.event].ordered.push_back(*booking);
+      }
     }
-    std::map<Start, BookedLecture> moved;
+    std::erase_if(losses, [](const auto& each) { return each.second.ordered.empty(); });
+    move_or_keep(losses, new_dates(losses, known), answer);
+    answer["removed"] = removed + moved_.size();
+    return known;
+  }
+
+  // Of those events, with their streams.
+  NewDates new_dates(const std::map<std::string, Losses>& losses,
+                     const std::map<LectureId, CalendarOrigin>& known) {
+    std::set<Start> booked;
+    for (const auto& [id, origin] : known) {
+      if (losses.contains(origin.event) &&
+          catalogue_.find(id).value_or(BookedLecture{}).state != BookedLecture::State::kRemoved)
+        booked.emplace(origin.stream, origin.from);
+    }
+    NewDates dates;
+    for (const auto& [line, uid, booking] : calendar_.lectures) {
+      if (!losses.empty() && !uid.empty() && !booked.contains({booking.stream, booking.from}))
+        dates[key_of(uid)][booking.from] = booking.stream;
+    }
+    return dates;
+  }
+
+  // One that has moved takes its orders along. Another stays, but leaves its room.
+  void move_or_keep(const std::map<std::string, Losses>& losses, NewDates dates, ordered_json& answer) {
     std::vector<BookedLecture> kept;
-    for (const auto& [event, bookings] : ordered) {
-      const std::map<sys_seconds, sys_seconds> moves = pair_dates(gone.at(event), come[event]);
-      for (const BookedLecture& booking : bookings) {
-        if (moves.contains(booking.from)) {
+    for (const auto& [event, lost] : losses) {
+      std::set<sys_seconds> come;
+      for (const auto& [date, stream] : dates[event]) come.insert(date);
+      const std::map<sys_seconds, sys_seconds> moves = pair_dates(lost.dates, come);
+      for (const BookedLecture& booking : lost.ordered) {
+        if (const auto move = moves.find(booking.from); move != moves.end()) {
           catalogue_.withdraw(view_.now, booking);
-          moved[{booking.stream, moves.at(booking.from)}] = booking;
+          moved_[{dates[event][move->second], move->second}] = booking;
           continue;
         }
         if (!booking.room.empty()) kept.push_back(booking);
@@ -162,46 +218,15 @@ class CalendarChange {
       }
     }
     leave_rooms(catalogue_, view_, kept);
-    return moved;
   }
 
-  // Gives the origins that it knew.
-  std::map<LectureId, CalendarOrigin> withdraw_the_rest(ordered_json& answer) {
-    std::set<std::string> events;
-    std::set<std::string> unread;
-    std::set<Event> whole;
-    std::set<std::tuple<std::string, std::string, sys_seconds>> called_off;
-    for (const std::string& uid : calendar_.unread_events) unread.insert(key_of(uid));
-    for (const auto& [uid, stream] : calendar_.whole_events)
-      whole.emplace(*events.insert(key_of(uid)).first, stream);
-    for (const auto& [uid, stream, from] : calendar_.called_off)
-      called_off.emplace(*events.insert(key_of(uid)).first, stream, from);
-    // A feed with nothing ahead has more likely failed than been emptied.
-    const bool is_whole_feed = !feed_.empty() && !calendar_.lectures.empty();
-    std::map<LectureId, CalendarOrigin> known = catalogue_.calendars().coming(view_.now, feed_, events);
-    std::size_t removed = 0;
-    std::map<Event, std::set<sys_seconds>> gone;
-    std::map<Event, std::vector<BookedLecture>> ordered;
-    for (const auto& [id, origin] : known) {
-      if (firsts_.contains({origin.stream, origin.from}) || unread.contains(origin.event)) continue;
-      const bool is_of_another_feed = !feed_.empty() && !origin.feed.empty() && origin.feed != feed_;
-      if (is_of_another_feed ||
-          !((is_whole_feed && origin.feed == feed_) || whole.contains({origin.event, origin.stream}) ||
-            called_off.contains({origin.event, origin.stream, origin.from})))
-        continue;
-      const std::optional<BookedLecture> booking = catalogue_.find(id);
-      if (!booking || booking->state != BookedLecture::State::kPlanned) continue;
-      gone[{origin.event, origin.stream}].insert(origin.from);
-      if (booking->orders.empty()) {
-        catalogue_.withdraw(view_.now, *booking);
-        ++removed;
-      } else {
-        ordered[{origin.event, origin.stream}].push_back(*booking);
-      }
-    }
-    moved_ = settle_ordered(gone, ordered, known, answer);
-    answer["removed"] = removed + moved_.size();
-    return known;
+  // If its new time is refused, the old is booked again, so that its orders wait there for the next reading.
+  std::optional<BookedLecture> finish_move(const BookedLecture& wanted, const BookingOutcome& outcome) {
+    const auto old = moved_.find({wanted.stream, wanted.from});
+    if (old == moved_.end()) return std::nullopt;
+    if (!outcome.refusal.empty()) return book_again_with_no_room(catalogue_, view_, old->second);
+    carry_orders(catalogue_, view_, old->second, outcome.booking);
+    return std::nullopt;
   }
 
   Catalogue& catalogue_;

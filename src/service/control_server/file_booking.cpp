@@ -25,6 +25,17 @@ void carry_orders(Catalogue& catalogue, const CampusView& view, const BookedLect
     book_one(catalogue, view, next, fields_other_than(std::vector<std::string>{"record"}), Asker::kOrder);
 }
 
+std::optional<BookedLecture> book_again_with_no_room(Catalogue& catalogue, const CampusView& view,
+                                                     const BookedLecture& withdrawn) {
+  BookedLecture plain = withdrawn;
+  plain.room.clear();
+  plain.orders.clear();
+  const BookingOutcome anew = book_one(catalogue, view, plain, {}, Asker::kFile);
+  if (!anew.refusal.empty()) return std::nullopt;
+  carry_orders(catalogue, view, withdrawn, anew.booking);
+  return anew.booking;
+}
+
 void leave_rooms(Catalogue& catalogue, const CampusView& view, std::span<const BookedLecture> bookings) {
   std::vector<BookedLecture> roomless(bookings.begin(), bookings.end());
   for (BookedLecture& each : roomless) each.room.clear();
@@ -34,9 +45,7 @@ void leave_rooms(Catalogue& catalogue, const CampusView& view, std::span<const B
     if (outcomes[at].refusal.empty() || view.now >= bookings[at].shown_from()) continue;
     // An open lecture keeps its room for good, so it is booked anew.
     catalogue.withdraw(view.now, bookings[at]);
-    roomless[at].orders.clear();
-    const BookingOutcome anew = book_one(catalogue, view, roomless[at], {}, Asker::kFile);
-    if (anew.refusal.empty()) carry_orders(catalogue, view, bookings[at], anew.booking);
+    book_again_with_no_room(catalogue, view, bookings[at]);
   }
 }
 

@@ -15,6 +15,10 @@ std::vector<BookingOutcome> book_from_file(Catalogue& catalogue, const CampusVie
 // An ordered room stays, and so does that of a lecture that has begun.
 void leave_rooms(Catalogue& catalogue, const CampusView& view, std::span<const BookedLecture> bookings);
 
+// It gets a new id, and its orders.
+std::optional<BookedLecture> book_again_with_no_room(Catalogue& catalogue, const CampusView& view,
+                                                     const BookedLecture& withdrawn);
+
 // Orders for `next` what was ordered for the booking that it replaces. An end counts only if the start is the
 // same.
 void carry_orders(Catalogue& catalogue, const CampusView& view, const BookedLecture& replaced,
