@@ -24,7 +24,7 @@ from rig import HOLDFAST, until  # noqa: E402
 
 KEEP = Path(os.environ["KEEP"])
 SPAN_S = 15
-STEP = 500
+STEP = 1000
 
 
 def cpu_of(pid: int) -> float:
@@ -119,27 +119,27 @@ class Library(WithTls):  # type: ignore[misc]
         port, link = self.cache_port if cache else self.ports[1][1], self.link_for("ada")
         [lecture] = (each.name for each in self.folder.glob("disk-1/*") if (each / "ended").exists())
         url = until("the copy", lambda: self.found(port, f"{link}&lecture={lecture}").get("url"))
-        segments, viewers = len(list(self.archive(1, lecture).glob("copy-*/*.m4s"))) - 1, int(os.environ["VIEWERS"])
+        files = sorted(self.archive(1, lecture).glob("copy-*/*.m4s"), key=lambda path: int(path.stem))
+        segments, viewers = len(files) - 1, int(os.environ["VIEWERS"])
         pid = self.recorders[1].pid
 
         def read() -> int:
             return int(Path(f"/proc/{pid}/io").read_text().split()[1])
-        loads = []
-        # A class does not come in one millisecond.
+        loads, start = [], int(time.time()) + viewers // STEP + 2
         for _ in range(viewers // STEP):
             loads.append(self.start("wrk", "-t", 1, "-c", STEP, "-d", 600, "--timeout", 10, "-s",
                                     Path(__file__).with_name("viewers.lua"), f"https://{NAME}:{port}", "--", url,
-                                    segments))
+                                    segments, start))
             time.sleep(1)
-        time.sleep(4)
+        time.sleep(start + 5 - time.time())
         cpu, on_link = cpu_of(pid), sent_on_loopback()
         time.sleep(SPAN_S)
         cpu, on_link = cpu_of(pid) - cpu, sent_on_loopback() - on_link
         for load in loads:
             load.send_signal(signal.SIGINT)
         results = [[int(word) for word in load.stdout.read().partition("RESULT")[2].split()] for load in loads]
-        requests, sent, medians, slowest, errors = zip(*results)
-        wanted = viewers * sum(sent) / sum(requests) / 2
+        _, sent, medians, slowest, errors = zip(*results)
+        wanted = viewers * sum(each.stat().st_size for each in files[:-1]) / segments / 2
         print(f"{viewers} viewers: {on_link * 8e-9 / SPAN_S:.2f} Gbit/s of {wanted * 8e-9:.2f} wanted, on "
               f"{cpu / SPAN_S:.2f} of the recorder's cores; waits of {max(medians) / 1e3:.0f} ms, and "
               f"{max(slowest) / 1e3:.0f} for the slowest 1%; {sum(errors)} errors; the recorder read "

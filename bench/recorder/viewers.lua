@@ -1,6 +1,9 @@
--- For wrk: PREFIX SEGMENTS. Each connection is a viewer at 1.5 times the speed, who needs a segment every 2 s.
-function init(args) prefix, count = args[1], tonumber(args[2]) end
-function request() return wrk.format("GET", prefix .. math.random(0, count - 1) .. ".m4s") end
+-- For wrk: PREFIX SEGMENTS START. Each connection is a viewer at 1.5 times the speed, who needs a segment every 2 s.
+-- wrk spins while a handshake waits, so until all have connected they ask only for a small file.
+function init(args) prefix, count, start = args[1], tonumber(args[2]), tonumber(args[3]) end
+function request()
+  return wrk.format("GET", prefix .. (os.time() < start and "slides.vtt" or math.random(0, count - 1) .. ".m4s"))
+end
 function delay() return math.random(0, 4000) end
 function done(summary, latency)
   local errors = summary.errors
