@@ -56,6 +56,9 @@ struct ReplyWatch {
 std::size_t append(const char* data, std::size_t /*one*/, std::size_t size, ReplyWatch* watch) {
   std::string& body = watch->reply->body;
   if (body.size() + size > kMaxBodyBytes) return 0;
+  curl_off_t length = 0;
+  if (body.empty() && curl_easy_getinfo(watch->curl, CURLINFO_CONTENT_LENGTH_DOWNLOAD_T, &length) == CURLE_OK)
+    body.reserve(std::clamp<curl_off_t>(length, 0, kMaxBodyBytes));
   body.append(data, size);
   if (body.size() >= watch->renewed_at_bytes + kBytesOfProgress) {
     watch->renewed_at_bytes = body.size();

@@ -91,8 +91,12 @@ HttpResponse answer_for_archives(Library& library, const std::string& fleet_secr
     const auto copy = static_cast<std::uint32_t>(number("copy"));
     if (copy != 0 && !recording->offers_copy(copy)) return answer(404, "It has replaced that copy.");
     if (copy == 0) recording->touch();
-    return answer(kBinary, give_files(copy == 0 ? recording->folder() : recording->copy_folder(copy),
-                                      copy != 0, request.body));
+    // As a body, the server would copy it several times.
+    const auto files = std::make_shared<std::string>(
+        give_files(copy == 0 ? recording->folder() : recording->copy_folder(copy), copy != 0, request.body));
+    return {.content_type = kBinary, .rest_size = files->size(), .read_rest = [files] {
+              return std::string_view(*files);
+            }};
   }
   if (request.path() == "/archives/cuts")
     return give_cuts(*recording, {Duration(number("from")), Duration(number("until"))});

@@ -75,23 +75,30 @@ std::string give_files(const fs::path& folder, bool is_copy, const std::string& 
   Sizes held;
   std::istringstream lines(request);
   for (std::string name; lines >> name;) lines >> held[name];
-  const auto piece = [](const std::string& name, const std::string& bytes) {
-    return std::to_string(bytes.size()) + ' ' + name + '\n' + bytes;
+  const auto line_of = [](const std::string& name, std::size_t size) {
+    return std::to_string(size) + ' ' + name + '\n';
   };
   // They are read first and sent last, so that they name no file that the other lacks.
   std::string lists;
   for (const auto& [name, size] : is_copy ? sizes_in(folder) : Sizes{}) {
-    if (!is_media(name) && held[name] != size) lists += piece(name, content_of(folder / name));
+    if (is_media(name) || held[name] == size) continue;
+    const std::string list = content_of(folder / name);
+    lists += line_of(name, list.size()) + list;
   }
   std::string answer;
   for (const auto& [name, size] : sizes_in(folder)) {
     if (!is_media(name) || held[name] >= size) continue;
-    const std::string bytes = content_of(folder / name, held[name], kAnswerBytes - answer.size());
-    if (bytes.empty()) throw std::runtime_error("cannot read " + (folder / name).string());
-    answer += piece(name, bytes);
+    if (answer.empty()) answer.reserve(kAnswerBytes + lists.size() + name.size() + 16);
+    const std::size_t count = std::min(size - held[name], kAnswerBytes - answer.size());
+    answer += line_of(name, count);
+    answer.resize(answer.size() + count);
+    std::ifstream file(folder / name);
+    if (!file.seekg(static_cast<std::streamoff>(held[name]))
+             .read(&answer[answer.size() - count], static_cast<std::streamsize>(count)))
+      throw std::runtime_error("cannot read " + (folder / name).string());
     if (answer.size() >= kAnswerBytes) return answer;
   }
-  return answer + lists;
+  return std::move(answer) + lists;
 }
 
 }  // namespace holdfast::inline service

@@ -129,6 +129,7 @@ RecorderServer::RecorderServer(const RecorderSettings& settings, ServerClock& cl
     return same_secret(request.header("x-holdfast-command"), proof);
   };
   operators_.emplace(std::move(config));
+  operators_->limit_downloads(std::numeric_limits<double>::max());
   publish_news();
   start_side_threads(program, std::move(reload));
 }
@@ -143,6 +144,7 @@ void RecorderServer::start_side_threads(const std::filesystem::path& program, Re
   const auto twins = std::make_shared<Twins>(library_, settings_);
   side_threads_.emplace_back(basics_.loop(), kTwinPeriod, [this, twins, news = news_](bool /*is_asked*/) {
     return [this, report = twins->visit_all([&] { return news->get(); })] {
+      if (report.has_more_to_fetch) side_threads_[1].ask();
       filled_ += report.filled;
       has_asked_for_orders_ = report.has_asked_for_orders;
       lone_recordings_ = report.lone_recordings;

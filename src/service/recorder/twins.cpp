@@ -75,6 +75,7 @@ Twins::Report Twins::visit_all(const std::function<RecorderNews()>& news) {
     }
   }
   Report report{std::exchange(filled_, 0), second_copies_.review(monotonic_now(), is_retired, holdings)};
+  report.has_more_to_fetch = std::exchange(has_fetched_files_, false);
   report.has_asked_for_orders = has_asked_for_orders_ = !known.knows_nobody;
   // A folder that it could not read may be a recording's only one.
   if (is_retired && known.taped.empty() && report.lone_recordings == 0 && library_->fault().empty())
@@ -279,6 +280,7 @@ bool Twins::fetch_entries(Twin& twin, const RecordingNote& theirs, Recording& re
     twin.port.fetch_files(client_, theirs.lecture, 0, draft->folder);
     sync_copy(draft->folder);
     recording.take_archive(draft->folder);
+    has_fetched_files_ = true;
     log_event(LogLevel::kInfo, "archive fetched", {{"lecture", id}, {"bytes", theirs.bytes}});
     return recording.note().digest != theirs.digest;
   }

@@ -15,6 +15,7 @@ class Twins {
     // If it is retired and others have all that it has, those that were retired then. Or else none.
     std::set<std::uint32_t> handed_over_with;
     bool has_asked_for_orders = false;
+    bool has_more_to_fetch = false;
   };
 
   Twins(std::shared_ptr<Library> library, RecorderSettings settings)
@@ -58,6 +59,7 @@ class Twins {
   HttpClient client_;
   std::map<std::string, Twin> twins_;  // by address
   bool is_taping_ = false;
+  bool has_fetched_files_ = false;  // in this round
   bool has_asked_for_orders_ = false;
   std::size_t filled_ = 0;
   std::uint64_t losses_ = 0;

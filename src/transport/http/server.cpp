@@ -27,6 +27,7 @@ using asio::ip::tcp;
 
 constexpr int kUnsentLowWaterBytes = 16 << 10;
 constexpr int kUnsentOfADownload = 128 << 10;
+constexpr int kAcceptedWithOne = 31;
 constexpr auto kAcceptErrorGap = 100ms;
 // The kernel cuts it to net.core.somaxconn. The C library's own maximum is only that setting's default.
 constexpr int kListenQueue = 65535;
@@ -66,6 +67,7 @@ class HttpServer::Core {
     asio::io_context& first = doors_.front().io();
     const tcp protocol = listening.local_endpoint().protocol();
     acceptor_.emplace(first, protocol, listening.release());
+    acceptor_->non_blocking(true);
     accept_timer_.emplace(first);
     asio::post(first, [this] { accept(); });
   }
@@ -134,21 +136,31 @@ class HttpServer::Core {
   // kernel, where it has no time limit.
   void accept() {
     Door& door = doors_[accepted_ % doors_.size()];
-    acceptor_->async_accept(
-        door.io().get_executor(), [this, &door](HttpLink::Error error, HttpLink::Socket socket) {
-          if (!acceptor_->is_open()) return;
-          note_reached(HostLimit::kListenQueue, overflows_.take(acceptor_->native_handle()));
-          if (error == asio::error::no_descriptors) note_reached(HostLimit::kFiles);
-          if (!error) {
-            door.admit(ConnectionId{kWebSocketIdBit | ++accepted_},
-                       TlsSocket(std::move(socket), commons_.config.identity,
-                                 commons_.config.is_for_downloads ? TlsSocket::kLargestRecordBytes
-                                                                  : TlsSocket::kRecordBytes));
-            return accept();
-          }
-          accept_timer_->expires_after(kAcceptErrorGap);
-          accept_timer_->async_wait([this](HttpLink::Error /*cancelled*/) { accept(); });
-        });
+    acceptor_->async_accept(door.io().get_executor(), [this, &door](HttpLink::Error error,
+                                                                    HttpLink::Socket socket) {
+      if (!acceptor_->is_open()) return;
+      note_reached(HostLimit::kListenQueue, overflows_.take(acceptor_->native_handle()));
+      if (error == asio::error::no_descriptors) note_reached(HostLimit::kFiles);
+      if (!error) {
+        admit(door, std::move(socket));
+        // Rounds of downloads are long, and a handshake costs less than a segment.
+        for (int more = commons_.config.is_for_downloads ? kAcceptedWithOne : 0; more > 0 && !error; --more) {
+          Door& next = doors_[accepted_ % doors_.size()];
+          HttpLink::Socket waiting = acceptor_->accept(next.io().get_executor(), error);
+          if (!error) admit(next, std::move(waiting));
+        }
+        return accept();
+      }
+      accept_timer_->expires_after(kAcceptErrorGap);
+      accept_timer_->async_wait([this](HttpLink::Error /*cancelled*/) { accept(); });
+    });
+  }
+
+  void admit(Door& door, HttpLink::Socket socket) {
+    const std::size_t record_bytes =
+        commons_.config.is_for_downloads ? TlsSocket::kLargestRecordBytes : TlsSocket::kRecordBytes;
+    door.admit(ConnectionId{kWebSocketIdBit | ++accepted_},
+               TlsSocket(std::move(socket), commons_.config.identity, record_bytes));
   }
 
   HttpCommons commons_;
