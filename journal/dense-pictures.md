@@ -55,6 +55,7 @@ Nothing in the encoder stands in the way but that wait. The least rate stays at 
 |---|---|---|---|---|---|
 | before the gears below | 100 | all hold | 0 | 118 | 27.5 |
 | with them | 35 to 55 | all hold | 9 | 193 | 28.9 |
+| and a window for the film alone | 130 to 180 | all hold | 0 | 150 | 28.1 |
 
 ## What each change gained
 
@@ -72,8 +73,9 @@ Each is on seed 7, unless said.
 
 - One step of the quantizer was expected to give 0.5 dB, and gave 1.8. The likely cause is that the levels then fall on the shades between this ink and this paper, so other pages may gain less.
 - libaom's vectors point out of its window, where a decoder finds other pixels. The first design fell back on the painter then, and a film on a slide fell to 26 dB for those frames. Such a film now gets a margin.
+- A film that began beside a camera inherited the camera's window, and the two took 58% of the screen. Setting libaom up for that twice made a frame of 250 ms, the likely cause of the 9 freezes above. With a window of its own the worst frame is 82 ms, and the picture is 1.4 dB worse.
 - Firefox gives a halved picture the stream's size to be shown at, and Chromium its own. Both draw it right, with the player of 0.7.0 too.
-- A large photograph shows its cells for up to 2 s, since nothing deblocks them. A second film is coded with no motion.
+- A large photograph shows its cells for up to 2 s, since nothing deblocks them. A second film is coded with no motion, so a face beside a film is smeared while it moves.
 - An anchor goes back to the common frame, and what was sharpened since is painted again. None came in a trial of 98 viewers.
 - The key of a new size is plain paper, so that it fits. A key that merges two leaders still does not.
 - A join key is one lossless picture: 390 to 630 kB for text, and 1.5 MB for a photograph.
@@ -98,4 +100,5 @@ shifts only if the other encoder's hello says that it can follow.
    It should keep its input's packets since the last key, with a bound on what they would take to decode, and wake after 50 ms of the leader's silence. The capturer's 16 pictures must then be filled from those packets, so that what the old leader never sent is still coded.
 2. **Then book by use:** 1.3 cores for a leader, which is what a film takes in the lowest gear, and 0.15 for a standby. Slides may also need a higher priority than films to keep 29.
 3. **Letters repeat.** A cell could be copied from a letter that is already sharp, which might halve a page. It needs smaller blocks, and so all of AV1's search for vectors.
-4. A join key could replay the painter's frames, which would take a photograph's to about 250 kB.
+4. A window for each film, since the tiles allow several.
+5. A join key could replay the painter's frames, which would take a photograph's to about 250 kB.

@@ -19,7 +19,7 @@ TEST(HalvedFilm, IsCopiedAtTheStreamsSizeAndBeginsNoNewClip) {
   for (std::uint32_t number = 1; number <= 16; ++number) {
     const SharedPicture picture = drifting_film(kSize, static_cast<int>(number));
     EncodeRequest request = planning.next({.id = FrameId{number}, .needs_key = number == 1});
-    request.room = {.bytes = 5000, .window = 5000, .refill = 500};
+    if (number > 1) request.room = {.bytes = 5000, .window = 5000, .refill = 500};
     const Bytes payload = coder.encode({}, picture, request).value();
     planning.on_made(payload.size());
     const FrameHeader header{.epoch = Epoch{1},

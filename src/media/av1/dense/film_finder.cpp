@@ -81,7 +81,8 @@ void FilmFinder::watch(const SharedPicture& picture) {
   const Area film = largest_film(size);
   // Each new size costs libaom some tens of milliseconds.
   const Area both = union_of(film, window_);
-  const bool goes_on = !film.is_empty() && !window_.is_empty() && pixels_of(both) <= 3 * pixels_of(film);
+  const bool is_same_film = pixels_of(both) < pixels_of(film) + pixels_of(window_);
+  const bool goes_on = !film.is_empty() && is_same_film && pixels_of(both) <= 3 * pixels_of(film);
   window_ = goes_on ? both : film;
   is_widened_ = is_widened_ && goes_on;
   const double share = pixels_of(window_) / pixels_of({0, 0, size});
@@ -154,7 +155,9 @@ Area FilmFinder::largest_film(PictureSize size) const {
     if (cells.size() > most) largest = area;
     most = std::max(most, cells.size());
   }
-  return largest.is_empty() ? largest : in_superblocks(largest, is_widened_ ? kCellSide : 0, size);
+  // A large film soon needs its margin, and a second size would cost a capture or two.
+  const bool has_margin = is_widened_ || pixels_of(largest) * 8 > pixels_of({0, 0, size});
+  return largest.is_empty() ? largest : in_superblocks(largest, has_margin ? kCellSide / 2 : 0, size);
 }
 
 }  // namespace holdfast::inline media
