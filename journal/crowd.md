@@ -1,39 +1,39 @@
 # Keeping a crowd calm
 
-**The cures below are not in the product.** They turned [fourteen saved runs](#what-the-cures-turn-red) red, and are kept as [a patch](crowd-cures.patch).
-What is in: the stricter check 4 and the viewer's fix for it, the scenarios and their benchmark, `sim`'s hosts, `search --crowd`, and the standbys' turns.
-
 ## The problem
 
 The fleet hides a fault while it has slack. When it is full, each viewer reacts alone, and recovery costs the most just when room is least.
+This page is the viewer's side. [The keys](keys-of-a-crowd.md) and [the collapse](collapse.md) have their own.
 `scenarios/crowd/` has twelve such cases. All figures here are from `sim`, by `bench/simulated/crowd.py HOLDFAST FIRST_SEED RUNS`.
 
 | column | meaning |
 |---|---|
 | gap; over 250 | the longest raw gap, and the share of viewers with one over 250 ms, on the worst seed |
+| freezes | the mean of the seeds. An outage is itself one for each viewer. |
 | rejoin | from a relay's loss until the last of its viewers is a member again |
 | live | from an outage's end until every picture stays under 1 s old |
 | seats; handshakes | those of viewers who were seated before the first fault, from then on, over the class |
 
-0.7.0's cores on seed 101, and those with the cures on seeds 301 and 302:
+These are of e08eea89, on fresh seeds from 501. Every failure is a viewer who is a member again too late.
 
-| scenario | seeds that hold | gap, ms | other |
-|---|---|---|---|
-| `blink` | 1 of 1; 2 of 2 | 253; 248 | handshakes 5.04; 0.03. Live 3.2; 3.0 s |
-| `building-hiccup` | 1 of 1; 2 of 2 | 274; 310 | freezes 145; 2 |
-| `building-outage` | 1 of 1; 2 of 2 | 335; 224 | handshakes 4.39; 0.03. Live 1.8; 1.6 s |
-| the same, for 12 s | 0 of 1; 2 of 2 | 959; 440 | handshakes 5.94; 5.83. Live 7.3; 7.3 s |
-| `building-relay` | 1 of 1; 2 of 2 | 430; 255 | freezes 107; 12. Rejoin 17.5; 18.3 s |
-| `hiccup` | 1 of 1; 2 of 2 | 97; 152 | seats 9.0%; 1.1%. Handshakes 2.93; 0 |
-| `hub-lost` | 1 of 1; 2 of 2 | 132; 95 | |
-| `regions` | 1 of 1; 2 of 2 | 93; 95 | |
-| `relay-storm` | 0 of 1; 1 of 2 | 135; 166 | rejoin 7.1; 6.2 s |
-| `relay-turn` | 0 of 1; 0 of 2 | 860; 250 | rejoin 7.6; 7.3 s |
-| `site-lost` | 0 of 1; 0 of 2 | 1,772; 311 | rejoin 9.6; 8.0 s |
-| `takeover` | 0 of 1; 2 of 2 | 267; 117 | seats 0.4%; 1.2% |
-| `two-faults` | 0 of 1; 0 of 2 | 367; 297 | rejoin 7.4; 8.0 s |
+| scenario | seeds that hold | gap, ms | over 250, % | freezes | rejoin, s | live, s | seats a fault, % | handshakes a viewer |
+|---|---|---|---|---|---|---|---|---|
+| `blink` | 6 of 6 | 290 | 0.7 | 676 |  | 2.4 | 9.6 | 0.03 |
+| `building-hiccup` | 6 of 6 | 301 | 0.8 | 4 |  |  | 270.2 | 0.00 |
+| `building-outage` | 6 of 6 | 328 | 2.5 | 421 |  | 1.5 | 8.0 | 0.04 |
+| `building-outage-12` | 6 of 6 | 361 | 2.2 | 401 |  | 4.7 | 149.5 | 5.78 |
+| `building-relay` | 6 of 6 | 298 | 1.5 | 7 | 19.2 |  | 108.2 | 1.00 |
+| `hiccup` | 6 of 6 | 158 | 0.0 | 0 |  |  | 0.9 | 0.00 |
+| `hub-lost` | 6 of 6 | 122 | 0.0 | 0 | 3.7 |  | 3.9 | 0.11 |
+| `regions` | 6 of 6 | 95 | 0.0 | 0 |  |  | 0.7 | 0.07 |
+| `relay-storm` | 6 of 6 | 250 | 0.1 | 0 | 5.4 |  | 32.4 | 0.79 |
+| `relay-turn` | 4 of 5 | 263 | 0.3 | 3 | 6.3 |  | 34.6 | 0.98 |
+| `site-lost` | 3 of 5 | 280 | 0.1 | 0 | 7.7 |  | 37.9 | 1.20 |
+| `takeover` | 5 of 5 | 118 | 0.0 | 0 |  |  | 0.2 | 0.00 |
+| `two-faults` | 3 of 5 | 300 | 0.4 | 0 | 7.7 |  | 27.6 | 1.22 |
 
-What still fails with the cures is check 4: up to 27 viewers are members again too late. Of the fault search's 400 seeds from 690000000, 0.7.0's cores fail 29 and those with the cures 28.
+0.7.0's cores, on seed 101, had gaps of 860 ms in `relay-turn` and 1,772 ms in `site-lost`, and 145 and 107 freezes in `building-hiccup` and `building-relay`.
+`hiccup` gave 9% of the class another seat. `blink` cost 5.04 handshakes a viewer and was live in 3.2 s, and the building was live 7.3 s after its outage of 12 s.
 
 ## A key that was not sent whole
 
@@ -49,9 +49,28 @@ The viewer cannot know when its relay died. Taking the early key for the picture
 So the viewer takes no piece until every lease is out, and says so, and the relay begins the key again then. The held key is gone. A picture that waited for it now waits for the key's sending too.
 That showed a second fault: after a long stall, stale packets renewed a lease that had long lapsed, and put the key off by 1.8 s.
 
+## Only a crowd is restrained
+
+The cures first went in all at once and for everyone. They turned 14 saved runs red, most of them of a few dozen viewers, and were taken back.
+Of those runs we traced one. A far viewer moved off a relay that paused, its new relay was killed, and it waited 220 ms for a dead spare while the live one was about to pause again.
+The rule that should have cut that wait short compared with `<` two instants that are equal in the usual case. With that mended, the gap shows on 0 of 30 fresh seeds, where it showed on 2.
+
+Among few, a second seat or a dial costs nobody, and may hide the next fault. So relays now tell their viewers when 100 or more watch, and the cures act only then.
+That also leaves the records of the small saved scenarios as they were, which was the other reason. We did not measure whether small classes would gain by the cures. A page of 0.7.0 ignores the two flags, and a relay of 0.7.0 sends neither.
+
+On fresh seeds, before and after the viewer's first cures, `search --crowd` failed 7 and 7 of 60. Ten saved scenarios of 100 to 330 viewers, on four seeds each, broke no rule more often.
+
+## One decision
+
+`diagnose()` takes 22 plain values to one of 13 diagnoses, and each names whom the viewer may ask and whether it may dial. [The table](../src/core/README.md#when-a-server-fails) is also its test.
+It replaced `Restraint` and rules in three other classes. The records of 119 runs were identical before and after, all but two of them of small classes.
+`Link` keeps its state, but its measures of reports, pings, losses and frames are now private to four small classes. Which of two seats to keep (`FeederChoice`) and whom to dial (`Dialer`) are still not pure.
+
+We had planned that a spare's answer should name its newest frame, so that a delay upstream would need no request. A spare already refuses unless it has a frame that is overdue, so that was not built.
+
 ## What each change gains
 
-These are of seed 101 unless said, as the changes were added. They are not a full ablation.
+These are of one seed unless said, as the changes were added. They are not a full ablation.
 
 | change | case | before | after |
 |---|---|---|---|
@@ -59,60 +78,45 @@ These are of seed 101 unless said, as the changes were added. They are not a ful
 | In a fleet three quarters full, a viewer waits up to 150 ms longer. | `hiccup`: seats a fault | 9.0% | 0.8% |
 | A spare takes 15% over its link's seats, and moves them later. | `relay-turn`, `site-lost`: gap | 741, 690 ms | 249, 245 ms |
 | Such a spare always calls itself ready. | `hiccup`: handshakes a viewer | 0.76 | 0.00 |
-| A rise in the audience counts only after 600 ms. | `relay-storm`: refused | 78 | 0 |
-| A viewer that hears nobody says little, and undoes its dials when the feeder is back. | `blink`: handshakes a viewer | 5.04 | 0.45 |
-| Keys for membership take only the room that frames leave. An overfilled relay sheds down to the others' room, and a key's pace goes by the crowd's queue. | `relay-storm`, `relay-turn`: rejoin | 7.2, 7.5 s | 4.9, 5.5 s |
-| Sixteen or more keys are paced at home too. | `hall-loses-its-relay`, seed 1: freezes | 144 | 0 |
-| The same. | `building-relay`: freezes; rejoin | 146; 17.0 s | 10 to 30; 19.0 s |
-
-We did not measure by themselves the slower probes into dead links and queues, the second request that passes a silent spare, or the earlier spine step under a cap below 3.2 Mbit/s.
+| A viewer that hears nobody says little, and undoes its dials when the feeder is back. | `blink`: handshakes a viewer | 5.04 | 0.05 |
+| After 1 s of that it withdraws its requests. | `blink`: seats | 18% | 7% |
+| Probes into a dead link are slower. | a quarter of `blink`: bursts in 0.5 s | 22,704 | under 7,160 |
+| The replay of one who returns has no inner frames until it is nearly live. | `blink`: live, median on campus; last | 1.5; 2.8 s | 0.6; 2.4 s |
+| A far one's replay goes at its link's speed. | `blink`: live, median of the far | 2.0 s | 1.8 s |
+| A queue that the spare at home shares sends nobody home, and no replay begins beside a key. | the building out for 12 s: live | 6.4 s | 5.0 s |
+| Those who have their key take a quarter of the frames for 2 s. | the same | 5.0 s | 4.7 s |
+| A late key asks for more. | the same | 4.6 s | 4.4 to 4.6 s |
+| The queue that keys make does not cut a seat's rate below the stream's. | `building-relay`, two or three seeds: freezes | 22 | 3 |
+| One who lacks a slide after a whole step asks for more. | `shared-uplink` at 450 Mbit/s, three seeds: gap | 523, 546, 608 ms | 462, 498, 537 ms |
 
 **Patience is a trade.** With it everywhere, a building that lost its relay had 433 freezes in place of 146, since more was owed when the spare came in. So only a full fleet is patient.
-At 130 ms less the spare's round trips, 2.6% still moved. A kill in a full fleet of eight then gave a gap of 249 ms.
+At 130 ms less the spare's round trips, 2.6% still moved.
+
+**So is a replay with no inner frames.** After the building's outage of 3 s it is live 0.1 to 0.2 s sooner, but 20 to 40 of 400 have one more freeze on the way.
 
 **Why a blink cost five handshakes.** Reports and hellos that nobody answered shut the browser's congestion window on every connection. The spares then looked dead, and were replaced.
 
-**Wrong guesses.**
+**Why the building took 7 s.** Its keys alone fill the link for 2.3 s, and we had blamed the want of lanes. But a third of its viewers had come back at another site, and took their own link's queue for one between the sites.
+They went home, and were sent the key from both ends. The rest was order: the first to finish took a full share for live frames, while the last still fetched their keys.
 
-- Slowing probes between servers after 150 ms of silence gave nine seeds in ten of `deaf_leader_claims_keys` long gaps. Only a known queue slows them now.
-- Shedding down to the others' room first sent a full relay's own members away. It went on counting them, so a later cut left them out unnoticed.
-- A crowd's count of keys began anew with one straggler, which froze the others' pace. We tuned the aimed queue for three rounds before seeing that.
+## What failed
 
-## What the cures turn red
-
-Each breaks its rule once or twice, with all the cures in (b2b41aa0). The last column counts the fresh seeds that break that rule, without and with them, by `tests/lab/played/compare.py`.
-
-| scenario | seed | rule | fresh seeds |
-|---|---|---|---|
-| `rough-day`, at full size | 6801 | `membership.left_out` | not compared |
-| `thin-uplinks` (`sim.Overload`) | 1 | `membership.left_out` | 3; 3 of 6 |
-| `silent_spare_is_dialed_first` (`sim.Search/Found`) | its first | `recovery.gap`, `recovery.key_sent` | 0; 2 and 14; 16 of 30 |
-| `far_helper_is_left_on_tcp` | 204466 | `return.late` | 0; 1 of 30 |
-| `joiner_makes_do_with_an_old_key` | 13000488 | `recovery.key_sent` | 0; 1 of 30 |
-| `replay_falls_ever_further_behind` | 8201198 | `recovery.key_sent` | 0; 1 of 20 |
-| `carried_over_behind_a_dead_hub` | 8608435 | `recovery.gap` | 0; 0 of 30 |
-| `redirected_back_to_a_flapping_relay` | 10029512 | `return.stuck` | 0; 0 of 30 |
-| `last-relay-standing` | 9601 | `recovery.gap` | 0; 0 of 20 |
-| `rough-night` | 11101 | `recovery.key_sent` | not compared |
-| `search-97000205` | 97000205 | `join.late` | 25; 25 of 30 |
-| `leaving_in_the_middle_of_a_key` | 208122, 208123 | `recovery.key_sent` | 1; 1 of 30 |
-| `relay_misses_its_own_viewers` | 200521 | `recovery.gap` | 1; 1 of 30 |
-| `dead_relays_spend_the_dial_budget` | 8202881 | `recovery.key_sent` | 3; 1 of 20 |
-
-About a dozen saved scenarios were not played to their end, so there may be more. We know something of three causes:
-
-- In `rough-day` a viewer on a weak link changes its feeder 9 ms after its second seat, and stays counted at the old one, which is cut off 0.7 s later. That is the known issue `left-out`, which `small-fleet-full` showed with no cure but the keys' pace. A quicker change of feeder (`is_silent_beside`) may make it likelier.
-- In `thin-uplinks` two viewers' keys take over 3 s at a relay that its CPU limits, and they are members up to 180 ms late. That seed held before 2aba27be, which keeps a silent relay's seat during a key.
-- In `silent_spare_is_dialed_first` a far viewer has a gap of 810 ms. No fresh seed has a gap without the cures, so it may well be theirs.
-
-Four stayed red with every cure switched off, and their causes are mended. The viewer put keys off for 150 ms after every drop, which it now does only with part of a key in hand (`redirected_back…`, and `dead_relays…` on seed 8202883).
-And a long playout delay made viewers patient, as only a dense lecture's should be (`joiner_makes_do…`, `search-97000205`). Those four have not been played with the cures since.
-
-We added all the cures before we played the saved scenarios, so no failure could be laid to one of them. Bring them back one at a time, with `played` after each.
+| try | result |
+|---|---|
+| Withdrawing requests as soon as nobody is heard | Two lost pings look the same. A far viewer gave up a seat that had just been granted, and had a gap of 706 ms. It now waits 1 s, and pings twice. |
+| A key for far viewers after 3 s | The replay beside it took the link, and the last was no sooner. |
+| No inner frames until 0.5 s from live | `blink` is live in 2.2 s, but gaps reach 365 ms. |
+| Not counting an outage's losses against the rate | No change for the last. |
+| Taking every far-behind viewer with a lossy key for one of a building | That took in joiners, and thinned one to 15 frames a second with no fault. It was on main for 13 minutes. |
+| [No second dial while the feeder stutters](crowd-stutter.patch), on fa1cf8e3 | 2% fewer handshakes in `slow-fleet`, and none fewer in `all-late`. |
+| Keys that pause after each spine frame | 19 freezes in the building, and members 1.5 s later. |
+| A smaller slide starts a spine step under a low cap | `thin-uplinks` failed 1 of 4 seeds with it and without. |
+| A relay that is short of CPU waits 1 s before it halves the frame rate | Far viewers were thinned as before. The gauge takes 1.2 s to see the loss, and their frames are late by then. |
+| Slowing probes between servers after 150 ms of silence | Nine seeds in ten of `deaf_leader_claims_keys` had long gaps. |
 
 ## Lanes, which lost
 
-[This patch](crowd-lanes.patch), on d45e80c5, has the changes above and also lets viewers behind one bottleneck take turns at it. A relay finds them with no word of addresses:
+[This patch](crowd-lanes.patch), on d45e80c5, has the first cures and also lets viewers behind one bottleneck take turns at it. A relay finds them with no word of addresses:
 each seat marks the slices of 100 ms in which its packets met a queue, and sixteen with like marks form a lane. A lane has one rate, cut by the median queue, and keys get what frames leave.
 
 | seed 101 | without | with lanes |
@@ -143,20 +147,8 @@ Eight at most now run at once on a host, and half of those stop after 0.8 s. Tha
 
 ## What is next
 
-First the cures, as above. Then:
-
-1. **The collapse.** A relay that finds its link full must keep a seat for whoever had one, and forget a figure that passed within seconds. A standby whose own card queues must not stand for election.
-2. **One decision for failover.** `Link` still has its fields. The decision should be a pure function from symptoms to one diagnosis, which names the only step allowed:
-
-   | symptoms | diagnosis | step |
-   |---|---|---|
-   | no relay is heard, or all answer late | its own side | say little, and probe by WebSocket |
-   | the feeder and a spare both lack newer frames | upstream | wait |
-   | the feeder is silent, and frames are in hand | a hiccup | sound the spares |
-   | the same, and the frames will run out | the relay | ask the spare that answered last |
-   | the feeder asks it to leave | a move | ask one relay at a time |
-
-   The patch's `Blackout`, `Restraint` and `FeederChoice` are those rows, scattered. A spare's answer should name its newest frame, so that the second row needs no request. Move them with no change of behaviour first, which identical records can prove.
-3. **Lanes,** with a rate that holds while outsiders fill the queue, and each seat told its share. Only they can take the building's last freezes away, or make it live 4.5 s after a long outage.
-4. **Far viewers after a blink** need 2.4 to 3.2 s, since each of nine spine steps waits a round trip. A key would take about 1.3 s, but is not owed to one who is under 3 s behind.
-5. **Late members.** Keys begin 2.1 s after the loss, and wait longest at the relay that took the most viewers. It should send those at the end of its line elsewhere.
+1. **Far viewers after a blink.** Each of ten spine steps waits a round trip, which alone is 1.5 s at 140 ms. Only one frame that spans the outage can beat that: an anchor from the last common frame that they hold.
+2. **The building's last freezes.** Its link is over 95% full for 17 s, and every slower pace of the keys that we tried cost the membership's 20 s. A slide fills a link with a fifth to spare for 0.4 to 0.55 s, whatever the order, so only a coarser slide can help there.
+3. **`overload-spreads`** shows on 3 of 10 fresh seeds. All three leave viewers out of the membership, and one has a gap of 522 ms.
+4. **`thinned-while-moving`** needs a CPU gauge that sees a loss within 0.3 s.
+5. **A far joiner on a heavy film** shows about 22 frames a second, since its leaves come just after its playout delay. `freed_seat` breaks check 8 by that on 2 of 16 fresh seeds, with the cures and without.
