@@ -38,8 +38,13 @@ def main() -> None:
         (folder / "class.json").write_text(scenario(options.viewers, options.seed))
         subprocess.run([ROOT / "bench/av1/make_lecture.py", folder / "clip", "--camera", "--seconds", "62",
                         "--seed", str(options.seed)], check=True)
-        run = subprocess.run(["node", ROOT / "bench/browser/crowd.mjs", folder / "class.json", folder / "clip.ts"])
-    sys.exit(run.returncode)
+        run = subprocess.run(["node", ROOT / "bench/browser/crowd.mjs", folder / "class.json", folder / "clip.ts",
+                              "--report", folder / "report.json"])
+        report = json.loads((folder / "report.json").read_text())
+    figures = {name: report["all"][name] for name in ("freezes", "fps_min", "raw_gap_ms", "delay_ms", "join_ms")}
+    failed = {check: count for check, count in report["violations"].items() if count}
+    print(json.dumps({**report["viewers"], "failed": failed, **figures}))
+    sys.exit(run.returncode or bool(failed))
 
 
 if __name__ == "__main__":

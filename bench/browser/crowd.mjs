@@ -1,5 +1,5 @@
 // Real browsers among a trial's simulated viewers, all on one AV1 stream of a real X desktop, or of a file.
-//   node bench/browser/crowd.mjs SCENARIO [INPUT]
+//   node bench/browser/crowd.mjs SCENARIO [INPUT [TRIAL_OPTION...]]
 // Prints the trial's table, then a line for each browser. Exits 1 if a browser showed a wrong picture.
 import { launch, Tab } from "../../web/tests/rig/browser.js";
 import { assertFaithful, longestGapMs } from "../../web/tests/rig/checks.js";
@@ -27,7 +27,7 @@ await withScope(async (scope) => {
   const input = process.argv[3] ? ["--input", process.argv[3]] : (await startDesktop(scope)).encoderArgs;
   const browsers = [];
   for (const name of names) browsers.push(await launch(scope, name));
-  const args = ["trial", process.argv[2], "--records", records, ...input];
+  const args = ["trial", process.argv[2], "--records", records, ...input, ...process.argv.slice(4)];
   const trial = start(scope, holdfast, args, { stopSignal: "SIGINT" });
   trial.lines.on("line", console.log);
   const url = await until(
