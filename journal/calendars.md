@@ -40,7 +40,7 @@ A UID counts only together with its course, since two departments' files may bot
 
 | find | cause | now |
 |---|---|---|
-| "FALL 2027 Biology" and "FALL 2027 Law" shared a class. | Any capitals and a number passed for a code. | A colon or a dash must follow, and terms and rooms are no codes. Refusing every year would have refused MATH 2010. |
+| "FALL 2027 Biology" and "FALL 2027 Law" shared a class. | Any capitals and a number passed for a code. | Terms, rooms and sections are no codes. Asking a colon of every code was tried, and took "GEO 101 Rocks" from its course. |
 | A lecture that was ordered off the record was recorded after a move. | The order stayed with the old booking. | Orders move too. Which new date is the moved one is a guess where a repeat both moves and changes its length. |
 | A refused change of room left the class with whoever came there. | Only calendars left rooms first, and an open lecture cannot. | Both kinds of file do, and an open lecture is booked anew. |
 | A new control host kept cancelled lectures. | We had argued that the table of origins needs no copy. | It is copied. |

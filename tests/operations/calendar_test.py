@@ -113,17 +113,18 @@ class CalendarTest(ControlTest):
         self.assertEqual(read(20, f"EXDATE:{at(1, 20)}"), {20: ("A", True), 44: (None, False), 68: ("A", True)})
 
     def test_an_order_outlasts_a_move_back_a_clash_and_a_new_topic(self):
-        self.read(event("x", "Art", at(0, 9), "LOCATION:A"), event("m", "MED 101", at(0), "LOCATION:A"))
-        self.holdfast("lecture", "no-record", "MED 101")
-        for summary, hours, code in ("MED 101", 3, 0), ("MED 101", 0, 0), ("MED 101", 9, 1), ("MED 101 Case", 5, 0):
+        self.read(event("x", "Art", at(0, 9), "LOCATION:A"), event("m", "Medicine", at(0), "LOCATION:A"))
+        self.holdfast("lecture", "no-record", "Medicine")
+        for summary, hours, code in ("Medicine", 3, 0), ("Medicine", 0, 0), ("Medicine", 9, 1), ("Medicine A", 5, 0):
             self.read(event("m", summary, at(0, hours), "LOCATION:A"), flags=["--record"], code=code)
         self.assertEqual([(each["stream"], each.get("record", False)) for each in self.api("/lectures")["lectures"]],
-                         [("MED-101-Case", False), ("Art", False)])
+                         [("Medicine-A", False), ("Art", False)])
 
     def test_a_lecture_that_is_on_can_be_cancelled(self):
         start = f"{datetime.now(timezone.utc) - timedelta(minutes=2):%Y%m%dT%H%M%SZ}"
         self.read(event("l", "Law", start, "LOCATION:A"))
         self.assertIn("0 removed", self.read(event("l", "Law", start, "LOCATION:A")))
+        self.assertIn("0 removed", self.read(event("l", "Law of torts", start, "LOCATION:A"), code=1))
         self.assertIn("1 removed", self.read(event("l", "Law", start, "LOCATION:A", "STATUS:CANCELLED")))
 
     def test_one_date_can_be_given_to_another_course(self):

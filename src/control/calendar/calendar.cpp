@@ -17,8 +17,10 @@ using Series = std::vector<const Component*>;
 // Outlook marks a cancelled meeting so, and does not always give it the status.
 const std::regex kCancelled("^Cancell?ed: *", std::regex::icase);
 // Any other beginning, such as "Lecture:", might be shared by two courses, whose classes would then get each
-// other's lectures. So may a code that only a space follows, as in "CS 101 Section A".
-const std::regex kCourseCode("^([A-Z]{2,8}[ -]?[0-9]{3,5}[A-Z]{0,2})($|:| - | – )");
+// other's lectures. So may a term, a room or a course with sections.
+const std::regex kCourseCode("^([A-Z]{2,8}[ -]?[0-9]{3,5}[A-Z]{0,2})($|[ :,])");
+// A course with such a number must set its topic off.
+const std::regex kYear("^[A-Z]+[ -]?20[2-4][0-9][ ,](?!- |– )");
 const std::regex kTermOrPlace(
     "^(FALL|AUTUMN|WINTER|SPRING|SUMMER|TERM|SEMESTER|SEM|YEAR|AY|FA|SP|SU|WS|SS|WISE|SOSE|HS|FS|HT|VT|"
     "ROOM|RM|RAUM|SALLE|AULA|HALL|LAB|BUILDING|BLDG|FAL|AUT|WIN|WI|SPR|SUM)[ -]?[0-9]");
@@ -61,7 +63,8 @@ std::string course_of(const Component& event) {
   require_of_calendar(!summary.empty(), "has no SUMMARY to name its course");
   std::smatch code;
   const bool has_code = std::regex_search(summary, code, kCourseCode);
-  const bool may_be_shared = std::regex_search(summary, kTermOrPlace) || std::regex_search(summary, kSection);
+  const bool may_be_shared = std::regex_search(summary, kYear) || std::regex_search(summary, kTermOrPlace) ||
+                             std::regex_search(summary, kSection);
   return has_code && !may_be_shared ? code.str(1) : summary;
 }
 

@@ -156,6 +156,15 @@ class CalendarChange {
            std::any_of(first, last, [&](const auto& each) { return are_akin(each.second, origin.stream); });
   }
 
+  // A lecture that is on outlasts a new summary, and the end of an event that an order has made longer.
+  [[nodiscard]] bool goes_on(const BookedLecture& booking, const CalendarOrigin& origin) const {
+    const auto is_its_date = [&](const CalendarLecture& each) {
+      return each.booking.from == origin.from && key_of(each.event) == origin.event;
+    };
+    return booking.shown_from() <= view_.now &&
+           (booking.orders.contains(Ordered::kUntil) || std::ranges::any_of(calendar_.lectures, is_its_date));
+  }
+
   // Gives the origins that it knew.
   std::map<LectureId, CalendarOrigin> withdraw_the_rest(ordered_json& answer) {
     const Mentions events(calendar_);
@@ -166,7 +175,7 @@ class CalendarChange {
     for (const auto& [id, origin] : known) {
       if (!drops(origin, events)) continue;
       const std::optional<BookedLecture> booking = catalogue_.find(id);
-      if (!booking || booking->is_over(view_.now)) continue;
+      if (!booking || booking->is_over(view_.now) || goes_on(*booking, origin)) continue;
       losses[origin.event].dates.insert(origin.from);
       if (booking->orders.size() == booking->orders.count(Ordered::kLateRoom)) {
         catalogue_.withdraw(view_.now, *booking);
