@@ -39,21 +39,38 @@ The design that would delete them all lets holders of a pass in below the guaran
 
 ## Results
 
-These are in `sim`, on seeds 6811 to 6815, which were not used before. Each figure is the worst of the five.
+The first three rows are in `sim` at 52fbf7c0, on seeds 7301 to 7305, which were not used before. Each figure is the worst of the runs.
 
 | scenario | seated | lowest frames a second | freezes | delay p99, ms | `picture_share` | runs in which all checks hold |
 |---|---|---|---|---|---|---|
-| `dense-gigabit` | 798 | 29.6 | 0 | 662 | 0.22 | 4 |
-| `ten-at-once` | all 770 | 29.8 | 1, in one run | 582 | 0.23 | 5 |
-| `dense-lecture` | all 3,000 | 29.9 | 0 | 541 | 0.68 | 4 |
+| `dense-gigabit` | 797 | 29.6 | 0 | 657 | 0.22 | 5 of 5 |
+| `ten-at-once` | all 770 | 29.8 | 0 | 577 | 0.23 | 5 of 5 |
+| `dense-lecture` | all 3,000 | 29.7 | 0 | 543 | 0.70 | **4 of 5** |
+| the same in `trial`, with 95% of viewers in modelled time | all 3,000 | 29.8 | 1 | 553 | 0.69 | 3 of 3, and a fourth that was spoiled |
+| `dense-campus`, one seed, at 16ee37c3 | all 12,000 | 29.8 | 0 | 546 | 0.91 | 1 of 1 |
+| `town-hall`, one seed, at 522f5749 | all 20,000 | 29.6 | 1 | 550 | 0.85 | 1 of 1 |
 
-In `dense-lecture`, one viewer of one run had a raw gap over 250 ms, and the last was a member again 5.6 s after its relay's loss. **Three runs miss, by one viewer each:**
+In no run of `dense-lecture` had more than one viewer a raw gap over 250 ms. The last was a member again 4.5 s after its relay's loss. These are the misses:
 
-- A far joiner lost its handshakes, and fetched its key by TCP, in 4.3 s. The same viewer is late on 0.7.0 with a still screen and ten times the link.
-- Another froze for 391 ms as it caught up by TCP, while the screen was still.
-- A viewer woke from a stall of 2 s just as its relay was killed, so it never had its release, and was sent a key. That is the known needless key.
+- In `dense-lecture` 7304, one viewer had a raw gap of 717 ms, which breaks check 12.
+- In the spoiled trial the simulated viewers ran up to 1.6 s late on a shared machine, and eight checks failed. Two of the other three ran at an earlier commit.
+- Of six earlier seeds of `dense-gigabit`, 7205 broke `recovery.key_sent`. A far joiner's request reached the relay 20 ms after the joiner had taken a refusal for its answer, and it was sent a key for a seat that it never took up.
 
-In `trial`, only 60 viewers have been tried, on one lecture and on five. All checks held, and the five borrowed from each other.
+On seed 7301, `lecture`, `full-gigabit` and `rough-day` hold all checks with no freeze, as on 0.7.0. Their frame rates and delays are the same, and the worst gap of `lecture` is 103 ms against 95.
+
+### The fifth promise
+
+`bench/seats/fifth_promise.py 7301` fills relays of 200 or 400 Mbit/s. Every lecture turns its pages at once, and then shows film. Nobody froze in any case, and the lowest frame rate was 29.8.
+
+| with | seated | delay p99, ms | broken checks |
+|---|---|---|---|
+| nothing more; four threads | 280; 280 | 571; 574 | none |
+| 30% on WebSockets | 280 | 732 | none |
+| half of the links turning to a loss of 8% and back | 280 | 581 | none |
+| a takeover in every lecture at once | 280 | 575 | none |
+| a takeover in a lone lecture, and a fifth more students than were booked | 339 | 564 | none |
+| a full hub lost, in a tree of 68 relays | 1,811 | 560 | none |
+| a relay of three lost, as pages turn; in the film | 280; 280 | 582; 573 | none; **4, for 59 viewers** |
 
 ## What each change gains by itself
 
@@ -84,10 +101,9 @@ These are in `sim`, on two seeds unless said. *Worst* turns five pages, shows fi
 
 So the limit on the line does most of what was expected of keys that yield. Yielding is kept, since a watcher's key cannot be turned away. The head start is kept only because an earlier prototype, whose frames filled the window more often, fell to 25 frames a second without it.
 
-Worst also held, on one seed each, with 30% on WebSockets, with four threads, with links that turn lossy after seating, beside a lecture that is not dense, through two takeovers and two pauses, and with 2,600 viewers in a tree of 70 relays that lost a hub.
 On 120 seeds of the search with dense terms and roomy links, 12 failed, against 13 with a cap of 3.2 and the same delay. None broke `join.window`.
 
-**A relay that dies in a long film still breaks check 4's time.** The frames then leave a fifth of the links, so the keys need about 6 s at the least, and take 8 or 9. The picture goes on meanwhile. Only a smaller key can cure it.
+**A relay that dies in a long film still breaks check 4's time.** The frames then leave a fifth of the links, so the keys need about 6 s at the least, and take 8. The picture goes on meanwhile. Only a smaller key can cure it.
 
 ## A thread
 
@@ -115,11 +131,11 @@ Sound now adds about 75 µs and not 150. Counting it so would raise a thread's f
 ## 1,000 seats
 
 With the least rate lowered to 0.6, a class of 1,000 for each gigabit is given about 0.6 Mbit/s. On a third of `dense-gigabit`, four seeds seated 1,074 to 1,083 for each gigabit. All checks held, with no freeze, 29.7 frames a second, a delay p99 of 658 ms and a `picture_share` of 0.157.
-So the relay does not stand in the way. The picture does: the window is then 32 kB, and a dense page takes about 150 kB.
+So the relay does not stand in the way. The picture does: the window is then 32 kB, and a dense page takes about 150 kB. [What a student sees at 0.7](dense-pictures.md) has been measured, but the least rate stays 0.85.
 
 ## Next
 
-1. The AV1 source must keep to `FrameRoom`, and state its `least_mbps`.
-2. Then agents must offer that figure to control, and relays whether their link is stated. Only the lab passes `LeastRates` today, and a config file passes none. The operator's least rate, and the words of `init`, `doctor`, a booking's answer and the fleet page, belong with that.
-3. A shared key is outside the window, and fills a dense link for over a second. So a change of size must not need one.
-4. Replace the guesses at owed seats, and lend the reserve.
+1. Smaller keys for membership. They alone would let a film outlast a lost relay within check 4's 5 s, and for those seconds their line also turns some newcomers away.
+2. A key that merges two leaders is still outside the window.
+3. Fit the gauge's costs again, together with the simulated processor's, so that a still screen does not flatter it.
+4. Let the operator choose a least rate under 0.85.
