@@ -7,8 +7,7 @@ itself, took what came meanwhile, blanked that afterwards, and reconciled the re
 from that, some of them leaks. The recorder had grown from 2,063 lines to 4,852.
 
 Three more things have the same root, which is that two recorders never hold the same bytes. Each codes its own copy (0.40 cores a lecture),
-a refill goes entry by entry (12 MB/s), and a slip can be cured only by deleting the lecture. This file has the design for all of that.
-**Takes are built. Segments, cuts and the new replay are not.**
+a refill goes entry by entry (12 MB/s), and a slip can be cured only by deleting the lecture. [Segments, cuts and replay](segments.md) have a file of their own.
 
 ## The rule
 
@@ -81,7 +80,7 @@ After that, 2,000 of 2,000 seeds kept nothing private and lost nothing that was 
 Of eight rules that were broken on purpose, the 12 seeds caught seven. The eighth, that relays keep what waits for a disk, is masked by the twin, and `TappedWithSound` has it.
 A picture is owed from 4 s after a recorder could ask for its take's checkpoint.
 
-`service/recorder` and `core/tape` now have 4,807 lines, against 4,852. The large deletions come with segments.
+With takes, `service/recorder` and `core/tape` had 4,807 lines, against 4,852.
 
 A second reader found two more by reading. I had let control's "no pause so far" vouch for captions under any leader, so a restored control could put a pause's on the record. It now counts only
 under a leader that does not seal. The price is a caption after which no frame ever comes. And a deletion took every unsealed entry, also what encoders of 0.7.0 sent later, so among those it goes by date.
@@ -93,53 +92,26 @@ Now each recorder reports its room, and a lecture has the two fittest: well, fau
 With disks of 12, 20, 36 and 44 MB and two of 1 GB, 0.7.0 lost half of two lectures in 12, and now none is touched.
 
 One lecture on eight disks of 8 MB showed that each relief filled itself with what the others had already. So one that is recording fetches nothing into its last 200 MB.
-It still makes a copy, and takes up to 30 s that the relays have. Segments end that.
+It still takes up to 30 s that the relays have.
 
-## The design of the rest
+## The six known issues
 
-### Sealed segments
+`backup-that-removes-nothing` and `ready-at-one-recorder` are closed, by [orders and one copy](segments.md).
 
-*A segment is a file whose bytes are the same on every host that has it, and never change.*
+Three cannot be closed while two promises stand: what the sender made in a pause is never kept, and what it made on the record is. The argument is the same for each.
+A leader's seal follows from the bytes that it gets, when it gets them, and the switches. If two cases agree in all of these, it seals them alike. So if one must be kept and the other must not, one promise breaks.
+In each row recording is turned on at T, and the two screens happen to show the same pictures in the same order.
 
-- **The leader draws the borders.** It makes a checkpoint at each take's beginning and about each minute, and no anchor reaches back across one. A lossless
-  checkpoint of a slide is some hundred kB, so measure that against the archive's 3 MB a minute before fixing the period. A new mark gives each frame its segment's name:
-  the take, the epoch and the checkpoint's frame id. The first frame after a border says which segment came before, and the leader marks the lecture's last. So a hole or a missing
-  end is seen in the data, which replaces `lacks_end`, `fed_until_pause`, `fed_at_the_end` and the dates' part in ordering.
-- **An open segment is today's log.** Both recorders write it. When it has closed, its *owner* fetches what the other has beyond its own, sorts it, and seals it under the hash of its
-  bytes. The other fetches that file, and drops its log only when the hashes agree. If the owner is lost, the other seals its own. Two versions of one name may then exist. Both are
-  kept until one recorder has sealed their union, which supersedes them.
-- **The owner codes the copy,** from the open log as now, so that a student can go back within seconds. The copy's pieces are files with hashes too, and the other fetches them. A segment
-  begins with a checkpoint, so a crash costs a minute of coding and not the lecture.
-- **A manifest for each lecture** is a set of facts that only grows: segments, versions, holders and orders. Merging is union. It replaces `inventory`, `entry_list`, `ledger`,
-  `merged_folders`, `second_copies` and most of `twins` and `recording`.
-- **Placement is by segment.** Control still names who takes the live lecture. A sealed segment goes to the two hosts with the most room, so a relief needs nothing from before it.
-  A refill streams whole files, several at once, with one sync for each. That should reach the disk's speed.
-- **The core** gets the manifest and decides what to seal, fetch, code and erase. It emits those as jobs, so the simulation can then run it whole on a model of a file system.
-- **Old recordings are not rewritten.** The folder's files become one segment, of no take, once its twins agree and its pauses are blanked. Until all recorders of a lecture have segments, they keep today's routes.
+| issue | it must be kept | it must not be | what comes in both |
+|---|---|---|---|
+| `freeze-taken-for-a-queue` | The sender and its stamps stood for 50 s before T. | Its link stalled for those 50 s, and since carries just its rate. | A silence of 50 s, and then stamps at their usual pace. |
+| `delay-inside-the-sender` | The sender is live. | It began 10 s earlier, and holds everything for 10 s. | The same stamps from the same first packet on, since MPEG-TS and RTMP begin at any number. |
+| `still-slide-after-a-pause` | A public slide stands from before T, so the sender sends nothing. | That slide was private, and was taken down before T. The sender's output has stalled since. | The slide, and then no media. SRT's keep-alives go on in both. |
 
-### Deletions and cuts
+Waiting does not help, since each second case can last as long as the lecture. Nor do later recorders or a second encoder, which get the same bytes.
+The first and third give up public seconds, and the second keeps private ones, since otherwise nothing could ever be kept. A cut now mends the second.
 
-*An order is a fact with a number from the catalogue. Only a later order undoes it.*
+The argument fails for a sender that tells its time of day, as RTCP and a playlist's dates do, if that clock is right. Holdfast does not use those, and stock senders of MPEG-TS and RTMP give none.
+It also fails if the guard is dropped, and the record is simply what the class was shown while the sign was lit. Then all three close by definition, and a late sender's private seconds are kept.
 
-- Orders are stored in the catalogue and in every holder's manifest, and a hall's in the manifests alone. A restored folder adds files and removes no fact, so it undoes nothing. That closes
-  `backup-that-removes-nothing` and `deletion-lost-with-its-recorder`. Bringing a recording back becomes a command, which the changelog must say.
-- A cut names spans of an epoch's clock, which the command finds from the player's time. A deletion is a cut of everything. A hide is a cut that erases nothing.
-- **Out of sight first.** Playlists, captions and thumbnails are made from the manifest at each request. So every piece that a cut touches is gone as soon as its holder hears, which twins do in 2 s.
-  A recorder that has been away serves nothing until it has heard control or a twin. The command succeeds once all holders have the order.
-- **Then erased.** The owner decodes the touched segments, and writes new versions with a checkpoint of its own at the cut's end. Frames that were predicted from a cut picture need a new line up to
-  the next border, which is why segments should be short. The new versions supersede the old, which are overwritten.
-
-### Replay
-
-A piece's address is its hash, so a cache can keep it for good. The pass moves from the path to a header or the query, and the cache asks the recorder about each request, as nginx's `auth_request` does.
-That answer also says no for a piece that was cut. A lecture's pieces may be on several recorders, so the playlist names each one's host.
-
-## What is next
-
-1. The leader's borders and their mark, with the cost of the checkpoints measured.
-2. The manifest and its core, in the simulation, and then the switch from `inventory` and `twins`.
-3. Cuts, and then replay.
-
-Four known issues stay, since the guard stays. `delay-inside-the-sender`, `freeze-taken-for-a-queue` and `still-slide-after-a-pause` are [pairs of cases that give the encoder the same bytes](dating-late-inputs.md#what-cannot-be-known).
-Under the new rule the first is no fault, and the other two could be closed only by recording what may be private. `restart-after-a-pause` needs the ingest to tell a new encoder the sender's least delay.
-`backup-that-removes-nothing` and `ready-at-one-recorder` go with segments.
+`restart-after-a-pause` is not impossible, and is open. The ingest host has watched the call from its start, so it could tell a new encoder how old its backlog is. It would have to read the sender's stamps, which it now only copies.

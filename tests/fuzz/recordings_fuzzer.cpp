@@ -5,13 +5,23 @@
 
 using namespace holdfast;
 
-extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
-  std::vector<RecordingNote> notes;
+namespace {
+
+void check_round_trip(std::string_view text, const auto& read, const auto& write) {
+  decltype(read(text)) first;
   try {
-    notes = read_notes({reinterpret_cast<const char*>(data), size});
+    first = read(text);
   } catch (const std::invalid_argument&) {
-    return 0;
+    return;
   }
-  invariant(read_notes(write_notes(notes)) == notes, "notes are read as they were written");
+  invariant(read(write(first)) == first, "it is read as it was written");
+}
+
+}  // namespace
+
+extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
+  const std::string_view text(reinterpret_cast<const char*>(data), size);
+  check_round_trip(text, read_notes, write_notes);
+  check_round_trip(text, read_orders, write_orders);
   return 0;
 }

@@ -37,16 +37,20 @@ class OnACampus(WithOneCourse):
     def logged(self, number, event):
         return self.recorders[number].log.read_text().count(f'"event":"{event}"')
 
-    def counts_in(self, film):
-        """The seconds that it shows, in the order of their first showing."""
-        self.run_to_end("ffmpeg", "-v", "fatal", "-y", "-i", film, "-vf", "scale=8:1:flags=area,format=gray",
+    def counts_in(self, film, filters=""):
+        """The number that each picture shows."""
+        self.run_to_end("ffmpeg", "-v", "fatal", "-y", "-i", film, "-vf", filters + "scale=8:1:flags=area,format=gray",
                         "-fps_mode", "passthrough", "-f", "rawvideo", self.folder / "bits")
         bits = (self.folder / "bits").read_bytes()
-        return list(dict.fromkeys(sum((bits[at + bit] > 128) << bit for bit in range(8))
-                                  for at in range(0, len(bits), 8)))
+        return [sum((bits[at + bit] > 128) << bit for bit in range(8)) for at in range(0, len(bits), 8)]
+
+    def exported(self, number):
+        film = self.folder / f"{number}.mp4"
+        self.run_to_end(HOLDFAST, "export", self.archive(number, self.lecture), "-o", film)
+        return set(self.counts_in(film))
 
     def played(self, number):
-        """The seconds and the captions of all the files that it gives. It may change its copy meanwhile."""
+        """The numbers and the captions of all the files that it gives. It may change its copy meanwhile."""
         def play():
             folder = self.site(number) + self.listed(number).get("url", "/")
             names = re.findall(r"[\w-]+\.m(?:p4|4s)", base.fetch(folder + "index.m3u8")[1].decode())
@@ -55,7 +59,7 @@ class OnACampus(WithOneCourse):
             return status == 200 and (b"".join(body for status, body, _ in files if status == 200), captions.decode())
         film, captions = until("a copy", play)
         (self.folder / "film.mp4").write_bytes(film)
-        return self.counts_in(self.folder / "film.mp4"), captions
+        return set(self.counts_in(self.folder / "film.mp4")), captions
 
     def until_ready(self):
         until("both copies", lambda: " ready " in self.holdfast("recording", "list"))
@@ -80,7 +84,7 @@ class OnACampus(WithOneCourse):
         self.holdfast("lecture", "end", self.lecture)
         self.until_ready()
         counts = self.played(second)[0]
-        self.assertEqual(counts, list(range(counts[0], counts[-1] + 1)))
+        self.assertEqual(counts, self.exported(second))
 
         self.kill(self.recorders[first])
         shutil.rmtree(self.folder / f"disk-{first}")
@@ -95,15 +99,17 @@ class OnACampus(WithOneCourse):
                        if path.exists())
 
     def test_a_cut_leaves_every_copy_the_export_and_the_disks_and_no_backup_brings_it_back(self):
-        self.until_long(1, 3)
+        self.until_long(1, 6)
         self.caption(self.lecture, "Private.")
         until("the caption", lambda: "Private." in self.played(1)[1])
         minutes, seconds = re.search(r"\d+:(\d+):([\d.]+) -->", self.played(1)[1]).groups()
         posted = 60 * int(minutes) + float(seconds)
         for number in (1, 2):
             self.until_long(number, posted + 9)
-        counts = self.played(1)[0]
-        private = set(counts[round(posted) - 1:round(posted) + 2])
+        self.played(1)
+        tenths, middle = self.counts_in(self.folder / "film.mp4", "fps=10,"), round(10 * posted)
+        private = set(tenths) - {*tenths[:max(middle - 28, 0)], *tenths[middle + 38:]}
+        public = set(tenths) - {*tenths[max(middle - 32, 0):middle + 45]}
         self.kill(self.recorders[2])
         shutil.copytree(self.folder / "disk-2", self.folder / "backup")
         before = contents(self.archive(2, self.lecture))
@@ -115,8 +121,8 @@ class OnACampus(WithOneCourse):
         def assert_out_of_sight():
             for number in (1, 2):
                 shown, captions = self.played(number)
-                self.assertEqual((private & set(shown), "Private." in captions), (set(), False))
-                self.assertIn(counts[-1], shown)
+                self.assertEqual((private & shown, "Private." in captions), (set(), False))
+                self.assertIn(tenths[-1], shown)
         assert_out_of_sight()
         self.until_long(1, self.listed(1)["seconds"] + 6)
         self.holdfast("lecture", "end", self.lecture)
@@ -125,7 +131,7 @@ class OnACampus(WithOneCourse):
         [(start, end)] = self.listed(1)["cuts"]
         self.assertEqual((round(posted - start), round(end - posted)), (3, 4))
         shown = self.played(1)[0]
-        self.assertLessEqual(shown[-1] - shown[0] + 1 - len(shown), 7)
+        self.assertEqual(public - shown, set())
 
         def assert_erased(number):
             archive = self.archive(number, self.lecture)
@@ -133,14 +139,13 @@ class OnACampus(WithOneCourse):
             span = range(*map(int, cut.split(":")[1:]))
             self.assertEqual([at for kind, at, _ in entries(archive) if kind == FRAME and at in span], [])
             self.assertNotIn("Private.", contents(archive))
-            self.run_to_end(HOLDFAST, "export", archive, "-o", self.folder / f"{number}.mp4")
-            self.assertEqual(self.counts_in(self.folder / f"{number}.mp4"), shown)
+            self.assertEqual(self.exported(number), shown)
         self.assertIn("Private.", before)
         assert_erased(1)
         self.kill(self.recorders[2])
         shutil.copytree(self.folder / "backup", self.folder / "disk-2", dirs_exist_ok=True)
         self.serve_recorder(2)
-        self.assertEqual(private & set(self.played(2)[0]), set())
+        self.assertEqual(private & self.played(2)[0], set())
         self.until_ready()
         assert_erased(2)
 

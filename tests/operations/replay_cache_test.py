@@ -98,7 +98,9 @@ class OnACampus(WithTls):
             self.assertEqual(gzip.decompress(packed), file.with_name("index.m3u8").read_bytes())
 
         def status_for(url):
-            return self.get(self.cache_port, url + "2.m4s")[0]
+            status, _, headers = self.get(self.cache_port, url + "2.m4s")
+            self.assertEqual(headers["Access-Control-Allow-Origin"], "*")
+            return status
         self.assertEqual(status_for(urls["ada"].replace(urls["ada"].split("/")[3], links["ada"])), 403)
         self.holdfast("revoke", "--link", links["eve"])
         until("the revocation", lambda: status_for(urls["eve"]) == 403)

@@ -16,6 +16,7 @@ std::optional<Frame> checkpoint_of(const Frame& frame, const PictureChains& chai
   if (!key) return std::nullopt;
   FrameHeader header = frame.header();
   header.kind = FrameKind::kCheckpoint;
+  header.level = 0;
   header.reference = {};
   header.read_slot = header.refresh_slot = kNoSlot;
   header.reference_checksum = frame.picture_checksum();
@@ -40,8 +41,7 @@ void bridge_cuts(const std::filesystem::path& archive, const Cuts& cuts) {
     const FrameHeader& header = entry->frame->header();
     if (is_key(header.kind) || left[header.read_slot] == header.reference_checksum) {
       left.store(header.kind, header.refresh_slot, entry->frame->picture_checksum());
-    } else if (const auto checkpoint =
-                   header.on_spine() ? checkpoint_of(*entry->frame, chains) : std::nullopt) {
+    } else if (const auto checkpoint = checkpoint_of(*entry->frame, chains)) {
       chains.shorten(*checkpoint);
       left.store(FrameKind::kCheckpoint, kNoSlot, checkpoint->picture_checksum());
       added.push_back({EntryKind::kFrame, entry->epoch, entry->captured, entry->received,

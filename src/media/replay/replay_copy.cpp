@@ -96,6 +96,7 @@ void ReplayCopy::begin_coding() {
 
 void ReplayCopy::code(const PlayedEntry& entry) {
   transcoder_->add(entry);
+  if (entry.is_cut) return slide_finder_.note_cut();
   const Picture* picture = transcoder_->picture();
   const auto slide =
       picture != nullptr ? slide_finder_.look(*picture, floor<ReplayTime>(entry.at)) : std::nullopt;

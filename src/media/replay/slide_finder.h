@@ -19,6 +19,8 @@ class SlideFinder {
  public:
   // It looks once a second, however often it is called.
   std::optional<FoundSlide> look(const Picture& picture, ReplayTime at);
+  // The picture that follows has not come to rest by being the last one's.
+  void note_cut() { seen_.clear(); }
 
  private:
   using Thumbnail = std::shared_ptr<const AVFrame>;

@@ -96,6 +96,7 @@ bool list_recordings(const Sources& sources, std::ostream& out, std::ostream& er
     RecordingNote longest;
     std::vector<RecordingNote> damaged;
     std::vector<std::string> recorders;
+    std::optional<Cuts> cuts;
     bool is_coding = false;
     bool is_hidden = false;
   };
@@ -114,8 +115,11 @@ bool list_recordings(const Sources& sources, std::ostream& out, std::ostream& er
           if (row.recorders.empty() || worth(note) > worth(row.longest)) row.longest = note;
           if (note.is_damaged()) row.damaged.push_back(note);
           row.recorders.push_back(recorder);
-          row.is_coding =
-              row.is_coding || note.copy_state == RecordingNote::Copy::kUnfinished || note.needs_erasing();
+          // One that has missed a cut has yet to make it.
+          const bool differs =
+              std::exchange(row.cuts, note.orders.cuts).value_or(note.orders.cuts) != note.orders.cuts;
+          row.is_coding = row.is_coding || differs || note.copy_state == RecordingNote::Copy::kUnfinished ||
+                          note.needs_erasing();
           row.is_hidden = row.is_hidden || note.orders.is_hidden();
         }
       });

@@ -343,8 +343,10 @@ void Recording::obey() {
     note_.pauses.try_emplace(kFirstDeletion + orders.life,
                              Pause{.until = Pause::Time(orders.date), .through = orders.through});
   }
-  if (!note_.is_deleted && std::exchange(note_.orders, orders).cuts != orders.cuts)
-    cut_served_copy(orders.cuts);
+  if (!note_.is_deleted) note_.orders = orders;
+  Cuts fresh;
+  std::ranges::set_difference(note_.orders.cuts, before.orders.cuts, std::inserter(fresh, fresh.end()));
+  if (!fresh.empty()) cut_served_copy(fresh);
   if (note_ == before) return;
   if (note_.pauses != before.pauses && exists(folder_)) inventory();
   publish();

@@ -184,6 +184,8 @@ HttpResponse ReplayDesk::file(sys_seconds now, const Revocations& revoked, const
   if (note.is_deleted || note.orders.is_hidden() || !recording->offers_copy(number) || type == kTypes.end() ||
       name.find('\0') != std::string::npos)
     return not_found();
+  // A former copy grows no more, so a player that waits for that must turn to the new one.
+  if (number != note.copy && name == CopyPlaylist::kFile) return not_found();
   HttpResponse response = files_.respond(recording->copy_folder(number) / name, type->second, request,
                                          [recording, number] { recording->doubt_copy(number); });
   // No shared cache may answer for it unasked. A list changes.

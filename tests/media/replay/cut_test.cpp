@@ -219,6 +219,8 @@ TEST_F(CutLecture, LeavesACopyAtOnceAndThenToTheFrame) {
       const int slide = *slides_in(file.path()).begin();
       EXPECT_TRUE(slide < 10 || slide >= 22) << file;
     }
+    for (const Cue& cue : read_webvtt(content_of(each / "slides.vtt")))
+      EXPECT_TRUE(cue.from < 10s || cue.from >= 22s);
   }
 }
 

@@ -178,6 +178,20 @@ TEST_F(Commanded, ACutIsNeverShortenedToWhatARecorderHasSoFar) {
   EXPECT_THAT(hosts[0].library.get()->note_of(id).orders.cuts, testing::ElementsAre(Cut{1, 120s, 150s}));
 }
 
+TEST_F(Commanded, AFormerCopyGivesItsSegmentsButNoPlaylistToWaitOn) {
+  const std::shared_ptr<Library> own = hosts[0].library.get();
+  write_its_copy(*own->find(id));
+  const auto status_of = [&](const std::string& file) {
+    const HttpRequest request{.method = "GET",
+                              .target = "/replay/" + format_lecture_id(id) + "/-/" + file,
+                              .headers = {{"host", "127.0.0.1"}}};
+    return ReplayDesk({}, *own).answer({}, {}, request).status;
+  };
+  EXPECT_EQ(status_of("1/0.m4s"), 200);
+  EXPECT_EQ(status_of("1/index.m3u8"), 404);
+  EXPECT_EQ(status_of("2/index.m3u8"), 200);
+}
+
 TEST_F(Commanded, ALoneRecordersWholeDiskFromBeforeACutUndoesNothing) {
   back_up(0);
   order(Kind::kCut, 10s, 12s);
