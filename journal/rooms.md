@@ -24,12 +24,14 @@ An encoder of 0.7.0 has no gate. A room's copy has a passphrase of its own, so s
 
 ## Leaks of the first version
 
-Each picture of the tests shows its room and its number, and the tone changes at the hour. Two leaks were thought of afterwards, and both then showed.
+Each picture of the tests shows its room and its number, and the tone changes at the hour. Two leaks were thought of afterwards, and both then showed. An independent test found the last two.
 
 | case | what the next class got | cure |
 |---|---|---|
 | Packets are lost just before the hour. | Parts of a picture from 4 s before it, until the next key. The decoder fills a loss with what it has. | After a loss ahead of its start, an encoder waits for a key. That holds for any call on a campus. |
 | One lecture is ended, and the next is booked from the same minute. | 4.2 s from before the booking, at a latency of 6 s. Its start was long past, so the gate was open. | A booking notes when it got its room, if that is after its start. |
+| An ingest host restarts while a room's sender is 14 s behind. | 1.6 s from before the hour. The new call was taken to be on time. | A host keeps each room's lateness for a minute, also on its disk, and a new call starts from that. |
+| A presenter pauses on the page, and the laptop sleeps. | Its own class got the room's picture and microphone, 3 s later. | The encoders show no room after a pause, until someone presents with the lecture's key. |
 
 ## Smaller choices
 

@@ -70,6 +70,13 @@ class RoomsTest(RoomRig):
             (outputs_of(self.add_room("Hall 2", delay_s=8))[:1], lambda _: 8),
             (outputs_of(self.add_room("Hall 3"))[:1], lambda _: 2.2)))
 
+    def test_nor_does_it_in_a_new_call_after_its_ingest_hosts_restart(self):
+        turns = self.begin((outputs_of(self.add_room("Hall 0")), lambda made: min(max(made + 34, 0) * 0.8, 14)))
+        self.sleep_until(-5)
+        self.kill(self.ingests[1])
+        self.serve_ingest(1)
+        self.assert_nothing_crossed(turns)
+
     def test_no_part_of_an_old_picture_crosses_where_its_successor_was_lost(self):
         self.assert_nothing_crossed(self.begin((outputs_of(self.add_room("Hall 0"))[:1], on_time), key_s=16,
                                                is_lost=lambda made: -2 < made < -0.7))

@@ -31,6 +31,7 @@ class ByteFeed {
   // If it can tell what has arrived beyond what it has given, a time since which something has.
   [[nodiscard]] virtual std::optional<Instant> heard_until() const { return std::nullopt; }
   [[nodiscard]] virtual bool has_had_goodbye() const { return false; }
+  [[nodiscard]] virtual bool is_from_room() const { return false; }
   // These three are as in SrtCall.
   [[nodiscard]] virtual Duration latency() const { return {}; }
   [[nodiscard]] virtual bool is_copy() const { return false; }

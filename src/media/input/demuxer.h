@@ -99,6 +99,7 @@ class Demuxer {
   [[nodiscard]] Duration longest_segment() const { return is_playlist() ? segments_->longest() : Duration{}; }
   [[nodiscard]] Duration latency() const { return feed_ ? feed_->latency() : Duration{}; }
   [[nodiscard]] bool has_had_goodbye() const { return feed_ && feed_->has_had_goodbye(); }
+  [[nodiscard]] bool is_room() const { return feed_ && feed_->is_from_room(); }
   [[nodiscard]] bool is_copy() const { return feed_ && feed_->is_copy(); }
   // Whether the last packet had arrived some time before it could be read.
   [[nodiscard]] bool was_held() const { return flushes_ || gate_.stop() != TsGate::Stop::kNone; }

@@ -61,13 +61,13 @@ Outlet Outlet::for_backup() const {
 
 void Outlet::show(const SharedPicture& picture, Instant at, std::optional<Made> made,
                   const SenderStamp& stamp) {
-  if (!gate_->passes_picture(at, made, {picture, stamp})) return disconnect();
+  if (is_shut_out() || !gate_->passes_picture(at, made, {picture, stamp})) return disconnect();
   if (switch_->offer(monotonic_now(), output_, picture, made, stamp).is_on_air)
     source_.show(picture, at, made, stamp);
 }
 
 void Outlet::play(AudioPacket packet, std::optional<Made> made) {
-  if (!gate_->passes_sound(packet.at, made)) return;
+  if (is_shut_out() || !gate_->passes_sound(packet.at, made)) return;
   const Instant now = monotonic_now();
   const OutputSwitch::Turn turn = switch_->offer(now, output_, nullptr, {}, packet.stamp);
   if (turn.picture) source_.show(turn.picture, now, turn.made, turn.stamp);
@@ -75,13 +75,20 @@ void Outlet::play(AudioPacket packet, std::optional<Made> made) {
 }
 
 void Outlet::confirm_picture(Instant at) {
+  if (is_shut_out()) return;
   if (const auto still = gate_->confirm(at))
     show(still->picture, monotonic_now(), Made{at, at}, still->stamp);
   if (is_on_air()) source_.confirm_picture(at);
 }
 
 void Outlet::set_paused(bool is_paused) {
-  if (is_on_air()) source_.set_paused(is_paused);
+  if (!is_room_) *has_presenter_paused_ = is_paused;
+  if (is_on_air() && !is_shut_out()) source_.set_paused(is_paused);
+}
+
+void Outlet::note_sender(bool is_page, bool is_room) {
+  gate_->note_sender(is_page);
+  is_room_ = is_room;
 }
 
 void Outlet::disconnect() {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <atomic>
 #include <mutex>
 #include <utility>
 
@@ -77,7 +78,7 @@ class Outlet {
   void disconnect();
   void hear(Instant sent_at);
   void note_call(Instant at);
-  void note_sender(bool is_page) { gate_->note_sender(is_page); }
+  void note_sender(bool is_page, bool is_room);
   [[nodiscard]] bool is_held_back(Instant now) const { return gate_->is_holding(now); }
   void note_damage();
   SenderStamps& stamps() { return source_.stamps(); }
@@ -94,11 +95,16 @@ class Outlet {
   }
 
  private:
+  // A room does not stand in for a presenter who has paused the lecture.
+  [[nodiscard]] bool is_shut_out() const { return is_room_ && *has_presenter_paused_; }
+
   Av1Source& source_;
   std::shared_ptr<StartGate> gate_;
   std::shared_ptr<OutputSwitch> switch_ = std::make_shared<OutputSwitch>(source_.stamps());
   std::shared_ptr<SenderClock> sender_clock_ = std::make_shared<SenderClock>();
   std::size_t output_ = 0;
+  std::shared_ptr<std::atomic<bool>> has_presenter_paused_ = std::make_shared<std::atomic<bool>>();
+  bool is_room_ = false;
 };
 
 }  // namespace holdfast::inline media

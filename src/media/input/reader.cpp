@@ -110,7 +110,7 @@ std::optional<Duration> Reader::play(const std::stop_token& stop, std::unique_pt
   if (wanted_.pictures && (place.listens || awaits_presenter_))
     output_.note_call(demuxer->called_at().value_or(monotonic_now()));
   if (wanted_.pictures && place.listens && !place.takes_any_sender) output_.note_caller();
-  output_.note_sender(demuxer->is_page());
+  output_.note_sender(demuxer->is_page(), demuxer->is_room());
   Playback playback(std::move(demuxer), device_thread_.get(), place, wanted_, output_,
                     [this](const std::string& news) { tell(news); });
   if (!std::exchange(is_short_, false)) tell("is connected");

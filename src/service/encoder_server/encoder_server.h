@@ -85,8 +85,8 @@ class EncoderServer {
   AddressBook peer_;  // the other encoder, if any
   AddressBook replaced_;
   AddressBook own_name_;
-  WitnessBook witnesses_;
   KeptFlag peer_may_have_lecture_;
+  WitnessBook witnesses_;
   VoteFile vote_file_;
   Encoder encoder_;
   HeartbeatCollector heartbeats_;

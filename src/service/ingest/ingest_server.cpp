@@ -69,9 +69,8 @@ IngestServer::IngestServer(const IngestSettings& settings, ServerClock& clock)
                  shut_out_revoked(monotonic_now());
                }),
       calls_(basics_.loop(), settings.server.state_dir + '/' + format_host_id(offer_.id)),
-      srt_(parse_host_port(settings.listen).value(), informed_reception(), calls_.kept()) {
-  set_clock(monotonic_now());
-  reception_.places().read(calls_.kept_places());
+      queues_(basics_.loop(), settings.server.state_dir + '/' + format_host_id(offer_.id) + ".queues"),
+      srt_(parse_host_port(settings.listen).value(), restored_reception(), calls_.kept()) {
   revocations_.keep_on_disk(basics_.loop(), settings.server.state_dir, control_.bulletin());
   route_srt_log(log_input);
   const HttpsIdentity identity = watch_certificate(settings);
@@ -122,6 +121,13 @@ Reception& IngestServer::informed_reception() {
   return reception_;
 }
 
+Reception& IngestServer::restored_reception() {
+  set_clock(monotonic_now());
+  reception_.places().read(calls_.kept_places());
+  reception_.read_queues(queues_.kept());
+  return informed_reception();
+}
+
 void IngestServer::set_clock(Instant now) {
   const auto own = std::chrono::floor<Duration>(std::chrono::system_clock::now());
   reception_.set_origin(control_.campus_time(now).value_or(own) - now.time_since_epoch());
@@ -155,6 +161,7 @@ void IngestServer::run() {
                      .certificate_expires = reported_time(certificate_.expires),
                      .room_calls = reception_.room_calls()});
     calls_.keep(srt_.served(), reception_.places().write(wall_us_now()));
+    queues_.keep(reception_.write_queues());
     return house_at;
   });
   log_event(LogLevel::kInfo, "ingest stopped");

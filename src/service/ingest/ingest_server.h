@@ -25,6 +25,7 @@ class IngestServer {
 
  private:
   Reception& informed_reception();
+  Reception& restored_reception();
   void set_clock(Instant now);
   void on_datagram(const Address& from, ByteView datagram);
   void shut_out_revoked(Instant now);
@@ -39,6 +40,7 @@ class IngestServer {
   RevocationKeeper revocations_{offer_.id, fleet_};
   ControlLink control_;
   CallFile calls_;
+  KeptText queues_;
   SrtEntrance srt_;
   std::optional<RtmpEntrance> rtmp_;
   std::optional<RtmpEntrance> rtmps_;

@@ -1,5 +1,7 @@
 #include "service/ingest/reception.h"
 
+#include <sstream>
+
 #include "core/wire/lecture_id.h"
 #include "service/access/secrets.h"
 #include "service/server/log.h"
@@ -148,6 +150,26 @@ std::vector<LectureId> Reception::lectures_with_a_call() const {
   std::erase_if(lectures, [&](LectureId each) { return lapsed_.count(each) == calls_.count(each); });
   for (const auto& [room, call] : room_calls_) lectures.insert(call.fed.begin(), call.fed.end());
   return {lectures.begin(), lectures.end()};
+}
+
+std::uint32_t Reception::minute() const {
+  return static_cast<std::uint32_t>(time().time_since_epoch() / 1min);
+}
+
+std::string Reception::write_queues() {
+  const std::scoped_lock lock(mutex_);
+  std::erase_if(queues_, [now = minute()](const auto& each) { return each.second.minute + 1 < now; });
+  std::ostringstream text;
+  for (const auto& [room, queue] : queues_)
+    text << raw(room) << ' ' << queue.late_s << ' ' << queue.minute << '\n';
+  return text.str();
+}
+
+void Reception::read_queues(const std::string& text) {
+  const std::scoped_lock lock(mutex_);
+  std::istringstream lines(text);
+  Queue queue;
+  for (std::uint64_t room = 0; lines >> room >> queue.late_s >> queue.minute;) queues_[RoomId{room}] = queue;
 }
 
 std::vector<RoomCall> Reception::room_calls() const {

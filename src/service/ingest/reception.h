@@ -63,6 +63,9 @@ class Reception {
   // One that has lapsed does not count.
   [[nodiscard]] std::vector<LectureId> lectures_with_a_call() const;
   [[nodiscard]] std::vector<RoomCall> room_calls() const;
+  // How late rooms have just been, for the next process to read. A new call may bring the old one's queue.
+  std::string write_queues();
+  void read_queues(const std::string& text);
 
  private:
   friend class LectureFeed;
@@ -74,6 +77,10 @@ class Reception {
     Duration delay{};
     std::vector<BookedLecture> lectures;  // that are open
   };
+  struct Queue {
+    std::uint32_t late_s = 0;
+    std::uint32_t minute = 0;  // since 1970, in which it was last seen
+  };
   struct CallOfARoom {
     RoomCall report;
     std::vector<LectureId> fed;
@@ -82,6 +89,7 @@ class Reception {
   static std::optional<Refusal> refusal_by(const Bulletin& bulletin, LectureId lecture);
   // Null if there is none.
   [[nodiscard]] std::shared_ptr<const ServedRoom> find(RoomId room) const;
+  [[nodiscard]] std::uint32_t minute() const;
   // These need the lock.
   [[nodiscard]] bool is_full() const;
   [[nodiscard]] bool is_full_for(LectureId lecture) const;
@@ -96,6 +104,7 @@ class Reception {
   std::multiset<LectureId> calls_;
   std::multiset<LectureId> lapsed_;  // of those
   std::multimap<RoomId, CallOfARoom> room_calls_;
+  std::map<RoomId, Queue> queues_;
   CallPlaces places_;
   mutable CallRoom room_;
   std::atomic<std::chrono::sys_time<Duration>> origin_;

@@ -23,6 +23,8 @@ RoomFeed::RoomFeed(Reception& reception, CalledName called, const Address& calle
   const RoomId room = called_.room.value();
   const std::scoped_lock lock(reception_.mutex_);
   if (reception_.is_full_for(room)) refusal_ = kTooManyCalls;
+  if (const auto queue = reception_.queues_.find(room); queue != reception_.queues_.end())
+    watch_ = TsWatch(queue->second.late_s * 1s);
   entry_ = reception_.room_calls_.insert({room, {.report = {room, called_.kind.is_backup}}});
 }
 
@@ -66,7 +68,9 @@ void RoomFeed::look(Instant now) {
   RoomCall& report = entry_->second.report;
   report.has_picture = watch_.picture_at() > now - kTrackLasts;
   report.has_sound = watch_.sound_at() > now - kTrackLasts;
+  if (report.late_s > 1) reception_.queues_.erase(entry_->first);
   report.late_s = static_cast<std::uint32_t>(watch_.lateness() / 1s);
+  if (report.late_s > 1) reception_.queues_[entry_->first] = {report.late_s, reception_.minute()};
   entry_->second.fed = std::move(fed);
 }
 

@@ -65,6 +65,7 @@ void TsWatch::note_stamp(Instant now, std::int64_t ticks) {
   newest_ticks_ = ticks;
   stamped_at_ = now;
   const Instant origin = now - newest_stamp_;
+  if (origins_.empty()) origins_.push_back({now, origin - lateness_});
   while (!origins_.empty() && origins_.back().origin >= origin) origins_.pop_back();
   while (!origins_.empty() && origins_.front().seen_at < now - kMemory) origins_.pop_front();
   if (origins_.empty() || origins_.back().seen_at <= now - kOriginStep) origins_.push_back({now, origin});

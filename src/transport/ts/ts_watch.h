@@ -14,6 +14,9 @@ class TsWatch {
   // A queue that has stood for longer cannot be told from a clock that is slow, or that once stood still.
   static constexpr Duration kMemory = 10min;
 
+  // Its first stamp is taken to be so late.
+  explicit TsWatch(Duration lateness = {}) : lateness_(lateness) {}
+
   // The bytes need not begin or end with a packet.
   void put(Instant now, ByteView bytes);
 
