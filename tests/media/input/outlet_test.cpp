@@ -1,0 +1,27 @@
+#include "media/input/outlet.h"
+
+#include <gtest/gtest.h>
+
+#include "transport/net/clock.h"
+
+namespace holdfast {
+namespace {
+
+TEST(ARoom, StandsInForAPresenterWhoHasLeftButNotForOneWhoHasPaused) {
+  Av1Source source(8, [] {});
+  Outlet first(source);
+  Outlet backup = first.for_backup();
+  for (const bool has_paused : {true, false}) {
+    first.note_sender(/*is_page=*/true, /*is_room=*/false);
+    first.set_paused(has_paused);
+    for (Outlet* output : {&first, &backup}) {
+      output->note_sender(/*is_page=*/false, /*is_room=*/true);
+      output->set_paused(false);
+      output->show(std::make_shared<Picture>(PictureSize{64, 64}), monotonic_now());
+    }
+    EXPECT_EQ(source.state() == SourceState::kLive, !has_paused);
+  }
+}
+
+}  // namespace
+}  // namespace holdfast
