@@ -42,7 +42,7 @@ Each picture of the tests shows its room and its number, and the tone changes at
 
 ## Many rooms at once
 
-`bench/rooms/change.py` kills an ingest host and control 0.2 s before the hour. With 8 rooms on 3 cores of a busy machine, nothing crossed among 7,173 pictures, and each waiting student had a frame 3.11 to 3.19 s after the hour. 2.5 s of that is the run-up.
+`bench/rooms/change.py` kills an ingest host and control 0.2 s before the hour. With 8 rooms on 3 cores of a busy machine, nothing crossed among 7,173 pictures, and each waiting student had a frame 3.11 to 3.19 s after the hour. With 12, which filled those cores, nothing crossed among 11,688, and that took up to 3.71 s. 2.5 s of it is the run-up.
 
 ## Next
 
