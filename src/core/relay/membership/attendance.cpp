@@ -28,10 +28,11 @@ void Attendance::replan(Instant now) {
   requests_ = {};
   // The newest are the first to be asked to move.
   const std::size_t staying = table_.seats.size() - admission_.to_move();
-  if (staying < table_.seats.size()) membership_.on_shedding(now);
   for (std::size_t at = 0; at < table_.seated.size(); ++at) {
     if (at + 2 < table_.seated.size()) prefetch_bytes(table_.seated[at + 2], sizeof(ViewerConnection));
     table_.seated[at]->seat->ask_to_leave(at >= staying);
+    // To pass on those whom it has only rescued is no overload, and must not stop its handovers.
+    if (at >= staying && table_.seated[at]->seat->attendee().is_member()) membership_.on_shedding(now);
     table_.seated[at]->seat->replan(now);
     after_plan(now, *table_.seated[at]);
   }
