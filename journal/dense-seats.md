@@ -52,7 +52,7 @@ The first three rows are in `sim` at 52fbf7c0, on seeds 7301 to 7305, which were
 
 In no run of `dense-lecture` had more than one viewer a raw gap over 250 ms. The last was a member again 4.5 s after its relay's loss. These are the misses:
 
-- In `dense-lecture` 7304, one viewer had a raw gap of 717 ms, which breaks check 12.
+- In `dense-lecture` 7304, one viewer had a raw gap of 717 ms, which breaks check 12. The second relay's loss leaves the rest 96% full. The one spare that the viewer asked sent it on, and seated it only 850 ms later. It had been changing its spares since the first loss.
 - In the spoiled trial the simulated viewers ran up to 1.6 s late on a shared machine, and eight checks failed. Two of the other three ran at an earlier commit.
 - Of six earlier seeds of `dense-gigabit`, 7205 broke `recovery.key_sent`. A far joiner's request reached the relay 20 ms after the joiner had taken a refusal for its answer, and it was sent a key for a seat that it never took up.
 
