@@ -21,7 +21,7 @@ The encoder writes the page's AV1 tiles itself (`src/media/av1/dense/`). It alre
 | How is it sharpened? | By a residue with the identity transform, and a DCT for photographs. | It can stop at any cell. The page has then taken 165 to 195 kB. |
 | Who codes a film? | libaom, as one tile round the largest. | The painter has no search for motion. The frame's filter is turned off for the painter's names, so that text is never deblocked. |
 | And one that fills the screen? | The same at half the size, by `frame_size_override_flag`. | AV1 scales a reference of another size, so it needs no key, and each frame may choose. Its join key is 180 kB and not 400. |
-| What is the encoder's picture? | Whatever dav1d makes of the frame. | No model of the decoder can drift. Each frame's palette cells and film are compared with what was meant, and the tests add libaom's decoder. |
+| What is the encoder's picture? | Whatever dav1d makes of the frame. | No model of the decoder can drift. Each frame's palette cells and film are compared with what was meant, and libaom's decoder reads each spliced film. |
 
 These were reasoned away and not built. **Global motion** would need no vectors, but reaches only 64 pixels. **A hidden small frame and a shown large one** would keep one size for players, but a leaf has no slot to hide it in, and
 the player's own decoder would scale every frame in plain C. **Super-resolution** halves only the width, and needs another sequence header.
@@ -73,6 +73,7 @@ Each is on seed 7, unless said.
 
 - One step of the quantizer was expected to give 0.5 dB, and gave 1.8. The likely cause is that the levels then fall on the shades between this ink and this paper, so other pages may gain less.
 - libaom's vectors point out of its window, where a decoder finds other pixels. The first design fell back on the painter then, and a film on a slide fell to 26 dB for those frames. Such a film now gets a margin.
+- **Frames that were not AV1.** Such a vector is also clamped differently, and the rest of the tile is then misread. dav1d shows something, and a comparison within a tolerance let it pass: once in 300 frames of scrolling beside a camera. Only a run of the tests on libaom 3.6 found it. libaom's decoder now reads each such tile on a thread of its own, in a frame 128 pixels larger (the whole frame doubled the CPU beside a camera), and the benchmark compares both decoders. The figures of CPU above are from before that.
 - A film that began beside a camera inherited the camera's window, and the two took 58% of the screen. Setting libaom up for that twice made a frame of 250 ms, the likely cause of the 9 freezes above. With a window of its own the worst frame is 82 ms, and the picture is 1.4 dB worse.
 - Firefox gives a halved picture the stream's size to be shown at, and Chromium its own. Both draw it right, with the player of 0.7.0 too.
 - A large photograph shows its cells for up to 2 s, since nothing deblocks them. A second film is coded with no motion, so a face beside a film is smeared while it moves.

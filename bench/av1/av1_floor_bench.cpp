@@ -10,6 +10,7 @@
 #include "core/encoder/production/window.h"
 #include "kits/av1_kit/fidelity.h"
 #include "kits/av1_kit/planning.h"
+#include "media/av1/aom_decoder.h"
 #include "media/av1/fit_picture.h"
 #include "media/av1/frame_coder.h"
 #include "media/av1/join_key_coder.h"
@@ -32,6 +33,7 @@ void replay(Clip& clip, Clip& originals, Rate rate, const std::set<int>& saved) 
   Window window(rate, playout, kCapturesPerSecond, kLongAgo);
   Planning planning;
   Dav1dDecoder viewer;
+  AomDecoder reference_decoder;
   SharedPicture before;
   SharedPicture shown;
   std::puts("capture spine room bytes width decibels ms cpu_ms decode_ms join_bytes");
@@ -53,6 +55,8 @@ void replay(Clip& clip, Clip& originals, Rate rate, const std::set<int>& saved) 
       shown = std::make_shared<Picture>(viewer.decode(payload).value());
     }
     const double decode_ms = decoding.ms();
+    if (!payload.empty() && reference_decoder.decode(payload) != *shown)
+      throw std::runtime_error("the two decoders differ at capture " + std::to_string(number));
     const SharedPicture seen = shown->size() == input->size() ? shown : fit_picture(*shown, input->size());
     if (saved.contains(number)) save(*seen, number);
     const bool is_joined = number % (2 * kCapturesPerSecond) == kCapturesPerSecond;

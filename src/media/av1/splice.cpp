@@ -168,7 +168,11 @@ std::optional<Bytes> splice_frame(PictureSize size, const EncodeRequest& request
                                   ByteView patch) {
   const std::optional<LoneTile> tile = read_lone_tile(patch, window.size);
   if (!tile) return std::nullopt;
-  return write_frame(size, request, tile->tools, window, still_round(window, size, tile->data));
+  return splice_tile(size, request, window, *tile);
+}
+
+Bytes splice_tile(PictureSize size, const EncodeRequest& request, const Area& window, const LoneTile& tile) {
+  return write_frame(size, request, tile.tools, window, still_round(window, size, tile.data));
 }
 
 }  // namespace holdfast::inline media

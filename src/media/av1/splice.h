@@ -60,4 +60,6 @@ std::vector<Area> tiles_round(const Area& window, PictureSize size);
 std::optional<Bytes> splice_frame(PictureSize size, const EncodeRequest& request, const Area& window,
                                   ByteView patch);
 
+Bytes splice_tile(PictureSize size, const EncodeRequest& request, const Area& window, const LoneTile& tile);
+
 }  // namespace holdfast::inline media

@@ -4,11 +4,11 @@
 
 #include "core/base/random.h"
 #include "core/encoder/production/window.h"
-#include "kits/av1_kit/aom_decoder.h"
 #include "kits/av1_kit/fidelity.h"
 #include "kits/av1_kit/pictures.h"
 #include "kits/av1_kit/planning.h"
 #include "kits/av1_kit/station.h"
+#include "media/av1/aom_decoder.h"
 #include "media/av1/fit_picture.h"
 #include "media/av1/obu.h"
 #include "media/av1/scroll_denoiser.h"

@@ -2,10 +2,10 @@
 
 #include <gtest/gtest.h>
 
-#include "kits/av1_kit/aom_decoder.h"
 #include "kits/av1_kit/fidelity.h"
 #include "kits/av1_kit/pictures.h"
 #include "kits/av1_kit/planning.h"
+#include "media/av1/aom_decoder.h"
 #include "media/av1/fit_picture.h"
 #include "media/av1/frame_coder.h"
 #include "media/av1/join_key_coder.h"

@@ -3,8 +3,8 @@
 #include <gtest/gtest.h>
 
 #include "core/base/random.h"
-#include "kits/av1_kit/aom_decoder.h"
 #include "kits/av1_kit/pictures.h"
+#include "media/av1/aom_decoder.h"
 #include "media/av1/aom_encoder.h"
 #include "media/av1/dav1d_decoder.h"
 #include "media/av1/dense/pen.h"

@@ -200,15 +200,24 @@ std::optional<DenseCoder::Made> DenseCoder::try_frame(const Job& job, const Scen
                         : write_frame(size, job.request, tools, scene.window, painting.tiles),
               painting.undrawn_bytes, painting.unsharpened_bytes, is_repeat};
     if (made.frame.size() > room.bytes) continue;
-    if (is_repeat) return made;
-    const std::optional<PictureView> shown =
-        job.coder.witness().show(made.frame, job.request, job.coder.decoded(job.request.read_slot));
-    if (film && !(shown && (job.is_scaled || is_much_like(film->meant, shown->part(scene.window)))))
-      return std::nullopt;
-    made.is_wrong = !shown || !painter.is_shown_in(*shown);
-    return made;
+    return is_repeat ? made : check(job, scene, painter, film, std::move(made));
   }
   return std::nullopt;
+}
+
+// Gives nothing if the film has not come through its splice.
+std::optional<DenseCoder::Made> DenseCoder::check(const Job& job, const Scene& scene, const Painter& painter,
+                                                  const std::optional<FilmCoder::Film>& film, Made made) {
+  std::future<bool> is_well_formed;
+  if (film && scene.window.size != scene.picture.size())
+    is_well_formed = proofreader_.is_well_formed(scene.picture.size(), scene.window, film->tile);
+  const std::optional<PictureView> shown =
+      job.coder.witness().show(made.frame, job.request, job.coder.decoded(job.request.read_slot));
+  const bool has_film =
+      !film || (shown && (job.is_scaled || is_much_like(film->meant, shown->part(scene.window))));
+  made.is_wrong = !shown || !painter.is_shown_in(*shown);
+  if ((is_well_formed.valid() && !is_well_formed.get()) || !has_film) return std::nullopt;
+  return made;
 }
 
 }  // namespace holdfast::inline media

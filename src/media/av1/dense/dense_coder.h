@@ -3,6 +3,7 @@
 #include "media/av1/dense/film_coder.h"
 #include "media/av1/dense/film_finder.h"
 #include "media/av1/dense/painter.h"
+#include "media/av1/dense/proofreader.h"
 #include "media/av1/gearbox.h"
 #include "media/av1/slot_coder.h"
 
@@ -45,10 +46,13 @@ class DenseCoder {
   std::optional<Made> try_frame(const Job& job, const Scene& scene);
   std::optional<FilmCoder::Film> code_film(const Job& job, const Scene& scene, const Painter& painter,
                                            int sharp);
+  std::optional<Made> check(const Job& job, const Scene& scene, const Painter& painter,
+                            const std::optional<FilmCoder::Film>& film, Made made);
   void note(const Made& made, bool is_spine, FrameRoom room);
 
   FilmFinder films_;
   FilmCoder film_;
+  Proofreader proofreader_;
   Settled settled_;
   Slots<Shift> scrolled_;
   double undrawn_bytes_ = 0;

@@ -7,7 +7,7 @@
 
 #include "media/av1/picture.h"
 
-namespace holdfast {
+namespace holdfast::inline media {
 
 // The reference decoder. It refuses much that dav1d lets pass, such as a tile that does not end as it must.
 class AomDecoder {
@@ -20,8 +20,13 @@ class AomDecoder {
   AomDecoder(const AomDecoder&) = delete;
   AomDecoder& operator=(const AomDecoder&) = delete;
 
+  // After a frame that it refuses, it needs a key.
+  bool accepts(ByteView frame) {
+    return aom_codec_decode(&codec_, frame.data(), frame.size(), nullptr) == AOM_CODEC_OK;
+  }
+
   std::optional<Picture> decode(ByteView frame) {
-    if (aom_codec_decode(&codec_, frame.data(), frame.size(), nullptr) != AOM_CODEC_OK) return std::nullopt;
+    if (!accepts(frame)) return std::nullopt;
     aom_codec_iter_t place = nullptr;
     const aom_image_t* image = aom_codec_get_frame(&codec_, &place);
     if (image == nullptr) return std::nullopt;
@@ -34,4 +39,4 @@ class AomDecoder {
   aom_codec_ctx_t codec_{};
 };
 
-}  // namespace holdfast
+}  // namespace holdfast::inline media
