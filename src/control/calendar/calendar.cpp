@@ -24,7 +24,8 @@ const std::regex kYear("^[A-Z]+[ -]?20[2-4][0-9][ ,](?!- |– )");
 const std::regex kTermOrPlace(
     "^(FALL|AUTUMN|WINTER|SPRING|SUMMER|TERM|SEMESTER|SEM|YEAR|AY|FA|SP|SU|WS|SS|WISE|SOSE|HS|FS|HT|VT|"
     "ROOM|RM|RAUM|SALLE|AULA|HALL|LAB|BUILDING|BLDG|FAL|AUT|WIN|WI|SPR|SUM)[ -]?[0-9]");
-const std::regex kSection(R"(\b(section|sec\.|group|gruppe|groupe|cohort) +\w{1,3}\b)", std::regex::icase);
+const std::regex kSection(R"(\b(section|sec\.|group|gruppe|groupe|cohort) +\w{1,3}\b|\d [A-Z]?\d{0,3}$)",
+                          std::regex::icase);
 const std::regex kNoRoom("^(https?://.*|(microsoft )?teams( meeting)?|zoom( meeting)?|online|tb[acd]|n/a)$",
                          std::regex::icase);
 

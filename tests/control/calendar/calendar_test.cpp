@@ -103,7 +103,7 @@ TEST(Calendar, ACourseIsItsCodeOrElseItsWholeSummary) {
   EXPECT_EQ(booking("SUMMARY:GEO 101 Rocks\n").stream, "GEO-101");
   EXPECT_EQ(booking("SUMMARY:MATH 2027 - Limits\n").stream, "MATH-2027");
   for (const std::string shared : {"FALL 2027 ", "FALL 2027: ", "ROOM 101: ", "CS 101 Section ",
-                                   "CS 101 - Section ", "SPR 2027: ", "LENT 2027 "})
+                                   "CS 101 - Section ", "SPR 2027: ", "LENT 2027 ", "MATH 101 "})
     EXPECT_NE(booking("SUMMARY:" + shared + "A\n").stream, booking("SUMMARY:" + shared + "B\n").stream);
   EXPECT_EQ(booking("SUMMARY:PHYS 101-002\n").stream, "PHYS-101-002");
   EXPECT_NE(booking("SUMMARY:Lecture: Law\n").stream, booking("SUMMARY:Lecture: Botany\n").stream);
