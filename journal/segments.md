@@ -66,6 +66,7 @@ It has real I/O and no simulated time, and the twins' and the library's other de
 - I expected segments to delete the twins' comparing. But a live archive still needs its holes filled, and old pauses their dates, so only the ledger went. The recorder and its core grew by about a tenth.
 - A lost key in the played line: the reader passes over checkpoints while the line is whole, so going on would have decoded the whole lecture.
 - A replaced copy stayed for a minute with a playlist that no longer grew, so a student near the live edge stood still when the coder died. Its playlist now goes at once.
+- I took a finished copy's short last segment over when the archive had grown, and the next then held its second again.
 - I bridged only the spine, and lost the inner frames just after a cut.
 - The first benchmark of 5,000 viewers stalled at 3 Gbit/s. A door accepted one connection in each round, rounds of segments are long, and wrk spins while it waits.
 

@@ -24,7 +24,10 @@ ReplayCopy::ReplayCopy(fs::path folder, fs::path former)
   if (former_folder_.empty()) return;
   former_clock_ = CopyClock::read(former_folder_);
   std::ifstream sources(former_folder_ / kSourcesFile);
-  for (const Segment& segment : CopyPlaylist::read(former_folder_).segments) {
+  CopyPlaylist playlist = CopyPlaylist::read(former_folder_);
+  // The last has its sound padded.
+  if (playlist.has_ended && !playlist.segments.empty()) playlist.segments.pop_back();
+  for (const Segment& segment : playlist.segments) {
     Former each{segment};
     if (sources >> each.source.digest >> each.source.others >> each.checksum) former_.push_back(each);
   }
@@ -86,9 +89,11 @@ void ReplayCopy::begin_coding() {
     }
     publish_lists();
   }
-  transcoder_.emplace(
-      Transcoder::Settings{.clip_length = CopyPlaylist::kSegmentLength, .threads = kThreads, .from = from},
-      [this](const Clip& clip) { add_clip(clip); });
+  transcoder_.emplace(Transcoder::Settings{.clip_length = CopyPlaylist::kSegmentLength,
+                                           .threads = kThreads,
+                                           .from = from,
+                                           .border = playlist_.length()},
+                      [this](const Clip& clip) { add_clip(clip); });
   transcoder_->go_on_from(before_last_);
   before_last_ = after_last_ = chains_ = {};
   for (const PlayedEntry& entry : std::exchange(held_, {})) code(entry);

@@ -20,6 +20,7 @@ void Transcoder::add(const PlayedEntry& entry) {
   const auto at = std::chrono::floor<ReplayTime>(entry.at);
   newest_ = std::max(newest_, at);
   if (former_ && at >= former_->until + kSoundDelay) add_sound_to_former();
+  cut_at_border(at);
   while (video_ && cut_at_ + settings_.clip_length <= at) cut(cut_at_ + settings_.clip_length);
   if (entry.is_cut) {
     if (entry.frame) decoder_.show(entry.frame->payload());
@@ -35,7 +36,13 @@ void Transcoder::add(const PlayedEntry& entry) {
 
 void Transcoder::finish() {
   if (!video_) throw NoRealPictures();
-  cut(newest_ + std::chrono::floor<ReplayTime>(kAudioPacketTime), true);
+  const ReplayTime end = newest_ + std::chrono::floor<ReplayTime>(kAudioPacketTime);
+  cut_at_border(end);
+  cut(end, true);
+}
+
+void Transcoder::cut_at_border(ReplayTime passed) {
+  if (video_ && cut_at_ < settings_.border && settings_.border < passed) cut(settings_.border);
 }
 
 // A frame costs both codecs about the same however little has changed. So a pointer or typing gets every

@@ -35,6 +35,7 @@ class Transcoder {
     // With none, a change of size begins a new clip.
     std::optional<PictureSize> size;
     ReplayTime from{};
+    ReplayTime border{};  // a clip ends there, whatever its length
   };
 
   Transcoder(const Settings& settings, std::function<void(Clip)> take)
@@ -54,6 +55,7 @@ class Transcoder {
   [[nodiscard]] bool is_dispensable(const Frame& frame) const;
   void show(const PictureView& picture, ReplayTime at);
   void add_sound_to_former();
+  void cut_at_border(ReplayTime passed);
   void cut(ReplayTime at, bool is_last = false);
 
   Settings settings_;

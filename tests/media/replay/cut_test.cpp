@@ -188,6 +188,26 @@ TEST_F(CutLecture, NoSegmentIsTakenOverThatIsDamagedOrLacksWhatHasBeenFilledIn) 
   }
 }
 
+TEST_F(CutLecture, ACopyThatEndedEarlyGoesOnWithNothingTwice) {
+  const std::string whole = content_of(make_copy("whole") / "index.m3u8");
+  for (const bool has_ended : {true, false}) {
+    fs::remove_all(archive);
+    std::vector<ArchiveEntry> begun = entries;
+    std::erase_if(begun, [](const ArchiveEntry& each) { return each.captured >= kBegan + 16s; });
+    ArchiveWriter(archive, LectureId{1}).write(begun);
+    const fs::path early = make_copy("early");
+    // As if a change of size, which is no longer there, had ended that segment.
+    CopyPlaylist playlist = CopyPlaylist::read(early);
+    playlist.has_ended = has_ended;
+    playlist.store(early);
+    ArchiveWriter(archive, LectureId{1}).write(entries);
+    const fs::path later = make_copy("later", {}, early);
+    EXPECT_EQ(content_of(later / "index.m3u8") == whole, has_ended);
+    run("-i " + joined(later) + " -map 0:a -c copy -f framecrc sound");
+    EXPECT_NEAR(std::ranges::count(content_of(root / "sound"), '\n'), 30 * 48000 / 1024.0, 15);
+  }
+}
+
 TEST_F(CutLecture, AFewMorePacketsAtTheStartCostNoSegment) {
   const fs::path first = make_copy("first");
   const ArchiveEntry& sound = *std::ranges::find(entries, EntryKind::kSound, &ArchiveEntry::kind);
