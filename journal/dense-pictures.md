@@ -56,6 +56,7 @@ Nothing in the encoder stands in the way but that wait. The least rate stays at 
 | before the gears below | 100 | all hold | 0 | 118 | 27.5 |
 | with them | 35 to 55 | all hold | 9 | 193 | 28.9 |
 | and a window for the film alone | 130 to 180 | all hold | 0 | 150 | 28.1 |
+| and the check of each film tile | 90 | all hold | 0 | 100 | 29.6 |
 
 ## What each change gained
 
