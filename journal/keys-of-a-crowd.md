@@ -17,6 +17,8 @@ These are the worst times to rejoin, in seconds, by `bench/simulated/crowd.py` o
 | Relays even out the room for keys, and send newcomers to those with more. One that is asked to move dials after 0.3 s, and not 1.4. | 6.3 | 6.1 | 7.7 | 7.5 |
 | The viewer's new failover, with one sender at a time. | 5.5 | 5.7 | 6.8 | 7.1 |
 
+On five fresh seeds from 501, all checks then held on 5, 4, 3 and 3, and the worst times were 5.4, 6.3, 7.7 and 7.7 s.
+
 **Far first.** A crowd's keys all begin together, and the far ones a little later, so those were last in line. Their repairs then took a second more, with the link idle.
 
 **Evening out.** Seats were even, but keys were not: the relay that takes the most viewers has the most keys and the least room. `KeyRoom` weighs a rescued viewer as its seat and its key over 2 s,
