@@ -91,7 +91,7 @@ These are in `sim`, on two seeds unless said. *Worst* turns five pages, shows fi
 | lending | ten lectures of worst | 0.20 | 0.22, with one freeze of 210 ms |
 | viewers wait for a full link before they ask a spare | worst, 375 on five relays, no fault | 1,370 seats taken | 440 at 150 ms more, and 560 at 90 |
 | a lone lecture borrows the reserve | `dense-lecture`'s stream on two relays; on three | `picture_share` 0.68; 0.68 | 0.78; 0.74 |
-| a receipt leaves before the frame's copies | five lectures that fill, one seed | a full class is lent 10% less than an empty one | 2% less |
+| a receipt leaves before the frame's copies | five lectures that fill, one seed | a full class is lent 10% less than an empty one | 2% less. With the joins, `picture_share` is 0.532 against 0.553, so the issue stays open. |
 | a lost watcher yields to no other lecture's guess | 20 lectures lose a relay of three, four seeds | 6 gaps over 500 ms, of up to 5.5 s, and a refusal | none over 165 ms |
 | a spare makes an old page wait | worst, 600 pages that know no patience, one seed | 4,600 seats taken | 607 |
 | a join that TCP overtakes dials WebTransport again | 4,800 far joiners of a lone relay | 5 freezes, one late; the slowest 3.7 s | none, none; 3.0 s |

@@ -157,9 +157,14 @@ TEST(DenseLectures, KeepTheirPictureAsTheirClassesFill) {
 
 TEST(DenseLectures, KeepTheirPictureAsTheirClassesFillWhereAnswersLimitTheLoan) {
   Json json = five_lectures(90);
-  const double full = made_bytes(play(json));
+  const SimulatedRun of_all = play(json);
   leave_most_seats_empty(json);
-  EXPECT_NEAR(made_bytes(play(json)) / full, 1, 0.035);
+  const SimulatedRun of_few = play(json);
+  EXPECT_NEAR(made_bytes(of_few) / made_bytes(of_all), 1, 0.035);
+  const double full = of_all.report.picture_share.value();
+  const double empty = of_few.report.picture_share.value();
+  const KnownIssue issue("smaller-loan-when-full", "difference between empty and full");
+  EXPECT_NEAR(empty, full, 0.02);
 }
 
 // Either relay alone has room for its class of 40, and all ask at the first.
