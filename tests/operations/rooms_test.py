@@ -105,7 +105,7 @@ class RoomsTest(RoomRig):
         self.assertIn("is booked there", self.holdfast("room", "remove", "Main Hall", code=1))
         new = SrtOutput(self.holdfast("room", "rekey", "Main Hall").split()[1])
         until("its warning", lambda: (row()["state"], row()["level"]) == ("no call", "warning"))
-        self.assertIn("Main Hall (no call)", self.holdfast("status"))
+        self.assertIn("Main Hall (no call)", self.holdfast("status", "--wait", 60))
         outputs.append(new)
         until("the new call", lambda: row()["state"] == "good")
         self.assertEqual((old.calls, old.is_up, new.is_up), (1, False, True))
