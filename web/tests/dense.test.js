@@ -66,10 +66,11 @@ for (const [name, [program, inWorker]] of Object.entries(browsers)) {
         boxes.add(await tab.page.evaluate(box));
       };
 
-      const leader = await fleet.leader();
+      await fleet.leader();
       await untilSize(true);
       await untilSize(false);
       const term = async () => termOf((await tab.pictures()).at(-1).id);
+      const leader = await fleet.leader();
       const before = await term();
       await leader.kill();
       await tab.until("a picture from the standby", async () => (await term()) > before);
