@@ -14,7 +14,6 @@ constexpr Duration kLongestLoneKey = 1s;
 constexpr Duration kLongestSharedKey = 5s;
 constexpr Duration kThinAfterSharedKey = 2s;
 constexpr double kOverflowLoss = 0.12;  // links are promised up to 8%
-constexpr Duration kOnCampus = 25ms;    // a round trip
 constexpr Duration kOldestHello = 2s;
 constexpr Duration kJammedQueue = 120ms;
 // A frame that arrived whole and was not confirmed is sent again, but not as fast as a liar could ask.
@@ -45,8 +44,6 @@ bool is_last_with_a_slide(const FeedView& view, const CutFrame& spine) {
   const FrameCache& cache = view.stream.cache;
   return view.stream.has_crowd() && view.gate.report().settled &&
          spine.bytes() > 2 * cache.mean_spine_bytes() && cache.newest_spine() > spine.header().id &&
-         cache.spine_trail(view.position, view.source_now) < 2 * view.spine_period() &&
-         view.sender.path().least_round_trip() < kOnCampus &&
          view.sender.bytes_per_second() * to_seconds(view.spine_period()) < 2.0 * spine.bytes();
 }
 
