@@ -34,16 +34,20 @@ A slip could be cured only by deleting the lecture, and a restored backup undid 
 
 ## Figures
 
-All are single runs of `bench/recorder/library.py` on loopback, on three cores of a machine whose other 29 were overloaded. Both recorders and the load shared those three. The lecture is 92 s of `make_lecture.py --seed 1`, at 2560x1440.
+These are single runs of `bench/recorder/library.py` on loopback, on three cores of a machine whose other 29 were overloaded. Both recorders and the load shared those three. The lecture is 92 s of `make_lecture.py --seed 1`, at 2560x1440.
 
 | | 0.7.0 | now | aim |
 |---|---|---|---|
-| both recorders' cores for a lecture | 0.215 + 0.210 | 0.251 + 0.021 | 0.20 |
+| both recorders' cores for a lecture | 0.215 + 0.210 | 0.27 and 0.28 in two runs, of which 0.02 is the follower's | 0.20 |
 | replay with TLS, 2,500 viewers at 1.5 times the speed | one thread | 4.0 Gbit/s on 0.63 cores | |
+| the same for 4,000 | | all 6.6 Gbit/s, on 0.93 cores | |
 | the same for 5,000, who want 8.3 Gbit/s | 2.4 Gbit/s, in the study | 6.8 on 1.25 cores, since wrk had the rest | all, on 3 cores |
 | bytes that nginx serves, for 1,500 viewers of one lecture | none | 99.3% | 90% |
 | refill | 12 MB/s, in the study | 391 MB/s | 500 |
 | lines in the recorder and its core | 4,852 | 5,400, and 130 more have moved to `media/replay` | fewer |
+
+wrk counted no errors with 2,500, but 1,363 with 4,000 and 775 with 5,000, and the slowest 1% waited 5 to 7 s. Its counts include the time in which all connect, and I have not found their cause. So 5,000 viewers are not shown.
+The one coder took more than each of 0.7.0's two, also for a cause that I have not found.
 
 The coder's time is 45% x264 and 38% dav1d, at under 9 pictures a second, so halving it again needs fewer or smaller pictures.
 
