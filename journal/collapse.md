@@ -38,3 +38,5 @@ Those 24 are left out when the common frame is 3.3 s old, and a parent can wait 
 On seeds such as 2 the encoder's queue and the relay's together still outlast the sessions' leases. The encoder hears of its own queue only through the relay's, a second late.
 All viewers then need a key, and a relay sends 1.7 times its calm rate for one second. Its own bucket should follow the gauge while its card queues, and come back by steps.
 Standbys whose cards are idle are still elected in the squeeze. That may be right, but nothing keeps all of a host's lectures from moving at once.
+
+On seeds 1, 2, 3, 4 and 101 all are live 2.4 to 4.7 s after the squeeze. The busiest relay's second is 1.09, 2.02, 1.75, 1.26 and 1.31 times the busiest calm one, and the busiest encoders' host's 1.5 to 2.3 times.
