@@ -14,23 +14,23 @@ This page is the viewer's side. [The keys](keys-of-a-crowd.md) and [the collapse
 | live | from an outage's end until every picture stays under 1 s old |
 | seats; handshakes | those of viewers who were seated before the first fault, from then on, over the class |
 
-These are of e08eea89, on fresh seeds from 501. Every failure is a viewer who is a member again too late.
+These are of e08eea89, on seeds 501 to 510. Every failure is a viewer left out of the membership.
 
 | scenario | seeds that hold | gap, ms | over 250, % | freezes | rejoin, s | live, s | seats a fault, % | handshakes a viewer |
 |---|---|---|---|---|---|---|---|---|
-| `blink` | 6 of 6 | 290 | 0.7 | 676 |  | 2.4 | 9.6 | 0.03 |
-| `building-hiccup` | 6 of 6 | 301 | 0.8 | 4 |  |  | 270.2 | 0.00 |
-| `building-outage` | 6 of 6 | 328 | 2.5 | 421 |  | 1.5 | 8.0 | 0.04 |
-| `building-outage-12` | 6 of 6 | 361 | 2.2 | 401 |  | 4.7 | 149.5 | 5.78 |
-| `building-relay` | 6 of 6 | 298 | 1.5 | 7 | 19.2 |  | 108.2 | 1.00 |
-| `hiccup` | 6 of 6 | 158 | 0.0 | 0 |  |  | 0.9 | 0.00 |
-| `hub-lost` | 6 of 6 | 122 | 0.0 | 0 | 3.7 |  | 3.9 | 0.11 |
-| `regions` | 6 of 6 | 95 | 0.0 | 0 |  |  | 0.7 | 0.07 |
-| `relay-storm` | 6 of 6 | 250 | 0.1 | 0 | 5.4 |  | 32.4 | 0.79 |
-| `relay-turn` | 4 of 5 | 263 | 0.3 | 3 | 6.3 |  | 34.6 | 0.98 |
-| `site-lost` | 3 of 5 | 280 | 0.1 | 0 | 7.7 |  | 37.9 | 1.20 |
-| `takeover` | 5 of 5 | 118 | 0.0 | 0 |  |  | 0.2 | 0.00 |
-| `two-faults` | 3 of 5 | 300 | 0.4 | 0 | 7.7 |  | 27.6 | 1.22 |
+| `blink` | 10 of 10 | 308 | 0.7 | 676 |  | 2.4 | 10.3 | 0.03 |
+| `building-hiccup` | 10 of 10 | 301 | 0.8 | 2 |  |  | 274.5 | 0.00 |
+| `building-outage` | 10 of 10 | 330 | 2.5 | 416 |  | 1.5 | 8.0 | 0.04 |
+| `building-outage-12` | 10 of 10 | 370 | 3.0 | 401 |  | 4.9 | 149.5 | 5.78 |
+| `building-relay` | 9 of 10 | 352 | 1.5 | 6 | 19.2 |  | 109.5 | 1.00 |
+| `hiccup` | 10 of 10 | 189 | 0.0 | 0 |  |  | 0.9 | 0.00 |
+| `hub-lost` | 10 of 10 | 122 | 0.0 | 0 | 4.0 |  | 4.0 | 0.15 |
+| `regions` | 10 of 10 | 95 | 0.0 | 0 |  |  | 0.7 | 0.07 |
+| `relay-storm` | 10 of 10 | 250 | 0.1 | 0 | 5.5 |  | 33.7 | 0.79 |
+| `relay-turn` | 7 of 10 | 289 | 0.4 | 6 | 6.3 |  | 35.8 | 0.99 |
+| `site-lost` | 4 of 10 | 281 | 0.3 | 0 | 8.6 |  | 38.3 | 1.20 |
+| `takeover` | 10 of 10 | 160 | 0.0 | 0 |  |  | 0.5 | 0.00 |
+| `two-faults` | 7 of 10 | 360 | 0.4 | 1 | 7.7 |  | 27.6 | 1.24 |
 
 0.7.0's cores, on seed 101, had gaps of 860 ms in `relay-turn` and 1,772 ms in `site-lost`, and 145 and 107 freezes in `building-hiccup` and `building-relay`.
 `hiccup` gave 9% of the class another seat. `blink` cost 5.04 handshakes a viewer and was live in 3.2 s, and the building was live 7.3 s after its outage of 12 s.
@@ -149,6 +149,7 @@ Eight at most now run at once on a host, and half of those stop after 0.8 s. Tha
 
 1. **Far viewers after a blink.** Each of ten spine steps waits a round trip, which alone is 1.5 s at 140 ms. Only one frame that spans the outage can beat that: an anchor from the last common frame that they hold.
 2. **The building's last freezes.** Its link is over 95% full for 17 s, and every slower pace of the keys that we tried cost the membership's 20 s. A slide fills a link with a fifth to spare for 0.4 to 0.55 s, whatever the order, so only a coarser slide can help there.
+   After a pause, all go back to their counting relay in the same half second, each with two senders. That froze 21 on one seed. They should take turns.
 3. **`overload-spreads`** shows on 3 of 10 fresh seeds. All three leave viewers out of the membership, and one has a gap of 522 ms.
 4. **`thinned-while-moving`** needs a CPU gauge that sees a loss within 0.3 s.
 5. **A far joiner on a heavy film** shows about 22 frames a second, since its leaves come just after its playout delay. `freed_seat` breaks check 8 by that on 2 of 16 fresh seeds, with the cures and without.
