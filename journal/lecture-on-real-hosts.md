@@ -68,3 +68,5 @@ These are the fleet's own:
 - A relay whose host lost 50% to 90% of its CPU had its members left out of declarations, from 20 s on.
 - Viewers of small lectures were refused while the fleet was under half full.
 - A relay with twelve lectures and next to no viewers took 15% of a core, and received 29 Mbit/s.
+
+A second reader found the rule too kind after these runs: it compared a host's packets only with the other hosts', so in a collapse all would pass. It now also compares them with the host's own median for each viewer.

@@ -7,7 +7,7 @@ from typing import Any
 
 LATE_MS = 100
 STOLEN_PCT = 25
-MOST_PACKETS = 1.3  # times those of the hosts that kept up
+MOST_PACKETS = 1.3  # times its own calm rate, or that of the hosts that kept up
 AROUND_S = 5
 LEAST_KEPT_UP = 0.9
 
@@ -20,10 +20,18 @@ def fell_behind(host: Any) -> bool:
     return bool(host["swarm_late_ms"] >= LATE_MS or mean_of(host, "stolen_pct") >= STOLEN_PCT)
 
 
+def passed_its_calm_rate(host: Any, seconds: slice) -> bool:
+    """Its calm rate for each viewer is that of its median second."""
+    rates = [second.get("in_kilopackets", 0) / present if present else None
+             for second, present in zip(host["seconds"], host["present"], strict=True)]
+    calm, then = ([rate for rate in some if rate] or [0] for some in (rates, rates[seconds]))
+    return bool(statistics.fmean(then) > MOST_PACKETS * statistics.median(calm))
+
+
 def was_flooded(host: Any, calm_hosts: list[Any]) -> bool:
     """Over the run, or around its latest moment. Hosts have equal shares of the viewers."""
     at = int(host["swarm_late_at_s"])
-    return any(mean_of(host, "in_kilopackets", seconds)
+    return any(passed_its_calm_rate(host, seconds) or mean_of(host, "in_kilopackets", seconds)
                > MOST_PACKETS * statistics.median(mean_of(calm, "in_kilopackets", seconds) for calm in calm_hosts)
                for seconds in (slice(None), slice(max(at - AROUND_S, 0), at + AROUND_S)))
 

@@ -25,6 +25,7 @@ HOST_PATIENCE_S = 300
 CLOCK_MARGIN_MS = 2  # for an echo that takes longer one way than the other
 FIGURES = ("busy_pct", "server_pct", "swarm_pct", "stolen_pct", "in_mbps", "out_mbps", "kilopackets", "dropped",
            "late_ms", "queued_ms", "own_queue_ms", "lost")
+PROGRESS_S = 5  # between a swarm's lines
 MOST_TRACED = 150
 
 
@@ -60,6 +61,8 @@ def gather(host: str, folder: Path) -> Any:
     summary = json.loads((folder / "host.json").read_text())
     logs = "".join(log.read_text() for log in folder.glob("swarm.log"))
     late = re.search(r"was (\d+) ms late at worst, at ([-\d.]+) s", logs)
+    counts = {int(at): int(count) for at, count in re.findall(r"(\d+) of \d+ s: (\d+) of \d+ viewers present", logs)}
+    summary["present"] = [counts.get(PROGRESS_S * round(at / PROGRESS_S), 0) for at in range(len(summary["seconds"]))]
     return summary | {"swarm_late_ms": int(late[1]) if late else 0, "swarm_late_at_s": float(late[2]) if late else 0}
 
 

@@ -49,7 +49,7 @@ class ManyHostsTest(unittest.TestCase):
 
     def test_only_a_late_or_robbed_host_of_viewers_that_was_not_flooded_is_excused(self):
         def host(name, role="viewer", late_ms=20, stolen=5, packets=(10,) * 60):
-            return {"host": name, "role": role, "swarm_late_ms": late_ms, "swarm_late_at_s": 30,
+            return {"host": name, "role": role, "swarm_late_ms": late_ms, "swarm_late_at_s": 30, "present": [9] * 60,
                     "seconds": [{"stolen_pct": stolen, "in_kilopackets": each} for each in packets]}
 
         behind = [host("late", late_ms=100), host("robbed", stolen=25), host("relay", "relay", late_ms=900, stolen=60),
@@ -57,6 +57,8 @@ class ManyHostsTest(unittest.TestCase):
                   host("flooded just then", late_ms=300, packets=(10,) * 28 + (30,) * 2 + (10,) * 30)]
         self.assertEqual(find_excused([host("calm"), host("nearly", late_ms=99), *behind]), ["late", "robbed"])
         self.assertEqual(find_excused(behind), [])
+        flood = (10,) * 25 + (20,) * 10 + (10,) * 25
+        self.assertEqual(find_excused([host("on time", packets=flood), host("late", late_ms=300, packets=flood)]), [])
 
     def test_a_fault_that_hosts_cannot_cause_is_refused_by_name(self):
         with self.assertRaisesRegex(SystemExit, r"events\[0\]: .* `degrade`"):

@@ -55,6 +55,7 @@ class SqliteTest(Rush, CourseTest):
             self.assertEqual(pass_on("1"), 303)
             self.kill(self.controls[0])
         self.serve_control()
+        self.ticket_of(self.launch())  # it then has the platform's keys
         self.assertEqual([pass_on("2"), pass_on("1")], [403, 303])
 
 
