@@ -15,12 +15,6 @@ constexpr Duration kDeepQueue = 120ms;
 constexpr Duration kLongestBundle = 30ms;
 // The silence after which a viewer turns to its spare, which a bundle must leave time for.
 constexpr Duration kReserve = 120ms;
-// On a link with no queue that seldom loses any, sound waits for the next batch. Sent by itself it would be
-// half of a relay's batches.
-constexpr Duration kReserveForBatch = 80ms;
-// The receiver answers a batch at its last frame, and so tells of its sound only with the next.
-constexpr Duration kPatienceForBatch = 45ms;
-constexpr double kSeldomLoss = 0.03;
 constexpr double kAcceptedLoss = 1e-5;
 constexpr int kMostCopies = 6;
 // From here no word of a loss comes in time, so the last copies are the only ones.
@@ -60,15 +54,13 @@ void SoundSender::hear(Instant now, const wire::SoundHeld& held) {
 struct SoundSender::Terms {
   Terms(const SoundSender& sender, Instant now, const Path& path, Batch its_batch)
       : batch(its_batch),
-        rides(sender.profile_.bundles && batch != Batch::kNone && path.whole_loss() < kSeldomLoss &&
-              path.queue() < kTellingQueue),
         repeats(!sender.profile_.reliable && now - sender.heard_at_ <= kLongestSilence),
         origin(sender.heard_at_ - sender.held_.from - path.least_round_trip()),
         queue(path.round_trip() - path.least_round_trip()),
         is_queue_deep(std::min(queue, path.queue()) > kDeepQueue),
         copies(last_call(path)),
-        reserve(path.round_trip() + copies + (rides ? kReserveForBatch : kReserve)),
-        patience(path.round_trip() + sender.profile_.patience + (rides ? kPatienceForBatch : Duration{})) {}
+        reserve(path.round_trip() + copies + kReserve),
+        patience(path.round_trip() + sender.profile_.patience) {}
 
   // A packet that leaves any later comes too late.
   [[nodiscard]] Instant last_chance(const SoundTrack::Entry& entry) const {
@@ -76,7 +68,6 @@ struct SoundSender::Terms {
   }
 
   Batch batch;
-  bool rides;
   bool repeats;
   Instant origin;
   Duration queue;
@@ -132,7 +123,7 @@ std::optional<wire::Writer> SoundSender::take(Instant now, std::uint32_t epoch, 
   }
   if (first_due > now) {
     // The packets that follow in order can wait longer than the newest.
-    rests_until_ = terms.rides && held_.from != SourceTime{}
+    rests_until_ = profile_.bundles && batch != Batch::kNone && held_.from != SourceTime{}
                        ? std::min(first_due, terms.last_chance(entries.back()) - terms.reserve)
                        : kLongAgo;
     return std::nullopt;

@@ -103,34 +103,6 @@ TEST_F(SoundSenderTest, BundlesOnlyWhileThereIsTimeToSpare) {
   EXPECT_EQ(step(103), Numbers{103});
 }
 
-TEST_F(SoundSenderTest, WaitsTwoFramesForABatchOnlyOnALinkThatSeldomLoses) {
-  const auto packets_that_wait = [&](std::uint32_t first, std::size_t lost_of_100) {
-    for (int answer = 0; answer < 100; ++answer) path_.add_outcomes(100 - lost_of_100, lost_of_100);
-    arrive(first - 1);
-    hear(200ms, {first - 1});
-    std::uint32_t number = first;
-    while (step(number).empty()) ++number;
-    return number - first;
-  };
-  sender_ = SoundSender({.patience = 100ms, .bundles = true});
-  batch_ = SoundSender::Batch::kAwaited;
-  EXPECT_GE(packets_that_wait(101, 1), 3U);
-  EXPECT_EQ(packets_that_wait(201, 5), 0U);
-}
-
-TEST_F(SoundSenderTest, WhatRodeIsNotRepeatedBeforeTheNextBatchIsAnswered) {
-  sender_ = SoundSender({.patience = 110ms, .bundles = true});
-  arrive(99);
-  hear(240ms, {99});
-  for (std::uint32_t number = 100; number <= 103; ++number) arrive(number);
-  batch_ = SoundSender::Batch::kLeaving;
-  ASSERT_EQ(take(), (Numbers{100, 101, 102, 103}));
-  batch_ = SoundSender::Batch::kAwaited;
-  for (std::uint32_t number = 104; number <= 107; ++number) EXPECT_EQ(step(number), Numbers{}) << number;
-  arrive(108);
-  EXPECT_EQ(step(109).at(0), 100U);
-}
-
 // Packets come late and out of order, and the receiver lacks some.
 TEST_F(SoundSenderTest, NothingIsDueWhileItRests) {
   sender_ = SoundSender({.patience = 110ms, .bundles = true});
