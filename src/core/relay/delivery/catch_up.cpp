@@ -31,6 +31,11 @@ bool is_outrun(const FeedView& view) {
   return path.is_measured() && path.least_round_trip_ever() > view.spine_period() * 3 / 4;
 }
 
+// Each picture gives a viewer 4 s until the next is due, and one that is dark has at most 3.25.
+bool is_showing(const FeedView& view) {
+  return view.gate.report().time_left - view.sender.path().round_trip() > 3500ms;
+}
+
 // The answers that waited in it come together, and only the next few will show how quick a replay is.
 bool has_jam_just_ended(const Path& path) {
   return path.round_trip() > kJammedRoundTrip &&
@@ -124,7 +129,9 @@ RecoveryCase CatchUp::recovery_case(const FeedView& view, Duration behind, bool 
   const bool is_lost = view.position == FrameId{} || (!can_replay && cache.is_abandoned(view.position));
   // Whether a replay is cut short is for the feeder to choose, and not for a spare that helps with it.
   const Duration longest_lag = is_outrun(view) ? kRootLagLimit : least_behind_ + kAlwaysReplayed;
-  const bool is_owed_key = is_lost || (behind > longest_lag && (view.gate.report().settled || !can_replay));
+  // That holds also for one that lacks the frames, for as long as the feeder's replay brings pictures.
+  const bool has_say = view.gate.report().settled || (!can_replay && !is_showing(view));
+  const bool is_owed_key = is_lost || (behind > longest_lag && has_say);
   const bool has_made_do = is_picture_key_old_ && picture_key_ == FrameId{} && view.position != FrameId{};
   const bool may_use_key =
       is_owed_key && !(can_replay && has_jam_just_ended(view.sender.path())) &&
