@@ -72,3 +72,20 @@ The same door on an AMD EPYC, with a load average of about 40 from other work: `
 With the Python client, 10,000 loaded the page with no failure, in 4.1 s at most, at 1,060 pages for a second of CPU. The relay's four doors shared 24 cores with the clients. So those three aims hold there, by the hardware alone.
 
 The crowd of 3,000 players could not be judged. At a load average of 290 the swarm ran 4.8 s late, and then ran out of its 20,000 file descriptors.
+
+## A busy door, and a full one
+
+`bench/relay/door.py` sends a crowd to one relay while others watch, and each newcomer loads the page too. With one core for everything, 600 watching and 600 joins a second, a study of 0.7.0 had seen gaps of 2.9 s. We could not repeat that.
+
+| doors' niceness, two seeds on a busy machine | watchers' worst gap, ms | last page, s | connections of 1,800 viewers |
+|---|---|---|---|
+| **5** | 158, 154 | 0.7, 0.7 | 3,448, 3,544 |
+| 10 | 258, 172 | 1.0, 0.8 | 2,369, 2,074 |
+
+So the niceness stayed. Most of the extra connections are races. A browser tells a page nothing of a handshake until it is over, so a relay cannot say over QUIC that it is busy. It says so in `/join`, when handshakes have waited for 20 ms
+or a thread is nine tenths busy. The player then gives its first handshake a second. Simulated viewers do not ask `/join` for themselves, so **what that gains has not been measured.**
+
+The port took 8,192 connections on any host, and WebSockets could have them all. It now takes seven eighths of the process's files, as far as memory allows, and keeps a sixteenth of those for pages. With a hard limit of 20,000 files
+it held 16,410 WebSockets, refused the rest, and served ten pages of ten. No higher limit was to be had. One thread still keeps at most 8,192 connections with no seat for one lecture.
+
+Pages asked their relay every 6 s whether the lecture was recorded. Each Notice now says so. A page still asks while it has no seat, or is fed by an older relay.

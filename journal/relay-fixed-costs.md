@@ -2,7 +2,7 @@
 
 ## Sound that rides
 
-A viewer answers a batch at its last frame, before it has read the sound behind that. So it told of that sound only with the next batch, and the relay had sent it again by then. The relay now waits 45 ms longer.
+A viewer answers a batch at its last frame, before it has read the sound behind that. So it told of that sound only with the next batch, and the relay had sent it again by then. With [the patch](packing-and-riding.patch) it waits 45 ms longer.
 These are `sim`, with 200 viewers of the lecture's links on four relays, and a real lecture's sizes.
 
 | | sends for a viewer-second | of which sound alone |
@@ -15,7 +15,7 @@ These are `sim`, with 200 viewers of the lecture's links on four relays, and a r
 
 Nearly all that is left goes to the fifth of the viewers whose links are lossy or far, and have no time to wait.
 
-| holes in sound a minute | seeds | before | with 50 ms and the wait | as built |
+| holes in sound a minute | seeds | before | with 50 ms and the wait | the patch |
 |---|---|---|---|---|
 | `shared-lecture` | 20 | 0.196 | 0.219 | 0.214 |
 | `outages`, at half its size | 20 | 0.78 | 0.87 | 0.81 |
@@ -24,7 +24,13 @@ Nearly all that is left goes to the fifth of the viewers whose links are lossy o
 
 Gaps, freezes and uneven time did not move.
 
-A seat whose sound rides knows until when nothing can be due, and is not visited before. Choosing the packets had been 6.4% of a full thread, since it worked out the link's terms anew for each of 32. Neither change moves a run.
+**It was landed and taken back.** It deals every saved run with sound anew, and `empty-voters` then kills a relay 14 ms before a viewer accepts its invitation, which [no viewer can resolve](conflicts.md#a-relay-that-is-lost-as-it-begins-to-count-a-viewer).
+On 30 fresh seeds of that scenario 0.7.0 sent a needless key in 2, and the build with riding in 4. Changing a constant until the seed held would have cured nothing. The two deals did show two other bugs, which are fixed:
+
+- An encoder that was cut off as it began sent its first relay a key that was 10 s old, and could then make no other for 2 s.
+- A spare that lacked the old frames sent a key while the feeder's replay brought pictures. We first blamed a jump in the replay's estimate, and a cure for that changed nothing.
+
+What stayed moves no run. A seat that gets batches knows until when no sound can be due, and is not visited before. Choosing the packets had been 6.4% of a full thread, since it worked out the link's terms anew for each of 32.
 
 ## Longer rounds
 
@@ -55,3 +61,9 @@ A relay with 500 connections keeps 4 ms, since waking is under 3% of its profile
 | No spare parent for an empty lecture | That is most of what relays say to each other. But an empty relay votes, and would then call for the standby whenever its own link to the leader broke. |
 | Fewer receipts | They would fall from 33 to 20 a second. Old parents would probe for them, and a dense lecture's loans would come later. |
 | Sealing straight into the socket's queue | Under 1%, by the profile. |
+
+## Many lectures on several threads
+
+Each lecture has a section on each thread that is awake, and its trunk writes to all of them in most rounds. With 20 lectures, 320 viewers and four threads, the first thread took 9.5% of a core and the others 4.1% to 4.9%.
+A sixth of the first was those letters, each with a copy of 6 kB of frame headers, which is now shared. On three relays an empty lecture took about 0.5% of a core, so 100 trunks would take half of a thread, and they were not spread.
+Seating a small class on one thread would save more. But seven of eight connections would then have their packets passed on, so it needs connection ids that can change.
