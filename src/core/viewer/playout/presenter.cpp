@@ -13,6 +13,7 @@ constexpr Duration kFrameInterval = 33ms;
 constexpr Duration kReplayInterval = 50ms;
 constexpr Duration kReserve = 200ms;
 constexpr Duration kHoleWait = 40ms;
+constexpr Duration kHopeless = 10s;
 constexpr Duration kOldestOnSlowLink = 2 * wire::kAlwaysReplayed;
 }  // namespace
 
@@ -124,7 +125,11 @@ bool Presenter::is_unseen(Instant now) const {
                               ? wire::kOldestKey + absence_.key_time() + delay_.round_trip() + kFreeze
                           : absence_.is_only_slow(now) ? kOldestOnSlowLink
                                                        : wire::kAlwaysReplayed * 2 / 3;
-  return absence_.state(now) == Absence::State::kDark && lateness(now, first()) > oldest + shift_.value();
+  const Duration late = lateness(now, first()) - shift_.value();
+  if (absence_.state(now) != Absence::State::kShowing)
+    return absence_.state(now) == Absence::State::kDark && late > oldest;
+  // A replay from so far back that has been broken off will give way to a key.
+  return late > kHopeless && resumed_at_ - displayed_at_ > 2 * kLongestGap && !absence_.is_only_slow(now);
 }
 
 Duration Presenter::overdue(Instant now) const {
