@@ -23,6 +23,8 @@ constexpr Duration kNewsRepeated = 150ms;  // outlasts a burst of loss
 constexpr Duration kNewsInterval = 40ms;
 constexpr Duration kOffersInterval = 4s;
 constexpr Duration kSoundPatience = 110ms;  // an idle viewer's pause between reports, after a bundle's wait
+// Riding makes a few more holes in the sound. For fewer seats it would save under 0.5% of a core.
+constexpr std::size_t kFewestForSoundToRide = 100;
 // A viewer is judged by the frames between these two ages, beyond its round trip.
 constexpr Duration kConfirmedWithin = 500ms;
 constexpr Duration kRationSpan = 1500ms;
@@ -182,7 +184,9 @@ void Seat::send_sound(Instant now) {
   if (sender_.is_unanswered(now)) return;
   using enum SoundSender::Batch;
   const auto batch = !sender_.sends_batches() ? kNone : sender_.last_sent_at() == now ? kLeaving : kAwaited;
-  while (const auto sound = sound_.take(now, wire::epoch_tag(cache.epoch()), cache.sound(), path(), batch))
+  const bool may_ride = context_.seats->size() >= kFewestForSoundToRide;
+  while (const auto sound =
+             sound_.take(now, wire::epoch_tag(cache.epoch()), cache.sound(), path(), batch, may_ride))
     send(sound->view(), {});
 }
 

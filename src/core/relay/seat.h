@@ -12,6 +12,8 @@
 
 namespace holdfast::inline core {
 
+class Seat;
+
 // What all of a relay's seats share.
 struct SeatContext {
   RelayId relay;
@@ -22,6 +24,7 @@ struct SeatContext {
   Recorder& recorder;
   const AdmissionDesk* admission = nullptr;
   Membership* membership = nullptr;
+  const std::vector<Seat*>* seats = nullptr;
   Duration round = host.round_length();
   std::uint64_t sent_bytes = 0;
   std::uint64_t uncharged_bytes = 0;  // on the wire, since the link was last charged

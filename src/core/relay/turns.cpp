@@ -29,7 +29,9 @@ Instant place_in_key_line(const Seat& seat) {
 }  // namespace
 
 Turns::Turns(const RelayConfig& config, const ConnectionTable& table, SeatContext& context)
-    : table_(table), context_(context), egress_(config.egress_mbps, config.link) {}
+    : table_(table), context_(context), egress_(config.egress_mbps, config.link) {
+  context.seats = &table.seats;
+}
 
 // Nobody is queued for the past, so when the link is the limit the seats take turns.
 void Turns::queue(Instant now, ViewerConnection& connection) {

@@ -15,6 +15,12 @@ constexpr Duration kDeepQueue = 120ms;
 constexpr Duration kLongestBundle = 30ms;
 // The silence after which a viewer turns to its spare, which a bundle must leave time for.
 constexpr Duration kReserve = 120ms;
+// On a link with no queue that seldom loses any, sound waits for the next batch. Sent by itself it would be
+// half of a relay's batches.
+constexpr Duration kReserveForBatch = 80ms;
+// The receiver answers a batch at its last frame, and so tells of its sound only with the next.
+constexpr Duration kPatienceForBatch = 45ms;
+constexpr double kSeldomLoss = 0.03;
 constexpr double kAcceptedLoss = 1e-5;
 constexpr int kMostCopies = 6;
 // From here no word of a loss comes in time, so the last copies are the only ones.
@@ -52,15 +58,17 @@ void SoundSender::hear(Instant now, const wire::SoundHeld& held) {
 
 // What one take() works out once for all packets.
 struct SoundSender::Terms {
-  Terms(const SoundSender& sender, Instant now, const Path& path, Batch its_batch)
+  Terms(const SoundSender& sender, Instant now, const Path& path, Batch its_batch, bool may_ride)
       : batch(its_batch),
+        rides(may_ride && sender.profile_.bundles && batch != Batch::kNone &&
+              path.whole_loss() < kSeldomLoss && path.queue() < kTellingQueue),
         repeats(!sender.profile_.reliable && now - sender.heard_at_ <= kLongestSilence),
         origin(sender.heard_at_ - sender.held_.from - path.least_round_trip()),
         queue(path.round_trip() - path.least_round_trip()),
         is_queue_deep(std::min(queue, path.queue()) > kDeepQueue),
         copies(last_call(path)),
-        reserve(path.round_trip() + copies + kReserve),
-        patience(path.round_trip() + sender.profile_.patience) {}
+        reserve(path.round_trip() + copies + (rides ? kReserveForBatch : kReserve)),
+        patience(path.round_trip() + sender.profile_.patience + (rides ? kPatienceForBatch : Duration{})) {}
 
   // A packet that leaves any later comes too late.
   [[nodiscard]] Instant last_chance(const SoundTrack::Entry& entry) const {
@@ -68,6 +76,7 @@ struct SoundSender::Terms {
   }
 
   Batch batch;
+  bool rides;
   bool repeats;
   Instant origin;
   Duration queue;
@@ -101,7 +110,7 @@ Instant SoundSender::due_at(Instant now, const SoundTrack::Entry& entry, bool is
 }
 
 std::optional<wire::Writer> SoundSender::take(Instant now, std::uint32_t epoch, const SoundTrack& track,
-                                              const Path& path, Batch batch) {
+                                              const Path& path, Batch batch, bool may_ride) {
   const auto& entries = track.by_arrival();
   if (entries.empty()) return std::nullopt;
   // The track has begun again, with a new epoch.
@@ -110,7 +119,7 @@ std::optional<wire::Writer> SoundSender::take(Instant now, std::uint32_t epoch, 
   std::size_t count = 0;
   std::uint64_t serial = sent_serial_;
   Instant first_due = kNever;
-  const Terms terms(*this, now, path, batch);
+  const Terms terms(*this, now, path, batch, may_ride);
   for (const SoundTrack::Entry& entry :
        track.last_arrivals(sound_number(held_.from) + std::countr_one(held_.bits))) {
     const Instant due = due_at(now, entry, &entry == &entries.back(), terms);

@@ -24,8 +24,9 @@ class SoundSender {
 
   void hear(Instant now, const wire::SoundHeld& held);
   // The next message that is due. Take all there are whenever the track has news, and after hear().
+  // Sound that may ride waits longer for a batch, which saves sends and leaves less time to repair it.
   std::optional<wire::Writer> take(Instant now, std::uint32_t epoch, const SoundTrack& track,
-                                   const Path& path, Batch batch = Batch::kNone);
+                                   const Path& path, Batch batch = Batch::kNone, bool may_ride = false);
   // The track's news cannot have made a message due, so there is no need to take any.
   [[nodiscard]] bool rests(Instant now, const SoundTrack& track) const {
     return now < rests_until_ && track.last_out_of_order() <= sent_serial_;

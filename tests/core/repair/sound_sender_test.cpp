@@ -28,7 +28,7 @@ class SoundSenderTest : public testing::Test {
 
   Numbers take() {
     Numbers sent;
-    if (const auto message = sender_.take(now_, 1, track_, path_, batch_)) {
+    if (const auto message = sender_.take(now_, 1, track_, path_, batch_, may_ride_)) {
       wire::dispatch<wire::Sound>(message->view(), [&](const wire::Sound& sound) {
         for (const auto& packet : sound.packets) sent.push_back(sound_number(packet.captured));
       });
@@ -45,6 +45,7 @@ class SoundSenderTest : public testing::Test {
   SoundTrack track_;
   Path path_{10ms};
   SoundSender::Batch batch_{};
+  bool may_ride_ = true;
   SoundSender sender_{{.patience = 100ms}};
 };
 
@@ -101,6 +102,37 @@ TEST_F(SoundSenderTest, BundlesOnlyWhileThereIsTimeToSpare) {
   EXPECT_EQ(step(102), (Numbers{100, 101, 102}));
   hear(100ms, {100, 101, 102});
   EXPECT_EQ(step(103), Numbers{103});
+}
+
+TEST_F(SoundSenderTest, WaitsTwoFramesForABatchOnlyOnALinkThatSeldomLoses) {
+  const auto packets_that_wait = [&](std::uint32_t first, std::size_t lost_of_100) {
+    for (int answer = 0; answer < 100; ++answer) path_.add_outcomes(100 - lost_of_100, lost_of_100);
+    arrive(first - 1);
+    hear(200ms, {first - 1});
+    std::uint32_t number = first;
+    while (step(number).empty()) ++number;
+    return number - first;
+  };
+  sender_ = SoundSender({.patience = 100ms, .bundles = true});
+  batch_ = SoundSender::Batch::kAwaited;
+  EXPECT_GE(packets_that_wait(101, 1), 3U);
+  may_ride_ = false;
+  EXPECT_LT(packets_that_wait(151, 1), 3U);
+  may_ride_ = true;
+  EXPECT_EQ(packets_that_wait(201, 5), 0U);
+}
+
+TEST_F(SoundSenderTest, WhatRodeIsNotRepeatedBeforeTheNextBatchIsAnswered) {
+  sender_ = SoundSender({.patience = 110ms, .bundles = true});
+  arrive(99);
+  hear(240ms, {99});
+  for (std::uint32_t number = 100; number <= 103; ++number) arrive(number);
+  batch_ = SoundSender::Batch::kLeaving;
+  ASSERT_EQ(take(), (Numbers{100, 101, 102, 103}));
+  batch_ = SoundSender::Batch::kAwaited;
+  for (std::uint32_t number = 104; number <= 107; ++number) EXPECT_EQ(step(number), Numbers{}) << number;
+  arrive(108);
+  EXPECT_EQ(step(109).at(0), 100U);
 }
 
 // Packets come late and out of order, and the receiver lacks some.
