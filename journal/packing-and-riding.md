@@ -8,7 +8,7 @@ Sound also kept 120 ms in hand for a change of relay, so it could seldom wait fo
 - **Packing** (`quic/packer.cpp`). Small messages to one viewer share packets, in order. Two that make up for each other's loss never do: the pieces of one frame, or two of any other type.
   Nothing is padded, and the packed plan is taken only if it crosses the kernel no more often. So no link gets more bytes or packets than before. It needs no word with the page, since QUIC allows several datagrams in a packet.
 - **Riding** (`repair/sound_sender.cpp`). On a link that gets batches, has no queue and loses under 3%, sound keeps 80 ms in hand. The figures below are of a first version with 50 ms.
-  **It is only [a patch](packing-and-riding.patch),** for [a reason that is not its own](relay-fixed-costs.md#sound-that-rides).
+  [A longer wait and a border of 100 seats](relay-fixed-costs.md#sound-that-rides) came later.
 
 `sim` does not model packing. There a piece and its sound are lost apart, and really they are lost together.
 
