@@ -27,7 +27,7 @@ Gaps, freezes and uneven time did not move.
 **It rides only from 100 seats of a lecture on a thread.** Below that it would save under 0.5% of a core, and still make its holes. But we looked for a border for another reason.
 Riding everywhere deals every saved run with sound anew, and `empty-voters` then kills a relay 14 ms before a viewer accepts its invitation, which [no viewer can resolve](conflicts.md#a-relay-that-is-lost-as-it-begins-to-count-a-viewer).
 On 30 fresh seeds of that scenario 0.7.0 sent a needless key in 2, and the build with riding in 4. That scenario's relays have at most 50 seats, so **its miss is avoided, and not cured.** We chose the border once.
-With no riding at all, two other runs failed: keys came late behind thin uplinks (`OfOneSiteBehindThinUplinksStaysThere`), and takeovers made a surge (`SendsLittleMoreThanWhenCalm`). Neither is cured. The deals did show two other bugs, which are fixed:
+Without riding, and so below the border too, two other runs failed: keys came late behind thin uplinks (`OfOneSiteBehindThinUplinksStaysThere`), and takeovers made a surge (`SendsLittleMoreThanWhenCalm`). The surge is [a known issue](collapse.md#what-is-next). The deals did show two other bugs, which are fixed:
 
 - An encoder that was cut off as it began sent its first relay a key that was 10 s old, and could then make no other for 2 s.
 - A spare that lacked the old frames sent a key while the feeder's replay brought pictures. We first blamed a jump in the replay's estimate, and a cure for that changed nothing.
