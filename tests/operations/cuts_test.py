@@ -1,5 +1,6 @@
 """Recorders on real processes: one codes the copy, and what is cut or hidden leaves them all."""
 
+import contextlib
 import json
 import re
 import shutil
@@ -94,9 +95,11 @@ class OnACampus(WithOneCourse):
         self.assertEqual((self.logged(first, "archive fetched"), self.logged(first, "copy begun")), (1, 0))
 
     def children(self, number):
-        pid = self.recorders[number].pid
-        return "".join(path.read_text() for path in Path(f"/proc/{pid}/task").glob("*/children")
-                       if path.exists())
+        found = ""
+        for thread in Path(f"/proc/{self.recorders[number].pid}/task").iterdir():
+            with contextlib.suppress(OSError):  # it may just have ended
+                found += (thread / "children").read_text()
+        return found
 
     def test_a_cut_leaves_every_copy_the_export_and_the_disks_and_no_backup_brings_it_back(self):
         self.until_long(1, 6)
@@ -104,9 +107,9 @@ class OnACampus(WithOneCourse):
         until("the caption", lambda: "Private." in self.played(1)[1])
         minutes, seconds = re.search(r"\d+:(\d+):([\d.]+) -->", self.played(1)[1]).groups()
         posted = 60 * int(minutes) + float(seconds)
-        for number in (1, 2):
-            self.until_long(number, posted + 9)
+        self.until_long(1, posted + 9)
         self.played(1)
+        self.until_long(2, self.listed(1)["seconds"])
         tenths, middle = self.counts_in(self.folder / "film.mp4", "fps=10,"), round(10 * posted)
         private = set(tenths) - {*tenths[:max(middle - 28, 0)], *tenths[middle + 38:]}
         public = set(tenths) - {*tenths[max(middle - 32, 0):middle + 45]}

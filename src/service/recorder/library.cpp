@@ -156,6 +156,12 @@ void Library::read_folder(const fs::path& folder, const std::map<std::string, st
   if (note.format == 0 && note.copy_state == RecordingNote::Copy::kImpossible) note.copy_state = {};
   if (note.format == 0 && age < kPausesHeardWithin && has_archive(folder))
     note.upgraded_at = std::chrono::ceil<std::chrono::seconds>(archive_wall_now());
+  // If it has run here since a restore, it has dropped that life from the note and from the ages.
+  const RecordingOrders orders = book().add(id, {});
+  if (note.format == 0 && orders.life != 0 && !orders.is_deleted && orders.date == 0s && listed == name) {
+    note.life = orders.life;
+    note.age = std::max<Duration>(note.age, age);
+  }
   // A backup undoes an expiry, in a life that is still below any order's. A tool that overwrites nothing
   // leaves the expiry's note among its files.
   if (note.is_deleted ? note.has_expired && has_archive_ended(folder) && has_archive(folder)

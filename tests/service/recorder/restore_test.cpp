@@ -175,9 +175,19 @@ TEST_F(Restore, IsNotWhatRelease060LeftBetweenTwoUpgrades) {
   go_back_and_return();
   EXPECT_EQ(note().life, 0U) << "it was recorded meanwhile";
   EXPECT_EQ(note().age, 600s);
-  const std::uint64_t deletion = erase();
+  lift(6);
   go_back_and_return();
-  EXPECT_EQ(note().life, deletion);
+  EXPECT_EQ(note().life, 7U) << "it had been restored before";
+  EXPECT_EQ(note().age, 600s);
+  old.is_deleted = true;
+  fs::remove(folder / "1.hfa");
+  go_back_and_return();
+  EXPECT_EQ(note().life, 7U) << "its deletion must hold at a twin that has that life";
+  record(twin, {frame_at(1)})->revive({.life = 7});
+  twin.obey(library->book().all());
+  EXPECT_TRUE(twin.note_of(id).is_deleted);
+  old.is_deleted = false;
+  go_back_and_return();
   expect_it_gone();
 }
 

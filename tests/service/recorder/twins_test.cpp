@@ -94,8 +94,8 @@ TEST_F(OneLibrary, KeepsADeletionIfAllIsRestoredFromABackupThatRemovesNothing) {
   fs::remove_all(library->folder());
   copy(root / "nightly", library->folder());
   restart();
-  tidy();
   EXPECT_TRUE(note().is_deleted) << "it is back";
+  tidy();
   EXPECT_EQ(bytes_on_disk(), "");
 }
 
