@@ -65,7 +65,8 @@ async def load_page(certificate: Path, port: int, after_s: float, host: str = "l
         for path in PAGE:
             writer.write(f"GET {path} HTTP/1.1\r\nHost: localhost\r\nAccept-Encoding: gzip\r\n\r\n".encode())
             head = await reader.readuntil(b"\r\n\r\n")
-            assert head.split()[1] == b"200" or (path, head.split()[1]) == ("/join", b"401"), head  # a trial's relay asks for a ticket
+            # A trial's relay asks for a ticket.
+            assert head.split()[1] == b"200" or (path, head.split()[1]) == ("/join", b"401"), head
             await reader.readexactly(int(head.partition(b"Content-Length:")[2].split()[0]))
     except (OSError, EOFError):
         return float("inf")

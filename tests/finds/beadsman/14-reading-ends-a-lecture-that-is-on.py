@@ -16,7 +16,8 @@ def play(campus):
     before = [event("g", "GEO 101", recent), event("l", "Law", old)]
     campus.read(*before)
     geo, law = (next(iter(campus.booked(name).values())) for name in ("GEO-101", "Law"))
-    campus.holdfast("lecture", "add", "--stream", "Law", "--from", law["from"], "--until", kit.control_rig.in_seconds(900))
+    campus.holdfast("lecture", "add", "--stream", "Law", "--from", law["from"], "--until",
+                    kit.control_rig.in_seconds(900))
     links = [campus.holdfast("ticket", "--bare", "--stream", each["stream"]).strip() for each in (geo, law)]
     kit.time.sleep(10)
     said = campus.read(*before if kit.CONTROL else [event("g", "GEO 101 Rocks", recent),
