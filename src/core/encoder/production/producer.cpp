@@ -55,7 +55,7 @@ Producer::Producer(const Parts& parts, const EncoderConfig& config, const Inheri
       origin_(origin),
       max_bytes_per_second_(config.max_mbps * 1e6 / 8),
       playout_(config.playout),
-      planner_(tree_shape(source_.format().fps)),
+      planner_(tree_shape(source_.format().fps), max_bytes_per_second_),
       byte_budget_(max_bytes_per_second_, max_bytes_per_second_),
       rate_(rate_of(config, source_.format())) {
   const bool takes_over = inheritance.newest_known != FrameId{};

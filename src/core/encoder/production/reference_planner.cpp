@@ -15,6 +15,8 @@ constexpr Duration kGroup = 133ms;
 constexpr std::uint64_t kGroupsInStep = 3;
 constexpr std::uint64_t kOldestAnchorReference = 56;  // captures; the promise is under 60
 constexpr double kLargeChangeBytes = 20'000;
+// A lower cap tells of thinner links, which a smaller slide fills if it is paid for several times.
+constexpr Duration kLargeChangeAtCap = 50ms;
 constexpr std::uint64_t kFreeInnerBytes = 200;
 constexpr std::size_t kFreeAnchorBytes = 1000;
 // Everyone fetches an anchor, and a larger one would be a freeze on a slow link.
@@ -28,10 +30,13 @@ TreeShape tree_shape(int fps) {
           .strides = group >= 4 ? std::vector{group, group / 2} : std::vector{group}};
 }
 
-ReferencePlanner::ReferencePlanner(TreeShape shape) : shape_(std::move(shape)) {}
+ReferencePlanner::ReferencePlanner(TreeShape shape, double max_bytes_per_second)
+    : shape_(std::move(shape)),
+      large_change_bytes_(std::min(kLargeChangeBytes, max_bytes_per_second * to_seconds(kLargeChangeAtCap))) {
+}
 
 void ReferencePlanner::on_capture(const Capture& capture) {
-  const double large = std::max(kLargeChangeBytes, 4 * usual_change_);
+  const double large = std::max(large_change_bytes_, 4 * usual_change_);
   large_change_ = large_change_ || capture.change_bytes > large;
   usual_change_ += (std::min<double>(capture.change_bytes, large) - usual_change_) / 8;
   total_change_ += capture.change_bytes;

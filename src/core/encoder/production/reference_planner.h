@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cmath>
 #include <vector>
 
 #include "core/source/source.h"
@@ -26,7 +27,7 @@ struct Plan {
 // Chooses each frame's reference and slot. Its choices bear on cost and smoothness; safety is the gate's.
 class ReferencePlanner {
  public:
-  explicit ReferencePlanner(TreeShape shape);
+  explicit ReferencePlanner(TreeShape shape, double max_bytes_per_second = HUGE_VAL);
 
   // Every capture, encoded or not.
   void on_capture(const Capture& capture);
@@ -77,6 +78,7 @@ class ReferencePlanner {
   [[nodiscard]] std::uint8_t free_spine_slot(std::uint8_t after) const;
 
   TreeShape shape_;
+  double large_change_bytes_;
   std::vector<KeptPicture> spine_;  // the pinned frame, if any, then the candidates
   std::vector<KeptPicture>
       levels_;  // for each level from the spine outward, the newest frame at it or nearer the spine
