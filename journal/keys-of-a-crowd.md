@@ -28,6 +28,14 @@ That replaced the rule that kept an eighth of the seats for keys.
 **Counted once.** A dead relay's viewers were summed there and at their spares, so the fleet held seats for both. When a relay is missed, a rise of 16 or more in the last 0.6 to 1.2 s is now taken back.
 At first every rise counted only after 600 ms. That also left real newcomers out of the seats that are owed, and changed four saved runs for the worse.
 
+## Behind thin uplinks
+
+In `thin-uplinks` two viewers changed their seat in mid-key. The pace's floor began again there, and they were members 32 and 195 ms late. A key that was begun elsewhere now starts 1.5 s up that floor.
+They were then in time, but a viewer who was still fed across the uplink had a gap of 521 ms at the next slide. That slide has 18 kB, just under what began a spine step, so it was paid for several times.
+Under a cap below 3.2 Mbit/s a smaller change now begins one.
+
+That cures the saved seed, and shows no gain on ten fresh ones: one fails before, and two after. On the second a key stands still for 1.9 s at its first relay, and is 38 ms late.
+
 ## What went wrong
 
 - We first took all who were seated since the first rescue as owing a key. One false alarm in a join ramp then made every relay send newcomers on, and 44 were refused.

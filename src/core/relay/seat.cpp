@@ -143,7 +143,7 @@ void Seat::pace_key(Instant now) {
   const double for_frames = kFramesToSpine * context_.stream.cache.mean_spine_bytes() / to_seconds(step);
   if (crowd.is_large() && crowd.queue > kTellingQueue && sender_.bytes_per_second() < for_frames)
     sender_.set_need(now, for_frames);
-  const double share = key_pace_.share(now, queue, crowd);
+  const double share = key_pace_.share(now, queue, crowd, gate().report().begun_key != FrameId{});
   if (is_from_other_site() || crowd.is_large())
     sender_.limit_key_rate(now, KeyDelivery::kMembershipRate * share);
 }

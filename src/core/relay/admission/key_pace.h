@@ -23,9 +23,10 @@ class KeyPace {
     Duration queue{};  // that they have lately met, on average
   };
 
-  // Of the usual rate.
-  double share(Instant now, Duration own_queue, Crowd& crowd) {
+  // Of the usual rate. A key that `was_begun_elsewhere` is due that much sooner.
+  double share(Instant now, Duration own_queue, Crowd& crowd, bool was_begun_elsewhere) {
     if (now - at_ > kNewKeyAfter) {
+      spent_ = was_begun_elsewhere && at_ == kLongAgo ? kSpentElsewhere : Duration{};
       at_ = began_at_ = now;
       share_ = kFirstShare;
       const Instant lasted_until = crowd.is_large() ? crowd.paced_at : crowd.grew_at;
@@ -44,7 +45,9 @@ class KeyPace {
         1 - std::pow(to_seconds(queue) / to_seconds(crowd.is_large() ? kAimedQueueOfMany : kAimedQueue), 2);
     const double grown =
         share_ * std::exp2(room * to_seconds(now - std::exchange(at_, now)) / to_seconds(kDoubling));
-    const double least = kLeastShare * std::exp2(to_seconds(now - began_at_) / to_seconds(doubling_of_least));
+    // The quicker rise of a few keys is in time from any start.
+    const Duration age = now - began_at_ + (doubling_of_least == kDoublingOfLeast ? spent_ : Duration{});
+    const double least = kLeastShare * std::exp2(to_seconds(age) / to_seconds(doubling_of_least));
     return share_ = std::min(std::max(grown, std::min(least, kMostPushed / crowd.keys)), 1.0);
   }
 
@@ -62,8 +65,11 @@ class KeyPace {
   static constexpr double kMostPushed = 24;
   static constexpr Duration kLongestJitter = 70ms;
   static constexpr Duration kNewKeyAfter = 1s;
+  // A viewer keeps its seat at the relay that sends its key, until that has stood still for so long.
+  static constexpr Duration kSpentElsewhere = 1500ms;
 
   Instant began_at_ = kLongAgo;
+  Duration spent_{};  // before that, at another relay
   Instant at_ = kLongAgo;
   double share_ = kFirstShare;
 };
