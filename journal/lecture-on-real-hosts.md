@@ -70,3 +70,43 @@ These are the fleet's own:
 - A relay with twelve lectures and next to no viewers took 15% of a core, and received 29 Mbit/s.
 
 A second reader found the rule too kind after these runs: it compared a host's packets only with the other hosts', so in a collapse all would pass. It now also compares them with the host's own median for each viewer.
+
+## In turn with 0.7.0
+
+These are 88df3d68 and 74f3eda7 on one set of 71 hosts, both with the new swarm. This time the hypervisor took 4% to 12% of the median relay, and 50% to 66% of the worst. **No run meets the aim.**
+
+| seed | 7121: 0.7.0 | now | 7122: 0.7.0 | now | 7123: 0.7.0 | now |
+|---|---|---|---|---|---|---|
+| checks that fail | 4, 5, 6, 8 | 5 | none | 5 | 4, 5, 6, 8 | 5, 8 |
+| viewers with a raw gap over 250 ms | 4.5% | 1.8% | 2.8% | 0.8% | 15.2% | 5.8% |
+| worst gap, ms | 1,468 | 674 | 494 | 599 | 1,539 | 922 |
+| viewers whose host kept up | 67% | 80% | not counted | 73% | 47% | 73% |
+| of those: checks that fail | none | none | | 5 | none | none |
+| of those: over 250 ms | 0 | 0 | | 0.68% | 0 | 0.23% |
+| relay CPU for a viewer's second, ms | 2.20 | 1.93 | 2.22 | 1.92 | 2.40 | 2.20 |
+| the median relay's stolen CPU | 6.6% | 3.8% | 9.7% | 4.7% | 12.0% | 6.3% |
+
+- Relays take 0.87 to 0.92 of 0.7.0's CPU, where the aim is 0.5. Each of 0.7.0's runs happened to lose about twice as much to the hypervisor, so neither that nor the fewer gaps is shown to be ours.
+- No new run left a member out. Two of 0.7.0's did.
+- Among the viewers who kept up, the new code did worse. In seed 7122 the eight worst gaps were all on one host of viewers, which the rule does not excuse. We did not trace them.
+- Under nine in ten kept up in every run that was counted. We had given each host's 100 viewers a thread on every core, which tripled the swarms' wake-ups. That may have drawn the hypervisor's cuts, and was not tried apart.
+
+## The campus again
+
+This is 74f3eda7, seed 7131, laid out as before, but with four cores and four threads for each host's viewers. Relays lost 7% of their CPU at the median, and 23% at worst. Encoders lost far less than before, so the two runs are not a pair.
+
+| | 5fb43c8c | 74f3eda7 | the aim |
+|---|---|---|---|
+| checks that hold | 5 | **11**: 30 viewers were left out of declarations | 12 |
+| viewers with a raw gap over 250 ms | 17.5% | **0.22%**; 0.40% of the 503 in real time | 0.1% |
+| worst raw gap, ms | 27,356 | 376 | |
+| refused | 124 | 0 | 0 |
+| hosts that fell behind | 19 | 0 | |
+| seats; handshakes, for each viewer | 2.3; 10 | 1.2; 8.4 | |
+| `picture_share` | 0.84 | 0.86 | |
+
+## What is next
+
+1. Trace the campus's 30, and why a viewer there opens eight connections where three would do.
+2. Choose the viewers' hosts by `fitness.py`, from a third more than are needed. Try one thread for each 125 viewers against one a core.
+3. The rig runs no control, so it cannot yet run the change of the hour.

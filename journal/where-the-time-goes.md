@@ -100,3 +100,69 @@ The slowest 1% spent longest before "another relay sends", and 100% of them were
 | **Usage noted by each process that keeps records** | One thread, which wakes once a second. |
 
 Relays do not record a frame's arrival, so "at the relay" is reckoned from the round trip. A late parent therefore shows as a wait for the first piece.
+
+## 74f3eda7, on 71 hosts
+
+This has dense lectures, packing, rounds of 8 ms and the cures for crowds. It is the worst of [three runs](lecture-on-real-hosts.md#in-turn-with-070), seed 7123, and failed checks 5 and 8. The hypervisor took 21% of the viewers' hosts, and up to 65% of a relay's.
+
+| | here | the limit | over the limit |
+|---|---|---|---|
+| a small frame is held, ms: half; 99% | 61; 358 | 24; 81 | 2.5; 4.4 |
+| a page turn is held | 135; 417 | 74; 145 | 1.8; 2.9 |
+| first picture | 479; 1,264 | 140; 496 | 3.4; 2.5 |
+| relay CPU for a viewer's second, ms | 2.2 | 0.23, on loopback | about 10 |
+
+| 6557211 frames under 40 kB, ms | half | 90% | 99% | last | limit: half | 90% | 99% | last | phase alone: half | 99% | mean in the slowest 1% |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| made | 12 | 14 | 22 | 34 |  |  |  |  | 12 | 22 | 12 |
+| at the relay | 13 | 17 | 24 | 37 |  |  |  |  | 1 | 3 | 2 |
+| gate open | 20 | 90 | 264 | 908 | 13 | 17 | 24 | 37 | 2 | 251 | 296 |
+| first piece sent | 30 | 92 | 273 | 916 | 13 | 17 | 24 | 37 | 3 | 46 | 15 |
+| last piece sent | 34 | 107 | 289 | 1113 | 13 | 17 | 24 | 37 | 0 | 95 | 28 |
+| **held** | 61 | 144 | 358 | 1209 | 24 | 43 | 81 | 110 | 22 | 90 | 86 |
+| shown | 240 | 266 | 477 | 1234 | 24 | 43 | 81 | 110 | 182 | 300 |  |
+| held, for 33475 more in a fault | 52 | 205 | 642 | 2034 |  |  |  |  | | | |
+
+The slowest 1% spent longest before "gate open", and 36% of them were on far links.
+
+| 22521 frames from 40 kB, ms | half | 90% | 99% | last | limit: half | 90% | 99% | last | phase alone: half | 99% | mean in the slowest 1% |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| made | 48 | 60 | 60 | 60 |  |  |  |  | 48 | 60 | 55 |
+| at the relay | 51 | 61 | 63 | 63 |  |  |  |  | 1 | 3 | 2 |
+| gate open | 55 | 63 | 172 | 444 | 51 | 61 | 63 | 63 | 0 | 116 | 111 |
+| first piece sent | 70 | 81 | 178 | 459 | 51 | 61 | 63 | 63 | 13 | 56 | 12 |
+| last piece sent | 95 | 209 | 382 | 787 | 51 | 61 | 63 | 63 | 24 | 255 | 256 |
+| **held** | 135 | 237 | 417 | 831 | 74 | 102 | 145 | 176 | 31 | 104 | 52 |
+| shown | 241 | 356 | 529 | 876 | 74 | 102 | 145 | 176 | 114 | 254 |  |
+| held, for 111 more in a fault | 134 | 411 | 802 | 849 |  |  |  |  | | | |
+
+The slowest 1% spent longest before "last piece sent", and 34% of them were on campus links.
+
+| 3000 joins, ms | half | 90% | 99% | last | limit: half | 90% | 99% | last | phase alone: half | 99% | mean in the slowest 1% |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| seated | 136 | 315 | 622 | 1210 | 36 | 109 | 256 | 280 | 136 | 622 | 689 |
+| key begun | 117 | 301 | 598 | 1281 | 27 | 82 | 192 | 210 | 0 | 264 | 59 |
+| key held | 429 | 700 | 1063 | 2125 | 140 | 331 | 496 | 590 | 275 | 548 | 542 |
+| **first picture** | 479 | 791 | 1264 | 2241 | 140 | 331 | 496 | 590 | 47 | 186 | 183 |
+| member | 817 | 1462 | 2843 | 4923 | 152 | 351 | 556 | 654 | 327 | 1733 |  |
+
+The slowest 1% spent longest before "seated", and 39% of them were on far links.
+
+| a relay's last viewer holds a frame, ms | half | 90% | 99% | last | frames a second | faults | busy | kept from a core | stolen |
+|---|---|---|---|---|---|---|---|---|---|
+| all 40 relays | 304 | 488 | 663 | 1209 | | | | | |
+| relay-30, the middle one | 252 | 485 | 649 | 1174 | 1221 | 0 | 14.0% | 12.2% | 38.1% |
+| relay-5, among the last | 380 | 628 | 791 | 1070 | 2129 | 0 | 18.1% | 10.1% | 11.2% |
+| relay-20, among the last | 366 | 574 | 782 | 1051 | 1480 | 0 | 8.7% | 1.2% | 0.2% |
+| relay-36, among the last | 377 | 574 | 729 | 1066 | 1135 | 0 | 10.8% | 3.1% | 6.6% |
+
+| % of a core: median (most) | computing | in the kernel | kept from a core | on disk | its machine's stolen | wake-ups a second |
+|---|---|---|---|---|---|---|
+| encoder (1) | 7.4 (7.4) | 5.2 (5.2) | 0.9 (0.9) | 0.0 (0.0) | 0.3 (0.3) | 1305 (1305) |
+| relay (40) | 5.0 (8.7) | 6.2 (11.0) | 3.6 (28.9) | 0.0 (0.0) | 6.4 (65.0) | 496 (598) |
+| viewers (1) | 902.0 (902.0) | 631.3 (631.3) | 993.6 (993.6) | 1.0 (1.0) | 21.4 (21.4) | 84293 (84293) |
+
+Relays still mostly wait: they compute for 5% of a core, and are in the kernel for 6%. The tail is still the gate, but only a third of it is now on far links. The rest waited for confirmations from hosts that were kept from their cores.
+The last relays were not the robbed ones, so their last viewers' own hosts are the likely cause. On calm hosts (15daf5b2, seed 7102) a small frame was held at 56 and 256 ms, as on one machine.
+
+**What stands in the way of the CPU** is the kernel, which has over half of it, mostly [to send packets](relay-fixed-costs.md).

@@ -130,8 +130,8 @@ def main() -> int:
     if others := [each["host"] for each in hosts if fell_behind(each) and each["host"] not in excused]:
         print(f"These fell behind, and are not excused: {', '.join(others)}.")
     status = check(arguments, arguments.records, error_ms, "report.json", "--time")
-    if excused and status == 1:
-        status = check_those_who_kept_up(arguments, excused, error_ms)
+    if excused and status in (0, 1):
+        status = min(status, check_those_who_kept_up(arguments, excused, error_ms))
     if (arguments.results / "report.json").exists():
         keep_excerpt(arguments)
     troubles = [f"FAILED: {host['host']}: {trouble}" for host in hosts for trouble in host["troubles"]]
