@@ -89,3 +89,15 @@ The port took 8,192 connections on any host, and WebSockets could have them all.
 it held 16,410 WebSockets, refused the rest, and served ten pages of ten. No higher limit was to be had. One thread still keeps at most 8,192 connections with no seat for one lecture.
 
 Pages asked their relay every 6 s whether the lecture was recorded. Each Notice now says so. A page still asks while it has no seat, or is fed by an older relay.
+
+### On an idle machine
+
+`door.py` ran on seeds 1 to 3 at 74f3eda7, in [these runs](relay-fixed-costs.md#on-an-idle-machine). Three threads on four cores had 2,000 viewers to seat, and then 1,000 newcomers came each second for 2 s.
+
+| seed | watchers' freezes | worst gap, ms | last page, s | admitted of 4,000 | also failed |
+|---|---|---|---|---|---|
+| 1 | 0 | 184 | 0.22 | 2,221 | |
+| 2, while the VM waited for its host | 27 | 654 | 1.41 | 1,446 | `recovery.gap`, `no_hiding.delay` |
+| 3 | 0 | 97 | 0.14 | 2,252 | `join.late`, once |
+
+So the pages and handshakes were served, but **1,000 whole joins a second are not shown:** admission had no seats for about as many as came in the crowd, and those were sent no key.

@@ -69,3 +69,38 @@ A relay with 500 connections keeps 4 ms, since waking is under 3% of its profile
 Each lecture has a section on each thread that is awake, and its trunk writes to all of them in most rounds. With 20 lectures, 320 viewers and four threads, the first thread took 9.5% of a core and the others 4.1% to 4.9%.
 A sixth of the first was those letters, each with a copy of 6 kB of frame headers, which is now shared. On three relays an empty lecture took about 0.5% of a core, so 100 trunks would take half of a thread, and they were not spread.
 Seating a small class on one thread would save more. But seven of eight connections would then have their packets passed on, so it needs connection ids that can change.
+
+## On an idle machine
+
+74f3eda7 and 0.7.0 ran in turn, three times each, with their profiles and with viewers in real time, on an otherwise idle VM of 32 AMD EPYC cores. A star marks a run in which the VM waited long for its host.
+`lecture.json` ran alone. The other rows ran at once on separate cores, beside MediaMTX for 0.7.0 and beside `door.py` for the new build.
+
+| | 0.7.0 | now | ratio of medians | aim |
+|---|---|---|---|---|
+| `lecture.json`, µs a viewer-second | 1,047; 1,049; 1,218* | 1,036; 1,078*; 981 | 0.99 | 0.65 |
+| its worst gap, ms | 132; 123; 122* | **157**; 129*; **157** | | no longer |
+| its uneven time, % | 0.61; 0.62; 0.67* | 0.63; 0.67*; 0.64 | | |
+| slides and sound on a full relay, µs a viewer-second | 444; 420; 471* | 426; 611*; 403 | 0.96 | 0.60 |
+| its holes in sound a minute | 0.007; 0.007; 0.004* | 0.015; 0.141*; 0.007 | | |
+| those of its 800 that were refused | 129; 120; 189* | 239; 353*; 140 | | |
+| an empty lecture's relay, ms a second | 11.1; 12.2; 16.5* | 9.5; 12.0*; 8.8 | 0.78 | 0.35 |
+| its wake-ups a second | 295; 290; 289* | 99; 99*; 96 | 0.34 | |
+| 200 viewers of 3.27 Mbit/s, cores | 0.18; 0.17; 0.23* | 0.18; 0.23*; 0.20 | | |
+
+The commands, in `bench/relay`, are `trial_figures.py scenarios/lecture.json` on seeds 7101 to 7103, and on seeds 1 to 3 `side_by_side.py --slides --viewers 800`,
+`side_by_side.py --lectures 1 --seconds 55 --settled 38` and `relay_cost.py --source-mbps 3.27 --max-mbps 8 --viewers 200 --join-seconds 4 --seconds 26`.
+
+**Every aim is missed, and the first two gains are within the runs' spread.** Smaller runs on a busy host had given 0.94 and 0.91. We had priced a wake-up at 60 µs, but 191 fewer saved the empty relay only 2.7 ms, or 14 µs each.
+So no change can be given a gain of its own here. The profile is flat: half is the kernel, and no function has over 5%.
+
+**The lecture's worst gap grew.** It passed 150 ms for 0.03% and 0.07% of the viewers in two runs, and for none on 0.7.0. Nobody froze, and every check held. The longer rounds are the first suspect, but the builds differ in much else.
+The starred run of the new build's full relay also failed the check of recovery, and it refused more viewers on two seeds.
+
+MediaMTX 1.17.1 took 1.9 to 2.1 of six cores for 200 readers with 3% loss, ten times the relay's CPU. But it fell 0.8 to 1.8 s behind, and [on one core it has done better](figures-of-0.7.0.md#beside-mediamtx), so a tenth flatters the relay.
+`thread_scaling.py 1 8` gave no result in these runs, and we did not keep its errors.
+
+## What is next
+
+1. Run those seeds of the lecture with rounds of 4 ms. If the gap goes back, drop the rounds of 8 ms, which gain too little.
+2. Measure eight threads against one.
+3. Send and read fewer packets, since wake-ups were the smaller part.
