@@ -76,7 +76,7 @@ scopedTest("each student is told of a pause and of its end, whatever fails meanw
   await auditSizes(late, "paused-viewer");
   const students = [listener, late];
 
-  const { term } = (await late.pictures()).at(-1);
+  const { term } = await late.until("a picture", async () => (await late.pictures()).at(-1));
   await killLeader(campus, id);
   await late.until("a takeover", async () => (await late.pictures()).at(-1).term !== term);
   await untilTold(students, paused);

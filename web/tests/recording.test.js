@@ -148,7 +148,8 @@ async function loadTheLaterSizeFirst(tab) {
   await tab.seek(1);
   await tab.page.$eval("#replay", (video) => video.pause());
   await tab.until("no hole at the change of size", () =>
-    tab.page.$eval("#replay", ({ buffered }) => buffered.start(0) < 9 && buffered.end(0) > 15),
+    // Nothing is buffered just after the player has turned to another copy.
+    tab.page.$eval("#replay", ({ buffered: got }) => got.length > 0 && got.start(0) < 9 && got.end(0) > 15),
   );
 }
 
