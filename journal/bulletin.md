@@ -37,7 +37,7 @@ Both were [closed later](changing-voters.md).
 
 ## Figures
 
-They are in [the manual](../docs/control.md#figures). The slowest command is `lecture end`, at about 2 s, since relays show the last frames for 1 s. A relay now reports at once when it drops a lecture.
+They are in [another entry](command-times.md#the-control-services-figures). The slowest command is `lecture end`, at about 2 s, since relays show the last frames for 1 s. A relay now reports at once when it drops a lecture.
 The first service posted a file's rows one by one, each with its own sync. At the 14 ms that one such call takes now, a term would have taken nearly five minutes. It is one request and one transaction.
 
 Of 72 variants of a timetable file, as spreadsheets and people write them, none was misread. 18 were refused with the line or the cause. Two led to changes: `120.0` is now a class size, and a site that no relay has is refused, where `North` for `north` did nothing.

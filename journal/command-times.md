@@ -44,3 +44,22 @@ names none still tries them all.
 ## Left alone
 
 A reload checks the whole file on the relay's thread. At 1,000 relays that is about half a frame, once.
+
+## The control service's figures
+
+These are from one run on loopback, on a busy machine of 32 cores. `bench/control/timetable.py` has six relays, and its term has 200 lectures open.
+
+| | 3 bookings | 20,000 in SQLite | 20,000 in PostgreSQL |
+|---|---|---|---|
+| `lecture add --csv` of them all | 0.05 s | 1.0 s | 0.5 s |
+| `lecture list` | 0.03 s | 0.5 s | 0.4 s |
+| `lecture add`, `lecture keys`, `ticket`, `host list` | under 0.05 s | under 0.05 s | under 0.05 s |
+| `lecture end`, until no relay carries it | 2 s | 2 s | 2 s |
+| a page of `GET /lectures` | 3 ms | 92 ms | 72 ms |
+| `POST /lectures` | 14 ms | 14 ms | 24 ms |
+| control's share of a core, at rest | 0.4% | 1.4% | 1.2% |
+
+With 1,000 open lectures and 99,000 revocations a bulletin has 3.9 MB, and one change sends a host under 1 kB (`bench/control/rush.py`). The host still checks and stores the whole.
+
+`bench/control/changes.py` opens 50 lectures of the test picture on five relays. All were live 1.8 s after they were booked. A dead relay's lectures had another after 5.6 s.
+Five viewers saw no freeze through that.

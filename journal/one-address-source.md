@@ -29,3 +29,13 @@ Calling the encoders before a presenter comes would save that queue, but an idle
 The first run had a gap of 6.9 s, and failed check 2 for 3,840 displayed frames. The script kept neither logs nor records, so it was not traced. Three runs with no second encoder
 gave 7.0 to 7.1 s, so the standby had probably not started: the script picks UDP ports by trying TCP. Those runs held check 2, so that part is unexplained.
 The script now stops if a server exits by itself. With the new rule for who leads, eight of eight runs had 131 to 180 ms, and held check 2.
+
+## Gaps by where the source sends
+
+| where the source sends | students' longest gap when the leader is killed |
+|---|---|
+| to a relay, which copies it to both | 0.1 s |
+| to one encoder, and to the other once it notices the failure | 7.8 s |
+| only to the first encoder, which restarts after 1 s | 8.1 s, or for good if its host is lost |
+
+SRT takes 5 s to notice a dead peer. Each figure is one run of `bench/standby/source_paths.py`, on loopback on a busy VM with 32 vCPUs of AMD EPYC.

@@ -1,4 +1,4 @@
-"""Marks a test that shows an open bug. See "Known issues" in docs/development.md."""
+"""Marks a test that shows an open bug. See "Known issues" in tests/README.md."""
 
 import functools
 import re

@@ -1,6 +1,6 @@
 import assert from "node:assert/strict";
 
-/** Wraps the body of a test that shows an open bug. See "Known issues" in docs/development.md. */
+/** Wraps the body of a test that shows an open bug. See "Known issues" in tests/README.md. */
 export function knownIssue(name, pattern, body, { sometimes = false } = {}) {
   return async (...given) => {
     try {
