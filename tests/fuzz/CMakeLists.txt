@@ -14,6 +14,7 @@ add_custom_target(fuzzers)
 find_package(fmt REQUIRED)
 
 holdfast_fuzzer(ticket holdfast_access)
+holdfast_fuzzer(instructor holdfast_access)
 holdfast_fuzzer(students holdfast_lti)
 holdfast_fuzzer(plan holdfast_plan)
 holdfast_fuzzer(bulletin holdfast_bulletin)

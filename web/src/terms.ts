@@ -179,6 +179,8 @@ export interface Said {
 /** The answer of the join endpoint. */
 export interface Invitation {
   stream: string;
+  /** The lecture's, if it has one. */
+  title?: string;
   lecture?: string;
   tab?: string;
   contacts: string[];

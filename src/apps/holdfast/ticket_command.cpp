@@ -25,6 +25,8 @@ std::function<int()> declare_ticket(CLI::App& app) {
       app.add_option("--lecture", *lecture, "For one lecture only: current, next or its id");
   app.add_option("--admin", *admin,
                  "The admin HOST:PORT of an encoder to ask for that; else that in the config");
+  app.add_flag("--instructor", order->is_for_instructor,
+               "Make it a link to the instructor's page of the course");
   app.add_flag("--bare", order->bare, "Print the ticket alone, with no address");
   return [=] {
     order->is_valid_given = valid->count() > 0;

@@ -8,7 +8,7 @@
 
 #include "control/timetable/times.h"
 #include "core/wire/lecture_id.h"
-#include "service/access/ticket.h"
+#include "service/access/instructor_key.h"
 #include "service/console/control_client.h"
 #include "transport/net/places.h"
 
@@ -35,6 +35,7 @@ std::string sign(const Ticket& ticket, const LinkOrder& order, const Settings& s
   nlohmann::json fields{{"stream", ticket.stream}, {"for", ticket.holder}, {"from", order.from}};
   if (ticket.lecture != LectureId{}) fields["lecture"] = format_lecture_id(ticket.lecture);
   if (ticket.lecture == LectureId{} || order.is_valid_given) fields["until"] = format_time(ticket.expires);
+  if (order.is_for_instructor) fields["role"] = "instructor";
   return control->post("/tickets", fields.dump()).value("ticket", "");
 } catch (const nlohmann::json::exception&) {
   throw std::invalid_argument("--for: is not UTF-8 text");
@@ -52,6 +53,8 @@ std::vector<std::string> make_links(const Settings& settings, const LinkOrder& o
   const std::vector<std::string>& keys = settings.relay.access.signing_keys;
   std::optional<ControlClient> control;
   if (settings.relay.server.is_of_campus()) control.emplace(settings);
+  if (order.is_for_instructor && !control)
+    throw std::invalid_argument("--instructor: only a campus has a page for instructors");
   if (keys.empty() && !control)
     throw std::invalid_argument("access.signing_keys is not set; `holdfast init` makes one");
   if (settings.url.empty() && !order.bare) throw std::invalid_argument("fleet.url is not set");
@@ -69,8 +72,9 @@ std::vector<std::string> make_links(const Settings& settings, const LinkOrder& o
   // It then opens nothing of an earlier class, and no lecture that gets its number again.
   (order.lecture == LectureId{} ? ticket.given_at : ticket.made_at) = floor<seconds>(now);
   // A fragment is never sent, so the ticket stays out of proxies' logs and Referer headers.
-  const std::string page =
-      order.bare ? "" : settings.url + (settings.url.ends_with('/') ? "" : "/") + "#ticket=";
+  std::string page = settings.url + (settings.url.ends_with('/') ? "" : "/") + "#ticket=";
+  if (order.is_for_instructor) page = instructor_link(settings.url, "");
+  if (order.bare) page.clear();
   std::vector<std::string> links;
   for (const std::string& holder : holders) {
     ticket.serial = std::random_device()();

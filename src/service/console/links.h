@@ -16,6 +16,7 @@ struct LinkOrder {
   bool bare = false;
   LectureId lecture{};  // none: every lecture while it is valid
   bool is_valid_given = false;
+  bool is_for_instructor = false;
 };
 
 std::chrono::sys_seconds expiry_of(const LinkOrder& order, std::chrono::system_clock::time_point now);

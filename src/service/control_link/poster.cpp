@@ -17,8 +17,6 @@ namespace asio = boost::asio;
 namespace beast = boost::beast;
 namespace http = beast::http;
 
-constexpr Duration kLongestCall = 3s;
-
 }  // namespace
 
 struct Poster::Line {
@@ -34,7 +32,7 @@ struct Poster::Line {
   void connect() {
     const auto found = asio::ip::tcp::resolver(context).resolve(place.host, std::to_string(place.port));
     beast::tcp_stream& tcp = stream.emplace(context, tls).next_layer();
-    tcp.expires_after(kLongestCall);
+    tcp.expires_after(kUsualPatience);
     await([&](auto done) { tcp.async_connect(found, done); });
     tcp.socket().set_option(asio::ip::tcp::no_delay(true));
     if (is_loopback(place)) return;
@@ -46,8 +44,8 @@ struct Poster::Line {
     }
   }
 
-  Answer exchange(auto& over) {
-    beast::get_lowest_layer(over).expires_after(kLongestCall);
+  Answer exchange(auto& over, Duration patience) {
+    beast::get_lowest_layer(over).expires_after(patience);
     await([&](auto done) { http::async_write(over, request, done); });
     beast::flat_buffer buffer;
     http::response_parser<http::string_body> parser;
@@ -85,13 +83,13 @@ Poster::Poster(const std::string& address, const ServerSettings& settings) : lin
 
 Poster::~Poster() = default;
 
-Poster::Answer Poster::post(const std::string& path, std::string body) try {
+Poster::Answer Poster::post(const std::string& path, std::string body, Duration patience) try {
   line_->request.target(path);
   line_->request.body() = std::move(body);
   line_->request.prepare_payload();
   if (!line_->stream) line_->connect();
-  return is_loopback(line_->place) ? line_->exchange(line_->stream->next_layer())
-                                   : line_->exchange(*line_->stream);
+  return is_loopback(line_->place) ? line_->exchange(line_->stream->next_layer(), patience)
+                                   : line_->exchange(*line_->stream, patience);
 } catch (const std::runtime_error&) {
   line_->stream.reset();
   throw;

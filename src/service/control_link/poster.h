@@ -3,6 +3,7 @@
 #include <memory>
 #include <string>
 
+#include "core/base/time.h"
 #include "service/settings/server_settings.h"
 
 namespace holdfast::inline service {
@@ -20,13 +21,15 @@ class Poster {
     std::string lent_secret;
   };
 
+  static constexpr Duration kUsualPatience = 3s;
+
   // `address` is HOST:PORT. Beyond loopback the server must have the certificate that follows from the admin
   // token.
   Poster(const std::string& address, const ServerSettings& settings);
   ~Poster();
 
   // Blocks, and throws std::runtime_error with the cause.
-  Answer post(const std::string& path, std::string body);
+  Answer post(const std::string& path, std::string body, Duration patience = kUsualPatience);
 
  private:
   struct Line;

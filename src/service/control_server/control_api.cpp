@@ -169,11 +169,16 @@ HttpResponse ControlApi::operator()(const HttpRequest& request) {
   }
   if (request.method == "POST" && request.path() == "/reports") return hear(request);
   if (request.method == "POST" && request.path() == "/launches") return pass_to_sign_in(request);
-  if (request.method == "POST" && request.path().starts_with("/recordings/"))
-    return route_recordings(settings_.server, *board_.view().bulletin, request);
+  if (request.method == "POST" && request.path() == "/instructors") return instructors_.answer(request);
   if (request.method == "POST" && request.path() == "/copies")
     return copies_ != nullptr ? copies_->answer(request) : plain(404, "its database is PostgreSQL");
-  return pass_to_clerk(request);
+  return serve(request);
+}
+
+HttpResponse ControlApi::serve(HttpRequest request, InstructorGate::Question question) {
+  if (request.method == "POST" && request.path().starts_with("/recordings/"))
+    return route_recordings(settings_.server, *board_.view().bulletin, request);
+  return pass_to_clerk(std::move(request), std::move(question));
 }
 
 bool ControlApi::may_lack_bookings() const {
@@ -186,7 +191,7 @@ HttpResponse ControlApi::pass_to_sign_in(const HttpRequest& request) {
   return sign_in_(request);
 }
 
-HttpResponse ControlApi::pass_to_clerk(HttpRequest request) {
+HttpResponse ControlApi::pass_to_clerk(HttpRequest request, InstructorGate::Question question) {
   // An empty catalogue lists none of the hosts that are about to hand their bulletins back. And until hosts
   // have reported, it has only its own clock to go by.
   const Instant not_before = is_from_host(request) ? kLongAgo : first_asked_at_ + kLongestCatchingUp;
@@ -202,7 +207,7 @@ HttpResponse ControlApi::pass_to_clerk(HttpRequest request) {
     return monotonic_now() >= deadline || has_hung_up();
   };
   std::packaged_task<HttpResponse()> task([this, clerk, came_at, not_before, hosts_deadline,
-                                           asked = std::move(request)] {
+                                           asked = std::move(request), own_route = std::move(question)] {
     --clerk->waiting;
     if (is_from_host(asked) && asked.is_abandoned()) return plain(503, "its caller has given up");
     while (monotonic_now() < not_before &&
@@ -221,6 +226,7 @@ HttpResponse ControlApi::pass_to_clerk(HttpRequest request) {
     while (!is_from_host(asked) && is_about_students(asked) && board_.unstored_since() <= came_at &&
            monotonic_now() < came_at + kLongestCatchingUp)
       std::this_thread::sleep_for(10ms);
+    if (own_route) return own_route(clerk->catalogue, board_.view());
     HttpResponse response = route(settings_, clerk->catalogue, board_.view(), asked);
     if (asked.method == "POST") on_change_();
     response = confirm_changes(board_, clerk->catalogue, asked, std::move(response), hosts_deadline);

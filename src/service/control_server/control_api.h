@@ -2,6 +2,7 @@
 
 #include "service/control_server/board.h"
 #include "service/control_server/copy_desk.h"
+#include "service/control_server/instructor_gate.h"
 #include "service/settings/control_settings.h"
 #include "transport/http/message.h"
 
@@ -25,7 +26,9 @@ class ControlApi {
 
   HttpResponse hear(const HttpRequest& request);
   HttpResponse pass_to_sign_in(const HttpRequest& request);
-  HttpResponse pass_to_clerk(HttpRequest request);
+  // What operators and instructors may both ask for.
+  HttpResponse serve(HttpRequest request, InstructorGate::Question question = {});
+  HttpResponse pass_to_clerk(HttpRequest request, InstructorGate::Question question);
   [[nodiscard]] bool may_lack_bookings() const;
 
   ControlSettings settings_;
@@ -33,6 +36,7 @@ class ControlApi {
   CopyDesk* copies_;
   std::function<void()> on_change_;
   HttpHandler sign_in_;
+  InstructorGate instructors_{settings_, board_, std::bind_front(&ControlApi::serve, this)};
   Instant first_asked_at_ = kNever;
   // Apart, so that no question waits behind a change, and no operator behind the hosts.
   std::unique_ptr<Clerk> for_questions_;

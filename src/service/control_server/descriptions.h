@@ -17,10 +17,9 @@ class Descriptions {
   [[nodiscard]] nlohmann::ordered_json keys(const BookedLecture& booking,
                                             const ControlSettings& settings) const;
   [[nodiscard]] nlohmann::ordered_json host(const HeardHost& host) const;
-
- private:
   [[nodiscard]] const char* state_of(const BookedLecture& booking) const;
 
+ private:
   sys_seconds now_;
   const CampusView& view_;
   std::set<LectureId> carried_;

@@ -112,7 +112,8 @@ HttpResponse confirm_changes(const Board& board, Catalogue& catalogue, const Htt
   if (is_about_rooms(request) && is_change(request) && stored.status == 200)
     return confirm_room(board, catalogue, stored, deadline);
   const bool is_timetable = request.path() == "/timetable";
-  const bool is_order = request.path() == "/lectures" || request.path().ends_with("record");
+  const bool is_order = request.path() == "/lectures" || request.path().ends_with("record") ||
+                        request.path().ends_with("/extend");
   if (request.method != "POST" || stored.status != 200 || !(is_timetable || is_order)) return stored;
   const sys_seconds now = board.view().now;
   const std::uint64_t revision = catalogue.revisions().bulletin;

@@ -6,6 +6,7 @@
 #include "control/timetable/times.h"
 #include "control/timetable/timetable_file.h"
 #include "core/wire/lecture_id.h"
+#include "service/access/instructor_key.h"
 #include "service/access/student_id.h"
 #include "service/access/ticket.h"
 #include "service/control_server/calendar_change.h"
@@ -74,6 +75,7 @@ class Exchange {
     if (route == "POST /timetable") return book_timetable();
     if (route == "POST /lectures/*/start") return start(Ordered::kEarlyStart);
     if (route == "POST /lectures/*/start-page") return start(Ordered::kEarlyStartOfPage);
+    if (route == "POST /lectures/*/extend") return extend();
     if (route == "POST /lectures/*/record") return switch_recording(true);
     if (route == "POST /lectures/*/no-record") return switch_recording(false);
     if (route == "POST /lectures/*/end") return close(BookedLecture::State::kEnded);
@@ -208,6 +210,19 @@ class Exchange {
     });
   }
 
+  HttpResponse extend() {
+    constexpr std::array<std::string_view, 1> kFields{"until"};
+    const sys_seconds until = parse_time("until", read_object(request_.body, kFields)("until"));
+    return change([&] {
+      BookedLecture booking = find(subject_);
+      if (booking.is_over(now_)) throw ApiRefusal(409, "that lecture has ended");
+      if (until < booking.until) throw ApiRefusal(409, "that lecture ends later already");
+      if (until > booking.from + kLongestLecture) throw ApiRefusal(409, "a lecture lasts 24 hours at most");
+      booking.until = until;
+      return order(booking, {"until"});
+    });
+  }
+
   HttpResponse switch_recording(bool is_on) {
     return change([&] {
       BookedLecture booking = find(subject_);
@@ -264,7 +279,7 @@ class Exchange {
   }
 
   ordered_json ticket() {
-    constexpr std::array<std::string_view, 5> kFields{"stream", "lecture", "for", "from", "until"};
+    constexpr std::array<std::string_view, 6> kFields{"stream", "lecture", "for", "from", "until", "role"};
     const Cell cell = read_object(request_.body, kFields);
     Ticket ticket{
         .stream = stream_if_any(cell("stream")), .holder = cell("for"), .serial = std::random_device()()};
@@ -283,7 +298,11 @@ class Exchange {
     if (!cell("from").empty()) ticket.starts = parse_time("from", cell("from"));
     if (!cell("until").empty() || ticket.lecture == LectureId{})
       ticket.expires = parse_time("until", cell("until"));
-    return {{"ticket", sign_ticket(ticket, ControlKey(settings_.signing_keys.front()))}};
+    const ControlKey key(settings_.signing_keys.front());
+    if (cell("role").empty()) return {{"ticket", sign_ticket(ticket, key)}};
+    if (cell("role") != "instructor" || ticket.lecture != LectureId{})
+      throw std::invalid_argument("role: may only be instructor, and that is for a whole stream");
+    return {{"ticket", sign_instructor_key(ticket, key)}};
   }
 
   [[nodiscard]] ordered_json hosts() const {

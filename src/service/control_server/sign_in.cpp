@@ -4,10 +4,10 @@
 #include <random>
 
 #include "control/timetable/times.h"
-#include "service/access/secrets.h"
+#include "service/access/instructor_key.h"
 #include "service/access/ticket.h"
+#include "service/control_server/instructor_gate.h"
 #include "service/control_server/launch_book.h"
-#include "service/control_server/lent_secret.h"
 #include "service/control_server/platform_keys.h"
 #include "service/control_server/requests.h"
 #include "service/lti/launch_pages.h"
@@ -22,7 +22,8 @@ namespace {
 constexpr Duration kLongestWaitForKeys = 2500ms;
 // Time enough for a recording, or for a lecture that is made longer.
 constexpr std::chrono::hours kShortestTicket{4};
-constexpr std::size_t kLecturesOffered = 2;
+// A working day. An instructor whom the platform has dropped is then locked out.
+constexpr std::chrono::hours kInstructorsKeyLasts{12};
 constexpr int kAskAnotherHost = 502;
 
 HttpResponse refuse(int status, const std::string& cause) {
@@ -63,14 +64,6 @@ HttpResponse for_relay(const std::shared_ptr<std::vector<HttpResponse>>& batch) 
   HttpResponse outer = api_response(answers);
   if (std::ranges::all_of(answers, &nlohmann::ordered_json::is_string)) outer.status = kAskAnotherHost;
   return outer;
-}
-
-// The relays and ingest hosts of 0.6.0, which name no machine, know only a lecture's own key.
-bool takes_instructors_keys(const Bulletin& bulletin) {
-  return std::ranges::none_of(bulletin.hosts, [](const auto& each) {
-    return (each.first.kind == HostKind::kRelay || each.first.kind == HostKind::kIngest) &&
-           each.second.offer.machine.empty();
-  });
 }
 
 class SignInDesk {
@@ -154,27 +147,27 @@ class SignInDesk {
     }
     const std::string link = tool_.url() + "/#ticket=" + sign_ticket(ticket, key_);
     if (!launch.is_instructor) return see_other(link);
-    return instructors_page(*bulletin, ticket.stream, course.coming, link,
-                            takes_instructors_keys(*bulletin) ? ids_of(ticket) : std::vector<RevocationId>());
+    return instructors_page(*bulletin, ticket, course.coming, link);
   }
 
-  [[nodiscard]] HttpResponse instructors_page(const Bulletin& bulletin, const std::string& stream,
+  [[nodiscard]] HttpResponse instructors_page(const Bulletin& bulletin, Ticket ticket,
                                               const std::vector<BookedLecture>& coming,
-                                              const std::string& students_link,
-                                              const std::vector<RevocationId>& ids) const {
+                                              const std::string& students_link) const {
+    const auto pages = presenter_links(settings_, bulletin, ticket, coming, board_.time());
     std::vector<PageLink> links;
     for (const BookedLecture& lecture : coming) {
-      if (!lecture.input.empty() || links.size() == kLecturesOffered) continue;
-      links.push_back({"Present " + (lecture.title.empty() ? stream : lecture.title),
-                       presenter_link(tool_.url(), presenters_secret_of(settings_, bulletin, lecture.id),
-                                      lecture.id, ids),
-                       format_time(lecture.from)});
+      if (!pages.contains(lecture.id)) continue;
+      links.push_back({"Present " + (lecture.title.empty() ? ticket.stream : lecture.title),
+                       pages.at(lecture.id), format_time(lecture.from)});
     }
     const char* advice =
         links.empty() ? "No lecture is booked that you can present from a browser."
                       : "The presenter's page opens in a window of its own. Keep its address to yourself.";
     links.push_back({"Watch as a student", students_link});
-    return choice_page("Your lectures in " + stream, advice, links);
+    ticket.expires = board_.time() + kInstructorsKeyLasts;
+    links.push_back({"Manage lectures, recordings and questions",
+                     instructor_link(tool_.url(), sign_instructor_key(ticket, key_))});
+    return choice_page("Your lectures in " + ticket.stream, advice, links);
   }
 
   ControlSettings settings_;

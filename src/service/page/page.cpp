@@ -23,6 +23,9 @@ std::string_view presenter_html(), presenter_html_gz();
 std::string_view presenter_css(), presenter_css_gz();
 std::string_view presenter_js(), presenter_js_gz();
 std::string_view sender_js(), sender_js_gz();
+std::string_view instructor_html(), instructor_html_gz();
+std::string_view instructor_css(), instructor_css_gz();
+std::string_view instructor_js(), instructor_js_gz();
 }  // namespace embedded
 
 namespace {
@@ -87,6 +90,18 @@ std::optional<PageAsset> find_page_asset(std::string_view path, bool gzip) {
                "text/javascript; charset=utf-8",
                {embedded::sender_js()},
                {embedded::sender_js_gz()}},
+      PageFile{"/teach",
+               "text/html; charset=utf-8",
+               {embedded::instructor_html()},
+               {embedded::instructor_html_gz()}},
+      PageFile{"/instructor.css",
+               "text/css; charset=utf-8",
+               {embedded::instructor_css()},
+               {embedded::instructor_css_gz()}},
+      PageFile{"/instructor.js",
+               "text/javascript; charset=utf-8",
+               {embedded::instructor_js()},
+               {embedded::instructor_js_gz()}},
   };
   const bool is_immutable = path.starts_with(embedded::page_folder()) && !path.ends_with('/');
   if (is_immutable) path.remove_prefix(embedded::page_folder().size());

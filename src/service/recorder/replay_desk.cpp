@@ -6,6 +6,7 @@
 
 #include "core/wire/lecture_id.h"
 #include "media/replay/copy_folder.h"
+#include "service/access/instructor_key.h"
 #include "service/access/jwt.h"
 #include "transport/net/places.h"
 
@@ -24,6 +25,8 @@ constexpr auto kTypes =
 
 // It goes before the stream's name in a pass. No stream has such a name, so no relay gives a seat for it.
 constexpr std::string_view kReplayOf = "replay of ";
+// The same, for an instructor, who may play what is hidden.
+constexpr std::string_view kPreviewOf = "preview of ";
 
 HttpResponse json_response(int status, const json& body) {
   return {status, "application/json", body.dump(-1, ' ', false, json::error_handler_t::replace)};
@@ -109,17 +112,19 @@ ReplayDesk::Verdict ReplayDesk::verify(sys_seconds now, const Revocations& revok
       verdict = then;
   }
   // A student may be revoked in one stream.
-  if (verdict && stream.starts_with(kReplayOf)) verdict->ticket.stream = stream.substr(kReplayOf.size());
+  for (const std::string_view mark : {kReplayOf, kPreviewOf}) {
+    if (verdict && stream.starts_with(mark)) verdict->ticket.stream = stream.substr(mark.size());
+  }
   if (verdict && is_revoked(verdict->ticket, revoked)) return tl::unexpected(TicketFault::kRevoked);
   return verdict;
 }
 
-std::string ReplayDesk::url_of(sys_seconds now, const RecordingNote& note,
-                               const VerifiedTicket& verified) const {
+std::string ReplayDesk::url_of(sys_seconds now, const RecordingNote& note, const VerifiedTicket& verified,
+                               std::string_view mark) const {
   Ticket pass = verified.ticket;
   if (!pass.is_pass) pass.expires = now + std::chrono::hours(keys_.settings().visit_hours);
   pass.is_pass = true;
-  pass.stream = std::string(kReplayOf) + note.stream;
+  pass.stream = std::string(mark) + note.stream;
   pass.starts = pass.given_at = pass.made_at = pass.link_ends = {};
   pass.lecture = note.lecture;
   return "/replay/" + format_lecture_id(note.lecture) + '/' +
@@ -133,8 +138,11 @@ HttpResponse ReplayDesk::list(sys_seconds now, const Revocations& revoked, const
   // With one recorder's pass, a page finds the other's copy.
   const bool is_replay_pass = stream.starts_with(kReplayOf);
   if (!server_.is_of_campus() && !is_replay_pass) stream = server_.stream;
-  const Verdict verdict = verify(now, revoked, text, stream);
+  const bool is_instructor = claims_to_be_instructor_key(text);
+  const Verdict verdict =
+      is_instructor ? verify_instructor_key(keys_, text, revoked, now) : verify(now, revoked, text, stream);
   if (!verdict) return refusal(verdict.error());
+  if (is_instructor) stream = verdict->ticket.stream;
   if (is_replay_pass && !verdict->ticket.is_pass) return refusal(TicketFault::kWrongStream);
   if (is_replay_pass) stream.erase(0, kReplayOf.size());
   const LectureId named{parse_hex_id(request.query("lecture")).value_or(0)};
@@ -142,7 +150,7 @@ HttpResponse ReplayDesk::list(sys_seconds now, const Revocations& revoked, const
   for (RecordingNote note : library_.notes_of(stream) | std::views::reverse) {
     if (note.stream.empty()) note.stream = stream;  // its note was lost, but its id tells that
     if ((named != LectureId{} && named != note.lecture) || !opens(*verdict, note)) continue;
-    if (note.stream != stream || note.copy == 0 || note.orders.is_hidden()) continue;
+    if (note.stream != stream || note.copy == 0 || (note.orders.is_hidden() && !is_instructor)) continue;
     // While a lost copy is made again, the page must take another recorder's.
     const std::shared_ptr<Recording> recording = library_.find(note.lecture);
     if (!recording ||
@@ -157,7 +165,8 @@ HttpResponse ReplayDesk::list(sys_seconds now, const Revocations& revoked, const
                           {"ended", note.has_ended},
                           {"seconds", note.seconds},
                           {"cuts", cuts},
-                          {"url", url_of(now, note, *verdict)}});
+                          {"url", url_of(now, note, *verdict, is_instructor ? kPreviewOf : kReplayOf)}});
+    if (is_instructor) recordings.back()["hidden"] = note.orders.is_hidden();
   }
   return json_response(200, {{"recordings", recordings}});
 }
@@ -171,9 +180,9 @@ HttpResponse ReplayDesk::file(sys_seconds now, const Revocations& revoked, const
   if (route != "replay" || !rest.empty() || !recording) return not_found();
   const RecordingNote note = recording->note();
   const std::string claimed = claimed_stream(pass).value_or("");
-  const bool goes_by_id = note.stream.empty() && claimed.starts_with(kReplayOf);
-  const Verdict verdict =
-      verify(now, revoked, pass, goes_by_id ? claimed : std::string(kReplayOf) + note.stream);
+  const std::string_view mark = claimed.starts_with(kPreviewOf) ? kPreviewOf : kReplayOf;
+  const bool goes_by_id = note.stream.empty() && claimed.starts_with(mark);
+  const Verdict verdict = verify(now, revoked, pass, goes_by_id ? claimed : std::string(mark) + note.stream);
   if (!verdict) return refusal(verdict.error());
   if (keys_.settings().asks_for_tickets() &&
       (!verdict->ticket.is_pass || verdict->ticket.lecture != note.lecture))
@@ -181,7 +190,8 @@ HttpResponse ReplayDesk::file(sys_seconds now, const Revocations& revoked, const
   const std::string extension = std::filesystem::path(name).extension();
   const auto* type = std::ranges::find(kTypes, extension, &decltype(kTypes)::value_type::first);
   const auto number = static_cast<std::uint32_t>(std::strtoul(copy.c_str(), nullptr, 10));
-  if (note.is_deleted || note.orders.is_hidden() || !recording->offers_copy(number) || type == kTypes.end() ||
+  const bool is_hidden = note.orders.is_hidden() && mark != kPreviewOf;
+  if (note.is_deleted || is_hidden || !recording->offers_copy(number) || type == kTypes.end() ||
       name.find('\0') != std::string::npos)
     return not_found();
   // A former copy grows no more, so a player that waits for that must turn to the new one.

@@ -27,8 +27,8 @@ class ReplayDesk {
   [[nodiscard]] HttpResponse file(sys_seconds now, const Revocations& revoked,
                                   const HttpRequest& request) const;
   [[nodiscard]] bool opens(const VerifiedTicket& verified, const RecordingNote& note) const;
-  [[nodiscard]] std::string url_of(sys_seconds now, const RecordingNote& note,
-                                   const VerifiedTicket& verified) const;
+  [[nodiscard]] std::string url_of(sys_seconds now, const RecordingNote& note, const VerifiedTicket& verified,
+                                   std::string_view mark) const;
 
   ServerSettings server_;
   Keyring keys_;

@@ -1,17 +1,9 @@
 #include "service/relay_server/launch_door.h"
 
-#include <condition_variable>
-#include <deque>
 #include <nlohmann/json.hpp>
-#include <thread>
-#include <vector>
 
-#include "service/control_link/any_control.h"
+#include "service/relay_server/errand_lane.h"
 #include "service/server/once_ready.h"
-#include "service/server/server_basics.h"
-#include "transport/net/clock.h"
-#include "transport/net/thread_start.h"
-#include "transport/net/wait.h"
 
 namespace holdfast::inline service {
 namespace {
@@ -22,100 +14,17 @@ using nlohmann::json;
 constexpr int kMostSignInsWaiting = 4096;
 constexpr std::size_t kMostInABatch = 128;
 constexpr Duration kLongestWait = 10s;
-constexpr Duration kRepeatPeriod = 200ms;
-// So that a rush comes to control in batches.
-constexpr Duration kCallSpacing = 10ms;
 
 HttpResponse unavailable() {
   return {.status = 503,
           .body = "Nobody can sign in just now. Open the lecture again from your course page in a minute.\n"};
 }
 
-struct Errand {
-  std::string step;
-  std::string call;
-  // By this, control tells a repeat of ours from one of the browser's.
-  std::string name = std::to_string(draw_seed());
-  Instant deadline = monotonic_now() + kLongestWait;
-  std::promise<HttpResponse> answer;
-};
-using Errands = std::vector<Errand>;
-
-// A queue, and the threads that take it to control.
-class Lane {
- public:
-  // It gives back those that must be tried again.
-  using Carry = std::function<Errands(AnyControl&, Errands)>;
-
-  Lane(const ServerSettings& settings, std::size_t most_callers, std::size_t most_at_once, Carry carry)
-      : settings_(settings),
-        most_callers_(most_callers),
-        most_at_once_(most_at_once),
-        carry_(std::move(carry)) {}
-
-  // False, and it takes nothing, if there is no room for a thread.
-  bool take(Errand& errand) {
-    const std::scoped_lock lock(mutex_);
-    const auto hire = [this] { callers_.emplace_back([this](const std::stop_token& stop) { call(stop); }); };
-    while (!is_closed_ && callers_.size() < most_callers_ && try_to_start(hire)) continue;
-    if (is_closed_ || callers_.empty()) return false;
-    waiting_.push_back(std::move(errand));
-    has_work_.notify_one();
-    return true;
-  }
-
-  // Its threads end once their calls have.
-  void close() {
-    const std::scoped_lock lock(mutex_);
-    is_closed_ = true;
-    for (std::jthread& caller : callers_) caller.request_stop();
-  }
-
- private:
-  Errands next(const std::stop_token& stop) {
-    std::unique_lock lock(mutex_);
-    while (has_work_.wait(lock, stop, [this] { return !waiting_.empty(); }) && !stop.stop_requested()) {
-      const Instant due = called_at_ + kCallSpacing;
-      if (waiting_.size() >= most_at_once_ || monotonic_now() >= due) break;
-      has_work_.wait_for(lock, stop, due - monotonic_now(), [] { return false; });
-    }
-    called_at_ = monotonic_now();
-    Errands errands;
-    for (; !waiting_.empty() && errands.size() < most_at_once_; waiting_.pop_front())
-      errands.push_back(std::move(waiting_.front()));
-    return errands;
-  }
-
-  void call(const std::stop_token& stop) {
-    AnyControl control(settings_);
-    for (Errands errands = next(stop); !stop.stop_requested(); errands = next(stop)) {
-      const Instant asked_at = monotonic_now();
-      Errands left = carry_(control, std::move(errands));
-      if (left.empty()) continue;
-      // Control is slow, or is restarting.
-      sleep_until(stop, asked_at + kRepeatPeriod);
-      const std::scoped_lock lock(mutex_);
-      waiting_.insert(waiting_.begin(), std::move_iterator(left.begin()), std::move_iterator(left.end()));
-    }
-  }
-
-  const ServerSettings& settings_;
-  const std::size_t most_callers_;
-  const std::size_t most_at_once_;
-  const Carry carry_;
-  std::mutex mutex_;
-  std::condition_variable_any has_work_;
-  std::deque<Errand> waiting_;
-  Instant called_at_ = kLongAgo;
-  bool is_closed_ = false;
-  std::vector<std::jthread> callers_;
-};
-
 class LaunchDoor {
  public:
   explicit LaunchDoor(ServerSettings settings) : settings_(std::move(settings)) {}
   ~LaunchDoor() {
-    for (Lane* lane : {&logins_, &launches_, &alone_}) lane->close();
+    for (ErrandLane* lane : {&logins_, &launches_, &alone_}) lane->close();
   }
 
   HttpResponse answer(const HttpRequest& request) {
@@ -127,7 +36,7 @@ class LaunchDoor {
     const std::string form = request.method == "POST" || step == "launch"
                                  ? request.body
                                  : request.target.substr(request.target.find('?') + 1);
-    Errand errand{step, std::string(request.header("cookie")) + '\n' + form};
+    Errand errand{step, std::string(request.header("cookie")) + '\n' + form, monotonic_now() + kLongestWait};
     const std::shared_future<HttpResponse> answer = errand.answer.get_future();
     ++waiting_;
     send(step == "login" ? logins_ : launches_, errand);
@@ -135,7 +44,7 @@ class LaunchDoor {
   }
 
  private:
-  void send(Lane& lane, Errand& errand) {
+  void send(ErrandLane& lane, Errand& errand) {
     if (!lane.take(errand)) finish(errand, unavailable());
   }
 
@@ -199,9 +108,9 @@ class LaunchDoor {
   const ServerSettings settings_;
   std::atomic<int> waiting_ = 0;
   // A login needs no database, and so waits behind no launch.
-  Lane alone_{settings_, 8, 1, std::bind_front(&LaunchDoor::carry_alone, this)};
-  Lane logins_{settings_, 2, kMostInABatch, std::bind_front(&LaunchDoor::carry_together, this)};
-  Lane launches_{settings_, 8, kMostInABatch, std::bind_front(&LaunchDoor::carry_together, this)};
+  ErrandLane alone_{settings_, 8, 1, std::bind_front(&LaunchDoor::carry_alone, this)};
+  ErrandLane logins_{settings_, 2, kMostInABatch, std::bind_front(&LaunchDoor::carry_together, this)};
+  ErrandLane launches_{settings_, 8, kMostInABatch, std::bind_front(&LaunchDoor::carry_together, this)};
 };
 
 }  // namespace

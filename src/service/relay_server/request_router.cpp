@@ -54,10 +54,13 @@ bool has_waited_for(const HttpRequest& request, const CurrentLecture& lecture) {
 
 // Mail programs and learning platforms often escape a link's "#", and sometimes its "=" too.
 std::optional<HttpResponse> mend_link(std::string_view path) {
-  constexpr std::array<std::pair<std::string_view, std::string_view>, 5> kMends{{
+  constexpr std::array<std::pair<std::string_view, std::string_view>, 8> kMends{{
       {"/%23ticket=", "./#ticket="},
       {"/%23ticket%3D", "./#ticket="},
       {"/%23ticket%3d", "./#ticket="},
+      {"/teach%23ticket=", "teach#ticket="},
+      {"/teach%23ticket%3D", "teach#ticket="},
+      {"/teach%23ticket%3d", "teach#ticket="},
       {"/present%23", "present#"},
       {"/present/%23", "../present#"},
   }};
@@ -74,6 +77,7 @@ HttpResponse page_file(const HttpRequest& request) {
   if (std::optional<HttpResponse> redirect = mend_link(request.path())) return *std::move(redirect);
   // The browser keeps the key, which is after the "#".
   if (request.path() == "/present/") return {.status = 302, .headers = {{"Location", "../present"}}};
+  if (request.path() == "/teach/") return {.status = 302, .headers = {{"Location", "../teach"}}};
   if (is_of_other_release(request.path())) {
     return {.status = 410,
             .body = "that file is of another release\n",
@@ -94,6 +98,8 @@ HttpResponse page_file(const HttpRequest& request) {
                   {"ETag", std::string(asset->etag)},
                   {"Vary", "Accept-Encoding"}},
       .file = cached ? "" : asset->body};
+  // In another site's frame, a click could be stolen for an order.
+  if (request.path() == "/teach") response.headers["Content-Security-Policy"] += "; frame-ancestors 'none'";
   if (gzip) response.headers["Content-Encoding"] = "gzip";
   return response;
 }
@@ -163,12 +169,12 @@ void RequestRouter::set_lecture(const LecturePlan& plan, std::optional<SourceSta
   lecture_.publish(lecture);
 }
 
-HttpResponse RequestRouter::answer(const HttpRequest& request, bool is_busy) {
+HttpResponse RequestRouter::answer(const HttpRequest& request, bool is_busy, std::string_view title) {
   if (request.path() == "/captions") return post_captions(request);
   if (request.method != "GET") {
     return {.status = 405, .body = "only GET and HEAD are served\n", .headers = {{"Allow", "GET, HEAD"}}};
   }
-  if (request.path() == "/join") return join(request, is_busy);
+  if (request.path() == "/join") return join(request, is_busy, title);
   if (would_expose_ticket(request)) {
     return {
         .status = 403,
@@ -184,7 +190,7 @@ bool RequestRouter::would_expose_ticket(const HttpRequest& request) const {
          request.header("forwarded").find("proto=https") == std::string_view::npos;
 }
 
-HttpResponse RequestRouter::join(const HttpRequest& request, bool is_busy) const {
+HttpResponse RequestRouter::join(const HttpRequest& request, bool is_busy, std::string_view title) const {
   const CurrentLecture lecture = lecture_.get();
   if (auto refused = refuse_other_lecture(request, lecture.id); refused && !has_waited_for(request, lecture))
     return *std::move(refused);
@@ -215,6 +221,7 @@ HttpResponse RequestRouter::join(const HttpRequest& request, bool is_busy) const
   const SourceState source = source_;
   if (source == SourceState::kNotStarted) body["not_started"] = true;
   if (source == SourceState::kEnded) body["ended"] = true;
+  if (!title.empty()) body["title"] = title;
   if (is_busy) body["busy"] = true;
   return json_response(200, body);
 }

@@ -38,7 +38,9 @@ class RequestRouter {
       const RelaySettings& settings, const ServerClock& clock, std::function<void()> on_captions = [] {},
       const TicketVerifier* sibling = nullptr);
 
-  [[nodiscard]] HttpResponse answer(const HttpRequest& request, bool is_busy = false);
+  // `title` is its lecture's, for those whom /join lets in.
+  [[nodiscard]] HttpResponse answer(const HttpRequest& request, bool is_busy = false,
+                                    std::string_view title = {});
   [[nodiscard]] WatchDecision watch(const HttpRequest& request);
 
   // For a viewer of any stream that has no lecture open here.
@@ -57,7 +59,7 @@ class RequestRouter {
   [[nodiscard]] CaptionDesk& desk() { return desk_; }
 
  private:
-  [[nodiscard]] HttpResponse join(const HttpRequest& request, bool is_busy) const;
+  [[nodiscard]] HttpResponse join(const HttpRequest& request, bool is_busy, std::string_view title) const;
   [[nodiscard]] HttpResponse post_captions(const HttpRequest& request);
   [[nodiscard]] HttpResponse caption_response(const CaptionDesk::Answer& answer);
   [[nodiscard]] bool would_expose_ticket(const HttpRequest& request) const;

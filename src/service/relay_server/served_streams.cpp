@@ -5,6 +5,7 @@
 #include "control/timetable/room_turns.h"
 #include "core/wire/lecture_id.h"
 #include "service/access/secrets.h"
+#include "service/relay_server/instructor_door.h"
 #include "service/relay_server/launch_door.h"
 #include "service/server/log.h"
 #include "service/server/own_address.h"
@@ -34,6 +35,7 @@ ServedStreams::ServedStreams(const RelaySettings& settings, const ServedStream::
     return;
   }
   switchboard_.open_launch_door(launch_door(settings.server));
+  switchboard_.open_instructor_door(instructor_door(settings.server));
   settings_.encoders.clear();
   settings_.recorders.clear();
   recall_ends();

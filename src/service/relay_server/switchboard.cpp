@@ -44,6 +44,11 @@ HttpResponse holding(const Router& router, HttpResponse response) {
   return response;
 }
 
+std::string_view title_of(const Bulletin* bulletin, LectureId lecture) {
+  if (bulletin == nullptr || !bulletin->lectures.contains(lecture)) return {};
+  return bulletin->lectures.at(lecture).booking.title;
+}
+
 HttpResponse list_page_entrances(const Bulletin& bulletin) {
   HttpResponse response{.headers = {{"Cache-Control", "no-store"}}};
   for (const std::string& url : page_entrances(bulletin)) response.body += url + '\n';
@@ -60,6 +65,8 @@ HttpResponse Switchboard::hold(const HttpRequest& request, Instant until) const 
 
 HttpResponse Switchboard::answer(const HttpRequest& request) const {
   if (launch_door_ && request.path().starts_with("/lti/")) return launch_door_(request);
+  if (instructor_door_ && request.method == "POST" && request.path().starts_with("/teach/"))
+    return instructor_door_(request);
   if (fleet_port_ != 0 && request.path() == "/fleet-port")
     return {.body = std::to_string(fleet_port_) + '\n'};
   if (holds_viewers_ && request.path() == "/join") return hold(request, monotonic_now() + kLongestHold);
@@ -71,8 +78,10 @@ HttpResponse Switchboard::answer(const HttpRequest& request) const {
     return router ? holding(router, router->answer(request)) : behind_response();
   }
   const Router router = request.path() == "/join" ? viewers_router(*lines, request) : lines->front;
-  return router ? holding(router, router->answer(request, monotonic_now() < busy_until_.load()))
-                : lines->front->turn_away(request, *lines->bulletin);
+  if (!router) return lines->front->turn_away(request, *lines->bulletin);
+  const bool is_busy = monotonic_now() < busy_until_.load();
+  return holding(router,
+                 router->answer(request, is_busy, title_of(lines->bulletin.get(), router->lecture())));
 }
 
 WatchDecision Switchboard::watch(const HttpRequest& request) const {

@@ -20,6 +20,7 @@ class Switchboard {
   void connect(Lines lines) { lines_.publish(std::make_shared<Lines>(std::move(lines))); }
   // Before any request comes.
   void open_launch_door(HttpHandler door) { launch_door_ = std::move(door); }
+  void open_instructor_door(HttpHandler door) { instructor_door_ = std::move(door); }
   // While it may not know who has been revoked, /join waits and /watch is refused.
   void hold_viewers(bool holds) { holds_viewers_ = holds; }
   // Until then /join says that handshakes wait, and players do not race theirs by TCP.
@@ -35,6 +36,7 @@ class Switchboard {
 
   Snapshot<std::shared_ptr<const Lines>> lines_;
   HttpHandler launch_door_;
+  HttpHandler instructor_door_;
   std::atomic<bool> holds_viewers_ = false;
   std::atomic<Instant> busy_until_ = kLongAgo;
   std::atomic<std::uint16_t> fleet_port_ = 0;

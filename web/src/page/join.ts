@@ -83,6 +83,7 @@ async function ask(
         const id = typeof body.lecture === "string" ? body.lecture : undefined;
         const invitation = {
           stream: body.stream,
+          title: typeof body.title === "string" ? body.title : undefined,
           lecture: id,
           tab: recall().tab,
           contacts,

@@ -270,7 +270,8 @@ export class Player {
     const situation = this.replay.withOffer(
       state === "live" ? this.describeLive() : state === live.state ? live : { state },
     );
-    this.notice.show(situation, this.invitation?.stream ?? "", this.witness.status?.supportCode ?? "");
+    const name = this.invitation?.title ?? this.invitation?.stream ?? "";
+    this.notice.show(situation, name, this.witness.status?.supportCode ?? "");
     if (["ended", "ticketRevoked"].includes(live.state)) this.screen.clear();
     this.screen.mark(situation.state);
     this.controls.update(

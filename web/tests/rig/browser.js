@@ -13,7 +13,7 @@ function locate(program) {
 export async function launch(
   scope,
   name = "chromium",
-  { display, args = [], env = {}, sound = false, thirdPartyCookies = true } = {},
+  { display, args = [], env = {}, sound = false, thirdPartyCookies = true, downloads } = {},
 ) {
   const common = {
     headless: !display,
@@ -24,6 +24,7 @@ export async function launch(
   };
   const chromium = () => ({
     executablePath: locate("chromium"),
+    ...(downloads && { downloadBehavior: { policy: "allow", downloadPath: downloads } }),
     args: [
       "--disable-gpu",
       "--disable-component-update",
@@ -44,9 +45,17 @@ export async function launch(
     browser: "firefox",
     executablePath: locate("firefox-esr"),
     args,
-    extraPrefsFirefox: thirdPartyCookies
-      ? {}
-      : { "network.cookie.cookieBehavior": 5, "network.cookie.cookieBehavior.optInPartitioning": true },
+    extraPrefsFirefox: {
+      ...(!thirdPartyCookies && {
+        "network.cookie.cookieBehavior": 5,
+        "network.cookie.cookieBehavior.optInPartitioning": true,
+      }),
+      ...(downloads && {
+        "browser.download.folderList": 2,
+        "browser.download.dir": downloads,
+        "browser.download.alwaysOpenPanel": false,
+      }),
+    },
   });
   const browser = await puppeteer.launch({ ...common, ...{ chromium, firefox }[name]() });
   scope.defer(async () => {

@@ -1,6 +1,6 @@
 // A campus on loopback, from the two files that `holdfast init` writes for one.
 import assert from "node:assert/strict";
-import { appendFileSync, readFileSync } from "node:fs";
+import { appendFileSync, readFileSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { startServer } from "./fleet.js";
 import { freePort, holdfast, makeFolder, runToEnd } from "./processes.js";
@@ -58,6 +58,36 @@ async function book(
   return { id, link: await run("ticket", "--lecture", id), presenterLink, from: times[1], until: times[3] };
 }
 
+function commandsOf(scope, config) {
+  return async (...args) => {
+    const { code, text } = await runToEnd(scope, holdfast, [...args, "--config", config]);
+    assert.equal(code, 0, `${args.join(" ")}\n${text}`);
+    return text.trim();
+  };
+}
+
+function settingIn(config, key) {
+  return new RegExp(`^${key} = "(.*)"`, "m").exec(readFileSync(config, "utf8"))[1];
+}
+
+function takeAttendance(config, days) {
+  writeFileSync(config, readFileSync(config, "utf8").replace("[control]\n", `$&attendance_days = ${days}\n`));
+}
+
+/** With `fields` a call is a POST. */
+function apiOf(config, port) {
+  const headers = {
+    Authorization: `Bearer ${settingIn(config, "admin_token")}`,
+    "X-Holdfast-Command": settingIn(config, "token"),
+  };
+  return async (path, fields) => {
+    const request = { headers, ...(fields && { method: "POST", body: JSON.stringify(fields) }) };
+    const answer = await fetch(`http://127.0.0.1:${port}${path}`, request);
+    assert.ok(answer.ok, `${path} gave ${answer.status}`);
+    return answer.json();
+  };
+}
+
 /** With `rtmp`, each ingest host has such an address too. */
 export async function startCampus(
   scope,
@@ -68,15 +98,12 @@ export async function startCampus(
     relays: relayCount = 3,
     platform,
     rtmp = false,
+    attendanceDays = 0,
   } = {},
 ) {
   const [folder, records] = [makeFolder(scope), makeFolder(scope)];
   const config = join(folder, "holdfast.toml");
-  async function run(...args) {
-    const { code, text } = await runToEnd(scope, holdfast, [...args, "--config", config]);
-    assert.equal(code, 0, `${args.join(" ")}\n${text}`);
-    return text.trim();
-  }
+  const run = commandsOf(scope, config);
   const port = await freePort();
   const ports = [];
   while (ports.length < relayCount) ports.push(await freePort());
@@ -92,6 +119,7 @@ export async function startCampus(
     ...[1, 2].flatMap((id) => ["--agent", `127.${id}.${port >> 8}.${port & 255}`]),
     ...recorderPlaces.flatMap((place) => ["--recorder", place]),
   );
+  if (attendanceDays > 0) takeAttendance(config, attendanceDays);
   if (platform) {
     appendFileSync(config, platform.section);
     await platform.serve(`http://127.0.0.1:${ports[0]}`);
@@ -123,8 +151,9 @@ export async function startCampus(
     recorders,
     ingests,
     run,
+    api: apiOf(config, port),
     fronts: ports.map((viewer_port) => ({ viewer_port })),
-    page: `admin:${/admin_token = "(.*)"/.exec(readFileSync(config, "utf8"))[1]}@127.0.0.1:${port}`,
+    page: `admin:${settingIn(config, "admin_token")}@127.0.0.1:${port}`,
     book: (...booking) => book(run, ...booking),
   };
 }

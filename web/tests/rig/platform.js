@@ -139,9 +139,9 @@ export async function makePlatform(scope) {
   };
 }
 
-/** Clicks the frame's first link, and gives the window that it opens, once that is at `path`. */
-export async function openWindow(tab, path) {
-  await tab.frame.click("a");
+/** Clicks the frame's first such link, and gives the window that it opens, once that is at `path`. */
+export async function openWindow(tab, path, link = "a") {
+  await tab.frame.click(link);
   const isThere = (page) => page.url().includes(path);
   return until(`a window at ${path}`, async () => (await tab.page.browserContext().pages()).find(isThere));
 }
