@@ -53,6 +53,11 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.instance }} is short of cores, so its picture is coarser or smaller."
+      - alert: HoldfastPostsWait
+        expr: holdfast_relay_posts_wait_seconds > 10 or increase(holdfast_relay_posts_dropped_total[5m]) > 1000
+        labels: { severity: warning }
+        annotations:
+          summary: "Questions and answers wait at {{ $labels.instance }}. Control does not store them, or a student floods it."
       - alert: HoldfastRelayMissing
         expr: max by (relay) (holdfast_fleet_relay_missing and on (instance) holdfast_encoder_leads == 1) == 1
         for: 2m

@@ -4,6 +4,17 @@ evaluation_interval: 15s
 tests:
   - interval: 15s
     input_series:
+      - { series: 'holdfast_relay_posts_wait_seconds{instance="a"}', values: 0+15x40 }
+      - { series: 'holdfast_relay_posts_wait_seconds{instance="b"}', values: 1x40 }
+      - { series: 'holdfast_relay_posts_dropped_total{instance="b"}', values: 0+1x40 }
+    alert_rule_test:
+      - alertname: HoldfastPostsWait
+        eval_time: 9m
+        exp_alerts:
+          - exp_labels: { instance: a, severity: warning }
+            exp_annotations: { summary: "Questions and answers wait at a. Control does not store them, or a student floods it." }
+  - interval: 15s
+    input_series:
       - { series: 'up{job="holdfast",instance="a"}', values: 0x40 }
       - { series: 'up{job="holdfast",instance="b"}', values: 1x40 }
     alert_rule_test:

@@ -123,6 +123,7 @@ Catalogue::Catalogue(const std::string& place) : database_(open_database(place))
     CalendarTable(database).create();
     RevocationTable(database).create();
     StudentTables(database).create();
+    ForumTables(database, {}).create();
     CopiedTables(database).create();
   });
 }
@@ -413,6 +414,7 @@ void Catalogue::take_rows(std::span<const CopiedRow> rows) {
     calendars().take_rows(tables["origins"]);
     revocations().take_rows(tables["revocations"]);
     students().take_rows(tables["courses"], tables["students"], tables["stays"]);
+    forums().take_rows(tables["forum_topics"], tables["forum_votes"]);
   });
 }
 

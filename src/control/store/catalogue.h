@@ -3,6 +3,7 @@
 #include "control/steering/booking_desk.h"
 #include "control/store/calendar_table.h"
 #include "control/store/copied_tables.h"
+#include "control/store/forum_tables.h"
 #include "control/store/revocation_table.h"
 #include "control/store/room_table.h"
 #include "control/store/student_tables.h"
@@ -85,6 +86,7 @@ class Catalogue {
 
   [[nodiscard]] CalendarTable calendars() { return CalendarTable(*database_); }
   [[nodiscard]] CopiedTables copied() { return CopiedTables(*database_); }
+  [[nodiscard]] ForumTables forums(sys_seconds now = {}) { return {*database_, now}; }
   [[nodiscard]] RevocationTable revocations() { return RevocationTable(*database_); }
   [[nodiscard]] StudentTables students(sys_seconds now = {}) { return StudentTables(*database_, now); }
 

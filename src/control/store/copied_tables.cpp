@@ -20,7 +20,7 @@ struct CopiedTable {
 };
 
 // Whoever writes a table that is joined here writes the first table's row too.
-constexpr std::array<CopiedTable, 8> kTables{
+constexpr std::array<CopiedTable, 10> kTables{
     {{CopyPart::kTimetable, "streams", "name"},
      {CopyPart::kTimetable, "bookings",
       "id, stream, title, starts_at, ends_at, state, class_size, max_kbps, site, input, record, "
@@ -32,7 +32,10 @@ constexpr std::array<CopiedTable, 8> kTables{
       "LEFT JOIN course_links ON course = id"},
      {CopyPart::kTimetable, "revocations", "id, stamp, lapses_at, undone, kind, student, stream"},
      {CopyPart::kStudents, "students", "id, name, email, seen_at"},
-     {CopyPart::kStudents, "stays", "lecture, student, starts_at, ends_at"}}};
+     {CopyPart::kStudents, "stays", "lecture, student, starts_at, ends_at"},
+     {CopyPart::kStudents, "forum_topics",
+      "lecture, topic, state, student, words, choices, made_at, closed_at, shown_in, changed_in"},
+     {CopyPart::kStudents, "forum_votes", "lecture, topic, student, choice, made_at"}}};
 
 }  // namespace
 

@@ -27,6 +27,7 @@ constexpr std::array kStudentSchema{
     "starts_at BIGINT NOT NULL, ends_at BIGINT NOT NULL, PRIMARY KEY (lecture, student, starts_at))",
     "CREATE INDEX IF NOT EXISTS stays_by_start ON stays (starts_at)"};
 constexpr std::chrono::days kNameKeptFor{400};
+constexpr std::chrono::days kForumKeptFor{30};
 // Others wait for a step, which takes some tens of milliseconds.
 constexpr std::size_t kRowsInAStep = 2000;
 constexpr std::size_t kLecturesInAStep = 50;
@@ -276,6 +277,11 @@ void StudentTables::store_stays(std::vector<Database::Row> rows) {
 std::chrono::days StudentTables::attendance_period() {
   const auto rows = database_.run("SELECT revision FROM revisions WHERE name = 'attendance_days'", {});
   return std::chrono::days(rows.empty() ? 0 : std::stoi(rows[0][0]));
+}
+
+std::chrono::days StudentTables::forum_period() {
+  const std::chrono::days period = attendance_period();
+  return period.count() > 0 ? period : kForumKeptFor;
 }
 
 std::size_t StudentTables::forget_some_names(sys_seconds before) {

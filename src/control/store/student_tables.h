@@ -67,6 +67,8 @@ class StudentTables {
       sys_seconds now, std::chrono::days keeps_attendance,
       const std::function<bool()>& goes_on = [] { return true; });
   [[nodiscard]] std::string attendance(const BookedLecture& lecture);
+  // For how long a lecture's questions and polls are kept: as its attendance, if that has ever been on.
+  [[nodiscard]] std::chrono::days forum_period();
 
  private:
   // Zero if attendance has never been on.

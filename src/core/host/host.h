@@ -61,6 +61,7 @@ class Host {
   // What one worker can carry. Admission goes by the sum.
   void set_cpu_budget(CpuBudget budget, WorkerIndex worker = 0);
   [[nodiscard]] const CpuBudget& cpu_budget() const { return cpu_budget_; }
+  [[nodiscard]] const std::shared_ptr<HostLink>& link() const { return config_.relay.link; }
   // Of the first worker.
   [[nodiscard]] ThreadLoad load() const;
 

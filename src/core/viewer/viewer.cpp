@@ -134,6 +134,7 @@ class Viewer::Core {
         status.is_recorded = notice.sign == wire::RecordingSign::kLit;
       status.relay = link->seat.notice.relay;
       status.contact = link->contact;
+      status.connection = link->id;
       status.carrier = link->carrier;
       status.round_trip = link->seat.notice.round_trip;
       status.loss = link->seat.arrivals.loss();

@@ -50,7 +50,8 @@ struct ViewerStatus {
   bool paused = false;              // its relay says that the presenter has paused the lecture
   std::optional<bool> is_recorded;  // if its relay says
   RelayId relay{};
-  std::string contact;  // of that relay
+  std::string contact;        // of that relay
+  ConnectionId connection{};  // to it
   Carrier carrier{};
   Duration round_trip{};
   Duration delay{};

@@ -1,5 +1,6 @@
 #include "service/control_link/control_link.h"
 
+#include <atomic>
 #include <boost/asio/ip/host_name.hpp>
 #include <condition_variable>
 #include <fstream>
@@ -234,6 +235,7 @@ struct ControlLink::Shared {
     const Instant asked_at = monotonic_now();
     Poster::Answer reply = post_report(control, write_report(*said));
     if (keeper) keeper->set_wanted(reply.wants_a_keeper);
+    forum_news = reply.forum_news;
     if (reply.time_ms != 0) note_time(asked_at, said->clock_ms, reply.time_ms);
     if (reply.status == kControlIsBehind) reply = control.post("/bulletin", *shared_text());
     if (reply.status != 200 && reply.status != kUpToDate)
@@ -294,6 +296,7 @@ struct ControlLink::Shared {
   const std::string machine = boost::asio::ip::host_name();
   std::optional<CopyKeeper> keeper;
   std::string stored_secret;  // the storer's own
+  std::atomic<std::uint64_t> forum_news = 0;
   std::condition_variable changed;
   std::mutex mutex;  // guards what follows, and is never held while the disk or the network is waited for
   std::string lent_secret;
@@ -412,6 +415,10 @@ std::optional<std::chrono::sys_time<Duration>> ControlLink::campus_time(Instant 
 sys_seconds ControlLink::best_time(Instant now) const {
   const auto own = std::chrono::floor<Duration>(std::chrono::system_clock::now());
   return std::chrono::floor<std::chrono::seconds>(campus_time(now).value_or(own));
+}
+
+std::uint64_t ControlLink::forum_news() const {
+  return shared_->forum_news;
 }
 
 Duration ControlLink::silence() const {

@@ -46,6 +46,8 @@ class ControlLink {
   [[nodiscard]] bool is_current() const;
   // Since any control host last answered, or since this was made.
   [[nodiscard]] Duration silence() const;
+  // As ForumDesk::news_of() the lectures in its report. Zero if none has a sheet.
+  [[nodiscard]] std::uint64_t forum_news() const;
   // Run on from control's last word of it.
   [[nodiscard]] std::optional<std::chrono::sys_time<Duration>> campus_time(Instant now) const;
   // That, or this host's own time while it has been told none.

@@ -58,6 +58,8 @@ struct Poster::Line {
     answer.is_stale = parser.get().count("X-Holdfast-Stale") > 0;
     answer.wants_a_keeper = parser.get().count("X-Holdfast-Keeper") > 0;
     answer.lent_secret = std::string(parser.get()["X-Holdfast-Inputs"]);
+    const auto news = parser.get()["X-Holdfast-Forums"];
+    std::from_chars(news.begin(), news.end(), answer.forum_news);
     return answer;
   }
 

@@ -19,6 +19,7 @@ class Poster {
     bool is_stale = false;      // that control host cannot read its database
     bool wants_a_keeper = false;
     std::string lent_secret;
+    std::uint64_t forum_news = 0;
   };
 
   static constexpr Duration kUsualPatience = 3s;

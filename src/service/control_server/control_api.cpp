@@ -8,6 +8,7 @@
 
 #include "core/wire/lecture_id.h"
 #include "service/access/secrets.h"
+#include "service/control_server/forum_routes.h"
 #include "service/control_server/lent_secret.h"
 #include "service/control_server/open_changes.h"
 #include "service/control_server/recording_routes.h"
@@ -97,6 +98,7 @@ ControlApi::ControlApi(ControlSettings settings, const std::string& database, Bo
       copies_(copies),
       on_change_(std::move(on_change)),
       sign_in_(std::move(sign_in)),
+      forums_(database, board, copies),
       for_questions_(std::make_unique<Clerk>(database)),
       for_changes_(std::make_unique<Clerk>(database)),
       for_hosts_(std::make_unique<Clerk>(database)) {}
@@ -125,6 +127,7 @@ HttpResponse ControlApi::hear(const HttpRequest& request) try {
   const std::uint64_t revoked = report.revoked;
   const std::string signature = report.signature;
   const bool is_keeper = copies_ != nullptr && copies_->is_keeper(report.offer.id);
+  const std::uint64_t forum_news = forums_.news_of(report.carried);
   const bool is_agent = report.offer.id.kind == HostKind::kAgent;
   const bool is_recorder = report.offer.id.kind == HostKind::kRecorder;
   const bool needs_secret = is_agent || report.offer.id.kind == HostKind::kIngest;
@@ -146,6 +149,7 @@ HttpResponse ControlApi::hear(const HttpRequest& request) try {
   if (needs_secret && board_.lends_secret())
     response.headers.emplace("X-Holdfast-Inputs", input_secret_of(settings_));
   if (is_keeper) response.headers.emplace("X-Holdfast-Keeper", "1");
+  if (forum_news != 0) response.headers.emplace("X-Holdfast-Forums", std::to_string(forum_news));
   // Another control host may have gone on, so the host must ask other servers what is revoked.
   if (is_stale) response.headers.emplace("X-Holdfast-Stale", "1");
   // A time that is too early only makes an agent wait. Others would judge links and date recordings by it.
@@ -163,13 +167,15 @@ HttpResponse ControlApi::operator()(const HttpRequest& request) {
   if (request.path() == "/healthz") return plain(200, "ok");
   if (request.path() == "/readyz")
     return board_.view().database_fault.empty() ? plain(200, "ok") : plain(503, "its database fails");
-  if ((request.method != "GET" || is_about_students(request)) && !may_post(request)) {
+  if ((request.method != "GET" || is_about_students(request) || is_about_forum(request)) &&
+      !may_post(request)) {
     return plain(403, is_from_host(request) ? "this host has another fleet.secret"
                                             : "this needs control.token, in the header X-Holdfast-Command");
   }
   if (request.method == "POST" && request.path() == "/reports") return hear(request);
   if (request.method == "POST" && request.path() == "/launches") return pass_to_sign_in(request);
   if (request.method == "POST" && request.path() == "/instructors") return instructors_.answer(request);
+  if (request.method == "POST" && request.path() == "/posts") return forums_.answer(request);
   if (request.method == "POST" && request.path() == "/copies")
     return copies_ != nullptr ? copies_->answer(request) : plain(404, "its database is PostgreSQL");
   return serve(request);

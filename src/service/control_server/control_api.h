@@ -2,6 +2,7 @@
 
 #include "service/control_server/board.h"
 #include "service/control_server/copy_desk.h"
+#include "service/control_server/forum_desk.h"
 #include "service/control_server/instructor_gate.h"
 #include "service/settings/control_settings.h"
 #include "transport/http/message.h"
@@ -36,6 +37,7 @@ class ControlApi {
   CopyDesk* copies_;
   std::function<void()> on_change_;
   HttpHandler sign_in_;
+  ForumDesk forums_;
   InstructorGate instructors_{settings_, board_, std::bind_front(&ControlApi::serve, this)};
   Instant first_asked_at_ = kNever;
   // Apart, so that no question waits behind a change, and no operator behind the hosts.

@@ -143,7 +143,7 @@ bool CopyDesk::is_awaited(const HeardHost& host) const {
          !callers_.contains(host.report.offer.id);
 }
 
-bool CopyDesk::may_lack_bookings(const HeardHosts& hosts) const {
+bool CopyDesk::may_lack(CopyPart part, const HeardHosts& hosts) const {
   const Instant now = monotonic_now();
   const std::scoped_lock lock(mutex_);
   return std::ranges::any_of(hosts, [&](const auto& each) {
@@ -152,7 +152,9 @@ bool CopyDesk::may_lack_bookings(const HeardHosts& hosts) const {
       return is_awaited(each.second) || (each.second.has_reported && each.second.report.offer.has_copy &&
                                          now < started_at_ + kCallLasts);
     }
-    return caller->second.hands_in_timetable && caller->second.heard_at > now - kCallLasts;
+    const Caller& keeper = caller->second;
+    return (part == CopyPart::kTimetable ? keeper.hands_in_timetable : keeper.hands_in) &&
+           keeper.heard_at > now - kCallLasts;
   });
 }
 
@@ -231,6 +233,7 @@ CopyTask CopyDesk::serve(const CopyCall& call) {
     if (piece.bytes.size() < kCopyPieceBytes) caller.read_out.insert(piece.file);
   }
   std::optional<CopyTask> task = next_to_take(caller);
+  caller.hands_in = task.has_value();
   caller.hands_in_timetable = task && task->piece.file.starts_with(kCopyParts[0]);
   const Parts parts = copy_->parts();
   const std::vector<CatalogueCopy::File> wanted = files_of(parts);

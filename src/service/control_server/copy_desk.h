@@ -31,7 +31,11 @@ class CopyDesk {
   // has not by `deadline`, it gives 503.
   HttpResponse confirm(HttpResponse stored, Instant deadline) const;
   // A host has bookings that the catalogue lacks, or is yet to say whether it has.
-  [[nodiscard]] bool may_lack_bookings(const HeardHosts& hosts) const;
+  [[nodiscard]] bool may_lack_bookings(const HeardHosts& hosts) const {
+    return may_lack(CopyPart::kTimetable, hosts);
+  }
+  // The same for that part, which is handed in after those before it.
+  [[nodiscard]] bool may_lack(CopyPart part, const HeardHosts& hosts) const;
   [[nodiscard]] std::shared_ptr<CatalogueCopy> copy() const { return copy_; }
 
  private:
@@ -41,6 +45,7 @@ class CopyDesk {
     Instant kept_at = kLongAgo;  // when it was last a keeper
     Instant had_all_at = kLongAgo;
     bool has_had_timetable = false;
+    bool hands_in = false;
     bool hands_in_timetable = false;
     std::set<std::string> unreadable;
     // Files that it has handed in to their ends. A last record that is cut short was never confirmed.

@@ -12,6 +12,7 @@
 #include "service/control_server/calendar_change.h"
 #include "service/control_server/descriptions.h"
 #include "service/control_server/file_booking.h"
+#include "service/control_server/forum_routes.h"
 #include "service/control_server/lent_secret.h"
 #include "service/control_server/requests.h"
 #include "service/control_server/room_routes.h"
@@ -61,8 +62,11 @@ class Exchange {
       if (!is_change(request_)) return route_students(catalogue_, view_, request_);
       return change_to([this] { return route_students(catalogue_, view_, request_).body; });
     }
-    if (is_about_rooms(request_)) {
-      const auto answer = [this] { return route_rooms(settings_, catalogue_, view_, request_); };
+    if (is_about_rooms(request_) || is_about_forum(request_)) {
+      const auto answer = [this] {
+        return is_about_forum(request_) ? route_forum(catalogue_, view_, request_)
+                                        : route_rooms(settings_, catalogue_, view_, request_);
+      };
       return is_change(request_) ? change_to([&] { return answer().body; }) : answer();
     }
     std::string route = request_.method + ' ' + std::string(request_.path());

@@ -18,12 +18,15 @@ bool Sweeper::turn(const std::stop_token& stop) try {
   Instant step_at = swept_at_ = monotonic_now();
   // What is deleted cannot be had again, so not even a leap of every clock is taken at its word.
   const sys_seconds crept = catalogue_.creep_toward(view.now, 10 * kSweepPeriod);
-  return catalogue_.students().forget_expired(crept, keeps_attendance_, [&] {
+  const auto goes_on = [&] {
     // It leaves the database to others for half of the time.
     const Instant now = monotonic_now();
     step_at = now + (now - step_at);
     return sleep_until(stop, step_at);
-  });
+  };
+  const bool has_deleted = catalogue_.students().forget_expired(crept, keeps_attendance_, goes_on);
+  return catalogue_.forums().forget_before(crept - catalogue_.students().forum_period(), goes_on) ||
+         has_deleted;
 } catch (const std::runtime_error& error) {
   log_event(LogLevel::kError, "expired data not deleted", {{"cause", error.what()}});
   return true;

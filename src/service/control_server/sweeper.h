@@ -7,7 +7,7 @@
 
 namespace holdfast::inline service {
 
-// Deletes the names and the attendance that have expired, while its control host steers. That may take
+// Deletes the names, attendance and forums that have expired, while its control host steers. That may take
 // minutes, so it needs a thread of its own.
 class Sweeper {
  public:

@@ -1,3 +1,3 @@
 find_package(nlohmann_json REQUIRED)
-holdfast_library(holdfast_caption_desk holdfast_carriage holdfast_control_link holdfast_endpoint holdfast_host
-  holdfast_server holdfast_srt PRIVATE holdfast_page nlohmann_json::nlohmann_json)
+holdfast_library(holdfast_caption_desk holdfast_carriage holdfast_control_link holdfast_endpoint
+  holdfast_forum_call holdfast_host holdfast_server holdfast_srt PRIVATE holdfast_page nlohmann_json::nlohmann_json)

@@ -133,6 +133,7 @@ RelayServer::RelayServer(const RelaySettings& settings, ServerClock& clock, Rere
                            .link_gauge = figures_.link_gauge(),
                            .vote_note = &vote_file_};
   host_.emplace(HostConfig{config, drain_timeout_, ports_->dispatcher()}, static_cast<HostDriver&>(*this));
+  forum_.emplace(basics_.loop(), settings.server, *host_, *ports_);
   host_->set_cpu_budget(meter_.governor().budget());
   host_->set_listed_relays(neighbours_.addresses());
   streams_.start(contact(), fleet_.local_address());
@@ -163,7 +164,13 @@ void RelayServer::enrol(ConnectionId connection, LectureId lecture, const Bearer
   if (ServedStream* stream = streams_.find(lecture)) stream->on_viewer_opened(basics_.clock().now());
 }
 
-bool RelayServer::take_caption_request(ConnectionId connection, ByteView message) {
+void RelayServer::strike(ConnectionId connection) {
+  ports_->strike(connection);
+  forum_->on_viewer_closed(connection);
+}
+
+bool RelayServer::take_side_message(ConnectionId connection, ByteView message) {
+  if (RelayForum::is_for_it(message)) return forum_->take(basics_.clock().now(), connection, message);
   ServedStream* const stream = streams_.find(ports_->lecture_of(connection));
   return stream != nullptr && stream->take_viewer_message(basics_.clock().now(), connection, message);
 }
@@ -175,7 +182,7 @@ void RelayServer::on_viewer_opened(Instant now, ConnectionId connection, Carrier
 }
 
 void RelayServer::on_viewer_message(Instant now, ConnectionId connection, ByteView message) {
-  if (wire::is_one_of<wire::Feedback>(message) || !take_caption_request(connection, message))
+  if (wire::is_one_of<wire::Feedback>(message) || !take_side_message(connection, message))
     host_->on_viewer_message(now, connection, message);
 }
 
@@ -210,6 +217,8 @@ void RelayServer::run() {
       keep_house(now);
     }
     due = std::min(due, clock.to_machine(std::min(host_->poll(now), housekeeping)));
+    // After the frames, which then have the link first.
+    due = std::min(due, clock.to_machine(std::min(forum_->poll(now), housekeeping)));
     if (host_->drain().is_over()) stop_after_drain(now);
     fleet_.flush();
     watch_door(machine_now);
@@ -349,6 +358,7 @@ void RelayServer::keep_house(Instant now) {
   host_->set_reachable(!certificate_.has_lapsed());
   log_.observe(now, status);
   streams_.keep_house(now, report_of(status), certificate_.has_lapsed());
+  forum_->keep_house(now, streams_.forum_news());
   publish(std::move(status));
 }
 
@@ -389,6 +399,7 @@ void RelayServer::publish(RelayStatus status) {
         "UDP sends that its host dropped on their way out; a batch counts once",
         static_cast<double>(times_reached(HostLimit::kSendQueue))}});
   std::ranges::move(streams_.figures(), std::back_inserter(figures));
+  std::ranges::move(forum_->figures(basics_.clock().now()), std::back_inserter(figures));
   const Duration drain_left =
       host_->drain().has_begun() ? host_->drain().ends_at() - basics_.clock().now() : drain_timeout_;
   Instant all_ran_at = monotonic_now();

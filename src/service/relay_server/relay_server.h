@@ -4,6 +4,7 @@
 #include <optional>
 #include <string>
 
+#include "service/relay_server/forum_port.h"
 #include "service/relay_server/host_figures.h"
 #include "service/relay_server/relay_certificate.h"
 #include "service/relay_server/relay_log.h"
@@ -58,8 +59,8 @@ class RelayServer final : private HostDriver, private WorkerPorts::Listener, pri
   void send_to_worker(WorkerIndex worker, ToWorker&& message) override;
   void on_worker_message(WorkerIndex worker, ToHost message) override;
   void enrol(ConnectionId connection, LectureId lecture, const Bearer& bearer) override;
-  void strike(ConnectionId connection) override { ports_->strike(connection); }
-  bool take_caption_request(ConnectionId connection, ByteView message) override;
+  void strike(ConnectionId connection) override;
+  bool take_side_message(ConnectionId connection, ByteView message) override;
   void on_viewer_opened(Instant now, ConnectionId connection, Carrier carrier,
                         const Entrant& entrant) override;
   void on_viewer_message(Instant now, ConnectionId connection, ByteView message) override;
@@ -94,6 +95,7 @@ class RelayServer final : private HostDriver, private WorkerPorts::Listener, pri
   std::optional<Host> host_;                            // made last, once the contact is known
   std::vector<std::unique_ptr<WorkerThread>> workers_;  // from the second on
   std::optional<ViewerPorts> ports_;
+  std::optional<ForumPort> forum_;
   HostPort advertised_;
   RelayLog log_;
   HostFigures figures_;

@@ -32,6 +32,7 @@ class ServedStreams {
   [[nodiscard]] const TicketVerifier& verifier() const { return front_->verifier(); }
   // For the host.
   [[nodiscard]] std::shared_ptr<Ledger> ledger() const { return ledger_; }
+  [[nodiscard]] std::uint64_t forum_news() const { return control_ ? control_->forum_news() : 0; }
   // Sums over the lectures.
   [[nodiscard]] std::vector<Figure> figures();
 

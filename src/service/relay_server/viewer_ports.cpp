@@ -124,6 +124,11 @@ LectureId ViewerPorts::lecture_of(ConnectionId connection) const {
   return found == roll_.end() ? LectureId{} : found->second.lecture;
 }
 
+const Bearer* ViewerPorts::bearer_of(ConnectionId connection) const {
+  const auto found = roll_.find(connection);
+  return found == roll_.end() ? nullptr : &found->second.bearer;
+}
+
 bool ViewerPorts::came_after(ConnectionId connection, std::chrono::sys_seconds time) const {
   const auto found = roll_.find(connection);
   return found != roll_.end() && found->second.bearer.since > time;

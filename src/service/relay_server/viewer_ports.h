@@ -38,6 +38,7 @@ class ViewerPorts final : private WebSocketListener {
   void strike(ConnectionId connection) { roll_.erase(connection); }
   // None if it has closed.
   [[nodiscard]] LectureId lecture_of(ConnectionId connection) const;
+  [[nodiscard]] const Bearer* bearer_of(ConnectionId connection) const;
   [[nodiscard]] bool came_after(ConnectionId connection, std::chrono::sys_seconds time) const;
   // Empty unless it has a student's personal ticket.
   [[nodiscard]] std::string student_of(ConnectionId connection) const;

@@ -1,13 +1,14 @@
 #include "service/relay_server/worker_thread.h"
 
 #include "core/wire/captions.h"
+#include "core/wire/forum.h"
 #include "core/wire/transcript.h"
 
 namespace holdfast::inline service {
 namespace {
 
 // In a second. The core drops a connection for any more.
-constexpr double kMostCaptionRequests = 500;
+constexpr double kMostSideMessages = 500;
 // What a slow thread carries with ease.
 constexpr double kMbpsPerThread = 2000;
 constexpr double kViewersPerThread = 500;
@@ -98,13 +99,15 @@ void WorkerThread::on_viewer_opened(Instant now, ConnectionId connection, Carrie
 
 void WorkerThread::on_viewer_message(Instant now, ConnectionId connection, ByteView message) {
   const auto may_ask = [&] {
-    return caption_requests_.try_emplace(connection, kMostCaptionRequests, kMostCaptionRequests)
+    return side_messages_.try_emplace(connection, kMostSideMessages, kMostSideMessages)
         .first->second.try_spend(now, 1);
   };
-  if (!wire::is_one_of<wire::CaptionRequest, wire::TranscriptRequest>(message) || !may_ask())
+  if (!wire::is_one_of<wire::CaptionRequest, wire::TranscriptRequest, wire::ForumPost, wire::ForumRequest>(
+          message) ||
+      !may_ask())
     return worker_.on_viewer_message(now, connection, message);
   errands_.add([this, connection, copy = Bytes(message.begin(), message.end())] {
-    office_.take_caption_request(connection, copy);
+    office_.take_side_message(connection, copy);
   });
 }
 
@@ -114,7 +117,7 @@ void WorkerThread::on_viewer_closed(Instant now, ConnectionId connection) {
 }
 
 void WorkerThread::strike(ConnectionId connection) {
-  caption_requests_.erase(connection);
+  side_messages_.erase(connection);
   errands_.add([this, connection] { office_.strike(connection); });
 }
 

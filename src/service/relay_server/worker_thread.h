@@ -22,8 +22,8 @@ class WorkerThread final : private WorkerDriver, private WorkerPorts::Listener {
     virtual void on_worker_message(WorkerIndex worker, ToHost message) = 0;
     virtual void enrol(ConnectionId connection, LectureId lecture, const Bearer& bearer) = 0;
     virtual void strike(ConnectionId connection) = 0;
-    // False if it is for the core.
-    virtual bool take_caption_request(ConnectionId connection, ByteView message) = 0;
+    // Of captions or the forum. False if it is for the core.
+    virtual bool take_side_message(ConnectionId connection, ByteView message) = 0;
     virtual void visit_ended(const Visit& visit) = 0;
   };
 
@@ -78,7 +78,7 @@ class WorkerThread final : private WorkerDriver, private WorkerPorts::Listener {
   std::optional<ThreadMeter> meter_;
   Courier<ToHost> to_host_;
   Courier<Errand> errands_;
-  boost::unordered_flat_map<ConnectionId, TokenBucket> caption_requests_;
+  boost::unordered_flat_map<ConnectionId, TokenBucket> side_messages_;
 };
 
 }  // namespace holdfast::inline service

@@ -1,0 +1,2 @@
+find_package(nlohmann_json REQUIRED)
+holdfast_library(holdfast_forum PRIVATE nlohmann_json::nlohmann_json)

@@ -1,0 +1,1 @@
+holdfast_library(holdfast_wire)
