@@ -1,5 +1,6 @@
 // What the page and its Worker say to each other. The lists follow the core's enumerations, by position.
 // Times are by performance.now(): the Worker's until they reach the page, and the page's from then on.
+import type { ForumNews, Post } from "./forum_terms";
 
 export const viewerStates = [
   "joining",
@@ -216,6 +217,7 @@ export type ToWorker =
   | { type: "visible"; visible: boolean }
   | { type: "soundOnly"; soundOnly: boolean }
   | { type: "wantTranscript"; isWanted: boolean }
+  | { type: "post"; post: Post }
   | { type: "taken"; what: "picture" | "sound" | "status" }
   | { type: "leave" };
 
@@ -224,6 +226,7 @@ export type FromWorker =
   | { type: "sound"; sound: Sound }
   | { type: "captions"; captions: Caption[] }
   | { type: "transcript"; lines: Said[] }
+  | ForumNews
   | { type: "status"; status: ViewerStatus; decoder: DecoderName }
   | { type: "unsupported"; what: "video" | "sound" };
 

@@ -6,6 +6,7 @@
 
 #include "core/base/invariant.h"
 #include "core/captions/caption_reader.h"
+#include "core/forum/viewer_forum.h"
 #include "core/viewer/viewer.h"
 #include "service/page/support_code.h"
 
@@ -26,6 +27,13 @@ void host_caption(std::uint64_t id, const char* text, std::size_t size, double s
 FROM_HOST(said)
 void host_said(std::uint64_t id, std::uint64_t after, const char* text, std::size_t size, double age_ms);
 FROM_HOST(hasTranscript) void host_has_transcript();
+FROM_HOST(receipt) void host_receipt(std::uint64_t topic, bool is_question, int outcome, int choice);
+FROM_HOST(shownPoll)
+void host_shown_poll(std::uint64_t topic, const char* text, std::size_t size, bool is_open);
+FROM_HOST(shownChoice) void host_shown_choice(const char* text, std::size_t size, double count);
+FROM_HOST(shownQuestion)
+void host_shown_question(std::uint64_t topic, const char* text, std::size_t size, double votes);
+FROM_HOST(hasSheet) void host_has_sheet();
 FROM_HOST(statusField) void host_status_field(const char* name, std::size_t size, double value);
 
 namespace holdfast::inline apps {
@@ -33,7 +41,8 @@ namespace {
 
 // web/src/terms.ts lists these enumerations by position.
 static_assert(raw(ViewerState::kStranded) == 9 && raw(RefusalReason::kUnavailable) == 5 &&
-              raw(FrameKind::kJoinKey) == 4 && raw(Carrier::kWebSocket) == 1 && raw(CodecId::kAv1) == 1);
+              raw(FrameKind::kJoinKey) == 4 && raw(Carrier::kWebSocket) == 1 && raw(CodecId::kAv1) == 1 &&
+              raw(PostOutcome::kNotOffered) == 10);
 
 Instant to_instant(double ms) {
   return Instant{from_seconds(ms / 1e3)};
@@ -81,6 +90,7 @@ struct Module {
   ViewerConfig config{.decode_time = 55ms};
   std::optional<Viewer> started;
   CaptionReader captions;
+  ViewerForum forum;
 
   [[nodiscard]] ByteView mail(std::size_t size) const {
     invariant(size <= mailbox.size(), "mail fits the mailbox");
@@ -115,6 +125,36 @@ void tell_transcript(Instant now) {
   for (const wire::CaptionLine& line : module().captions.take_transcript(now))
     host_said(line.id, line.after, line.text.data(), line.text.size(), to_ms(line.age));
   host_has_transcript();
+}
+
+void tell_sheet(const Sheet& sheet) {
+  const wire::ShownPoll& poll = sheet.head.poll;
+  for (std::uint8_t part = 0; poll.topic != TopicId{} && part <= poll.choices; ++part) {
+    const std::string& text = sheet.texts.find({poll.topic, part})->second;
+    if (part == 0) {
+      host_shown_poll(raw(poll.topic), text.data(), text.size(), poll.is_open);
+    } else {
+      host_shown_choice(text.data(), text.size(), part <= poll.counts.size() ? poll.counts[part - 1] : -1.0);
+    }
+  }
+  for (const auto& [topic, votes] : sheet.head.questions) {
+    const std::string& text = sheet.texts.find({topic})->second;
+    host_shown_question(raw(topic), text.data(), text.size(), votes);
+  }
+  host_has_sheet();
+}
+
+Instant poll_forum(Instant now) {
+  ViewerForum& forum = module().forum;
+  if (now >= forum.deadline()) {
+    const ViewerStatus status = module().viewer().status(now);
+    if (const auto message = forum.poll(now, {status.connection, status.shift}))
+      module().host.send(status.connection, message->view());
+  }
+  for (const auto& [topic, is_question, outcome, choice] : forum.take_receipts())
+    host_receipt(raw(topic), is_question, raw(outcome), static_cast<int>(choice));
+  if (const std::optional<Sheet> sheet = forum.take_sheet()) tell_sheet(*sheet);
+  return forum.deadline();
 }
 
 template <typename Number>
@@ -191,6 +231,7 @@ FOR_HOST(onOpened) void on_opened(double now, double connection) {
 
 FOR_HOST(onMessage) void on_message(double now, double connection, std::size_t size) {
   module().viewer().on_message(to_instant(now), to_connection(connection), module().mail(size));
+  module().forum.on_message(to_instant(now), module().mail(size));
   wire::dispatch<wire::Captions>(module().mail(size), [&](const wire::Captions& captions) {
     read_captions(to_instant(now), to_connection(connection), captions);
     tell_transcript(to_instant(now));
@@ -206,6 +247,14 @@ FOR_HOST(wantTranscript) void want_transcript(bool is_wanted) {
   module().captions.want_transcript(is_wanted);
 }
 
+// Its text is in the mailbox.
+FOR_HOST(post)
+void post(double now, std::uint64_t browser, std::uint64_t topic, std::uint32_t choice, double age_ms,
+          std::size_t size) {
+  module().forum.post(to_instant(now), {browser, TopicId{topic}, choice, from_seconds(age_ms / 1e3),
+                                        module().mail_text(size)});
+}
+
 FOR_HOST(onClosed) void on_closed(double now, double connection) {
   module().viewer().on_closed(to_instant(now), to_connection(connection));
 }
@@ -215,7 +264,8 @@ FOR_HOST(onDecoderLost) void on_decoder_lost(double now) {
 }
 
 FOR_HOST(poll) double poll_viewer(double now) {
-  const Instant next = module().viewer().poll(to_instant(now));
+  const Instant core_due = module().viewer().poll(to_instant(now));
+  const Instant next = std::min(core_due, poll_forum(to_instant(now)));
   return next == kNever ? std::numeric_limits<double>::infinity() : to_ms(next.time_since_epoch());
 }
 

@@ -1,6 +1,7 @@
 // What outlives a reload. History keeps it even where the browser blocks storage, but a frame loses its history
 // when the course page around it is reloaded. So a page that goes also leaves a note in the tab's storage.
 import type { Seat } from "../terms";
+import type { KeptPosts } from "./forum";
 
 export interface Memory {
   pass?: string;
@@ -11,6 +12,7 @@ export interface Memory {
   tab?: string;
   reloadedToUpdate?: boolean;
   seat?: Seat;
+  forum?: KeptPosts;
   /** In the recording of a lecture that is over. */
   place?: { lecture: string; atS: number };
 }
@@ -67,7 +69,7 @@ function takeNote(storage: Storage): Note | null {
   return JSON.parse(text ?? "null") as Note | null;
 }
 
-function drawTabKey(): string {
+export function drawKey(): string {
   return Array.from(crypto.getRandomValues(new Uint8Array(16)), (byte) => (byte % 16).toString(16)).join("");
 }
 
@@ -75,11 +77,12 @@ function drawTabKey(): string {
 export function inherit(): void {
   const note = withStorage(takeNote);
   const [navigation] = performance.getEntriesByType("navigation") as PerformanceNavigationTiming[];
-  const { seat, pass, tab } = recall();
+  const { seat, pass, tab, forum } = recall();
   remember({
     seat: note?.seat ?? (navigation?.type === "reload" ? seat : undefined),
-    tab: note?.tab ?? (navigation?.type === "reload" ? tab : undefined) ?? drawTabKey(),
+    tab: note?.tab ?? (navigation?.type === "reload" ? tab : undefined) ?? drawKey(),
     pass: pass ?? (note?.ticket === ticket ? note.pass : undefined),
+    forum: forum ?? (note?.ticket === ticket ? note.forum : undefined),
   });
   addEventListener("hashchange", () => remember({}));
   addEventListener("pagehide", () => {

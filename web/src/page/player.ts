@@ -6,6 +6,7 @@ import { useMirrors } from "../worker/download";
 import { Captions } from "./captions";
 import { Controls } from "./controls";
 import { sleep, spread } from "./dom";
+import { Forum } from "./forum";
 import { Joiner } from "./join";
 import type { JoinAnswer } from "./join";
 import { LocalNetwork } from "./local_network";
@@ -62,6 +63,7 @@ export class Player {
     transcript: this.transcript,
     onSwitch: this.onSightChange.bind(this),
   });
+  private readonly forum = new Forum((post) => this.worker.tell({ type: "post", post }));
   private readonly pause = new Pause();
   private readonly joiner = new Joiner();
   private readonly localNetwork = new LocalNetwork();
@@ -163,6 +165,7 @@ export class Player {
         visible: this.witness.isInSight(),
         formerSeat: recall().seat,
       });
+    this.forum.begin(invitation?.lecture);
     this.askForTranscript();
     this.worker.tell({ type: "soundOnly", soundOnly: this.soundOnly.isOn });
   }
@@ -186,6 +189,10 @@ export class Player {
       this.transcript.add(message.lines);
       return;
     }
+    if (message.type === "receipt" || message.type === "sheet") {
+      this.forum.hear(message);
+      return;
+    }
     this.worker.tell({ type: "taken", what: message.type });
     if (message.type === "sound") this.soundAt = performance.now();
     if (message.type === "picture") this.pictures.add(message.picture, this.speaker.pictureHoldMs());
@@ -206,6 +213,7 @@ export class Player {
     this.witness.onStatus(status);
     this.pause.onStatus(status);
     if (status.framesVerified > 0 && recall().since !== undefined) remember({ since: undefined });
+    if (status.isRecorded !== undefined) this.forum.offer();
     if (status.seated) this.captions.onSeated();
     if (status.seated && JSON.stringify(status.seat) !== JSON.stringify(recall().seat))
       remember({ seat: status.seat });

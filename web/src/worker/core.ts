@@ -1,4 +1,6 @@
 // The C++ viewer core, as src/apps/wasm/bindings.cpp exposes it.
+import { postOutcomes } from "../forum_terms";
+import type { ForumNews, Post, Sheet } from "../forum_terms";
 import { safeHere } from "../padded_frames";
 import { carriers, codecs, frameKinds, frameNumbers, refusalReasons, viewerStates } from "../terms";
 import type { Caption, Carrier, FrameNote, Invitation, Said, Seat, ViewerStatus } from "../terms";
@@ -17,6 +19,7 @@ export interface Host {
   caption(captions: Caption[]): void;
   /** The lines that the transcript has gained, if any. */
   transcribe(lines: Said[]): void;
+  forum(news: ForumNews): void;
 }
 
 interface Exports {
@@ -50,6 +53,7 @@ interface Exports {
   setVisible(visible: boolean): void;
   setSoundOnly(soundOnly: boolean): void;
   wantTranscript(isWanted: boolean): void;
+  post(now: number, browser: bigint, topic: bigint, choice: number, ageMs: number, size: number): void;
   leave(now: number): void;
   tellStatus(now: number): void;
 }
@@ -76,13 +80,14 @@ export class Core {
   private readonly statusFields = new Map<string, number>();
   private readonly captions: Caption[] = [];
   private readonly said: Said[] = [];
+  private sheet: Sheet = { questions: [] };
 
   private constructor(private readonly host: Host) {}
 
   static async load(host: Host): Promise<Core> {
     const core = new Core(host);
     const { instance } = await WebAssembly.instantiate(safeHere(await download("viewer.wasm")), {
-      host: core.hostImports(host),
+      host: { ...core.hostImports(host), ...core.forumImports(host) },
       wasi_snapshot_preview1: core.libcImports(),
     });
     core.wasm = instance.exports as unknown as Exports;
@@ -139,6 +144,19 @@ export class Core {
 
   wantTranscript(isWanted: boolean): void {
     this.wasm.wantTranscript(isWanted);
+  }
+
+  post({ browser, topic, choice, text, ageMs }: Post): void {
+    const bytes = utf8.encoder.encode(text);
+    if (!this.mail(bytes)) return;
+    this.wasm.post(
+      performance.now(),
+      BigInt(`0x${browser}`),
+      BigInt(`0x${topic}`),
+      choice,
+      ageMs,
+      bytes.length,
+    );
   }
 
   leave(): void {
@@ -233,6 +251,38 @@ export class Core {
       },
       statusField: (address: number, size: number, value: number) => {
         this.statusFields.set(this.text(address, size), value);
+      },
+    };
+  }
+
+  private forumImports(host: Host): WebAssembly.ModuleImports {
+    return {
+      receipt: (topic: bigint, isQuestion: number, position: number, choice: number) => {
+        const outcome = nameOf(postOutcomes, position);
+        host.forum({
+          type: "receipt",
+          receipt: { topic: hex(topic), isQuestion: isQuestion !== 0, outcome, choice },
+        });
+      },
+      shownPoll: (topic: bigint, address: number, size: number, isOpen: number) => {
+        this.sheet.poll = {
+          id: hex(topic),
+          text: this.text(address, size),
+          choices: [],
+          isOpen: isOpen !== 0,
+        };
+      },
+      shownChoice: (address: number, size: number, count: number) => {
+        const { poll } = this.sheet;
+        poll?.choices.push(this.text(address, size));
+        if (poll && count >= 0) (poll.counts ??= []).push(count);
+      },
+      shownQuestion: (topic: bigint, address: number, size: number, votes: number) => {
+        this.sheet.questions.push({ id: hex(topic), text: this.text(address, size), votes });
+      },
+      hasSheet: () => {
+        host.forum({ type: "sheet", sheet: this.sheet });
+        this.sheet = { questions: [] };
       },
     };
   }

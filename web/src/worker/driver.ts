@@ -1,4 +1,5 @@
 // Drives the viewer core from the browser's connections, decoders and timers. It decides nothing itself.
+import type { ForumNews } from "../forum_terms";
 import type { Caption, Carrier, FrameNote, Said, ToWorker, ViewerState } from "../terms";
 import { Audio } from "./audio";
 import { Connections } from "./connections";
@@ -69,6 +70,9 @@ export class Driver implements Host {
         case "wantTranscript":
           core.wantTranscript(order.isWanted);
           break;
+        case "post":
+          core.post(order.post);
+          break;
         case "leave":
           core.leave();
           this.core = undefined;
@@ -109,6 +113,10 @@ export class Driver implements Host {
 
   transcribe(lines: Said[]): void {
     this.outbox.transcript(lines);
+  }
+
+  forum(news: ForumNews): void {
+    this.outbox.forum(news);
   }
 
   private input(give: (core: Core) => void): void {

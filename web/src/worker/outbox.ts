@@ -1,4 +1,5 @@
 // Everything that the Worker tells the page. A page that is blocked takes nothing, so each kind has a cap.
+import type { ForumNews } from "../forum_terms";
 import { release, transferable } from "../terms";
 import type {
   Caption,
@@ -53,6 +54,10 @@ export class Outbox {
 
   transcript(lines: Said[]): void {
     post({ type: "transcript", lines });
+  }
+
+  forum(news: ForumNews): void {
+    post(news);
   }
 
   unsupported(what: "video" | "sound"): void {
