@@ -52,7 +52,7 @@ def write(fields: str, values: Fields) -> bytes:
         elif size == "id":
             out += b"".join(map(leb128, divmod(values.get(name, 0), 1 << 32)))
         elif size == "text":
-            out += leb128(len(values[name])) + values[name].encode()
+            out += leb128(len(values[name].encode())) + values[name].encode()
         else:
             out += values.get(name, 0).to_bytes(int(size), "little") if size else leb128(values.get(name, 0))
     return out
@@ -91,10 +91,13 @@ class Client:
         self.confirmed: set[int] = set()
         self.sequence = 0
         self.fed_back_at = 0.0
+        self.other_messages: list[bytes] = []
 
     def send(self, kind: int, name: str, values: Fields) -> None:
         self.state["number"] += 1
-        message = bytes([kind]) + write(layout(name), values | {"state": self.state})
+        self.send_bytes(bytes([kind]) + write(layout(name), values | {"state": self.state}))
+
+    def send_bytes(self, message: bytes) -> None:
         size = bytes([128 | len(message)]) if len(message) < 126 else b"\xfe" + len(message).to_bytes(2, "big")
         self.connection.sendall(b"\x82" + size + bytes(4) + message)
 
@@ -102,6 +105,7 @@ class Client:
         size = self.incoming.read(2)[1]
         message = self.incoming.read(int.from_bytes(self.incoming.read(2), "big") if size == 126 else size)
         if message[0] not in (PIECE, NOTICE):
+            self.other_messages.append(message)
             return
         fields = read(layout("Piece" if message[0] == PIECE else "Notice"), message[1:])
         self.sequence = fields["sequence"]

@@ -48,6 +48,14 @@ std::function<int()> declare(CLI::App& app) {
                  "One for each of the scenario's lectures, in its order")
       ->delimiter(',')
       ->envname("HOLDFAST_LECTURE_TICKETS");
+  app.add_option("--student-tickets", swarm.students.tickets,
+                 "A file with a personal ticket for each viewer");
+  app.add_option("--answers", swarm.students.answers,
+                 "Answer every poll, and write what comes of it to this file");
+  app.add_option("--answer-within", swarm.students.answer_within_s,
+                 "Seconds after a poll is shown; default: 10")
+      ->check(CLI::Range(0.0, 3600.0))
+      ->needs("--answers");
   app.add_option("--ca-file", swarm.fleet.ca_file, "Trust these CAs, and not the system's");
   app.add_option("--seed", flags->seed, "Default: the scenario's first")
       ->check(CLI::Range(std::int64_t{0}, INT64_MAX));

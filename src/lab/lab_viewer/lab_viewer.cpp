@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "core/wire/forum.h"
+
 namespace holdfast::inline lab {
 namespace {
 
@@ -130,6 +132,8 @@ void LabViewer::on_opened(ConnectionId connection) {
 void LabViewer::on_message(ConnectionId connection, ByteView message) {
   had_input_ = true;
   if (core_) core_->on_message(clock_.read(now_), connection, message);
+  if (wire::is_one_of<wire::ForumReceipt, wire::ForumSheet, wire::ForumTexts>(message))
+    on_forum_message(message);
 }
 
 void LabViewer::on_closed(ConnectionId connection) {

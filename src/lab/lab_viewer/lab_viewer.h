@@ -54,6 +54,7 @@ class LabViewer : public ViewerHost {
   // Its connections end without a word.
   virtual void on_vanished() = 0;
   virtual void on_new_address() = 0;
+  virtual void on_forum_message(ByteView /*message*/) {}
 
  private:
   void connect(ConnectionId id, std::string_view contact, Carrier carrier) final;

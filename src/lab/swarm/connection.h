@@ -9,6 +9,7 @@
 #include "lab/swarm/port_pool.h"
 #include "lab/swarm/run_clock.h"
 #include "lab/swarm/server_gate.h"
+#include "lab/swarm/student.h"
 #include "lab/swarm/viewer_time.h"
 #include "lab/world/timetable.h"
 #include "transport/net/event_loop.h"
@@ -19,6 +20,7 @@ namespace holdfast::inline lab {
 struct SwarmCommons {
   const World& world;
   const SwarmDirectory& directory;
+  StudentBody& students;
   RunClock clock;
   std::deque<ServerGate> gates;  // in the order of World::relays()
   std::vector<PlacedLecture> timetable = place_timetable(world);

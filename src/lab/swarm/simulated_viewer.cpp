@@ -36,6 +36,8 @@ SimulatedViewer::SimulatedViewer(ThreadCommons& thread, const ViewerPlan& plan, 
               ViewerLink(thread.swarm.world, plan.index)},
       outputs_(outputs) {
   device_.wake_at = plan.join_at;
+  if (thread.swarm.students.answers())
+    student_ = std::make_unique<Student>(thread.swarm.students, plan.index);
 }
 
 void SimulatedViewer::prefetch_connections() const {
@@ -126,6 +128,7 @@ TrueTime SimulatedViewer::step(TrueTime now) {
     if (now >= open.connection->browser_due()) open.connection->deliver(now);
   }
   TrueTime wake = end_step();
+  if (student_) wake = std::min(wake, run_student(now));
   for (Open& open : connections_) {
     if (open.ends != kForever) continue;
     if (now >= open.connection->browser_due()) poll(open, now);
@@ -133,9 +136,23 @@ TrueTime SimulatedViewer::step(TrueTime now) {
   }
   if (now >= review_at_) {
     review_at_ = now + kReviewPeriod;
-    outputs_.standing.store(standing_of(status(now)), std::memory_order_relaxed);
+    const std::optional<ViewerStatus> own = status(now);
+    outputs_.standing.store(standing_of(own), std::memory_order_relaxed);
+    if (student_ && own) student_->review(now, *own);
   }
   return failed_.empty() ? wake : now;
+}
+
+TrueTime SimulatedViewer::run_student(TrueTime now) {
+  if (now >= student_->due()) {
+    const ViewerStatus own = status(now).value_or(ViewerStatus{});
+    if (const auto message = student_->step(now, own)) send(own.connection, message->view());
+  }
+  return student_->due();
+}
+
+void SimulatedViewer::on_forum_message(ByteView message) {
+  if (student_) student_->on_message(now(), message);
 }
 
 void SimulatedViewer::poll(Open& open, TrueTime now) {
@@ -178,6 +195,9 @@ void SimulatedViewer::dial(ConnectionId id, std::string_view contact, Carrier ca
   std::optional<Destination> destination = device_.thread.swarm.directory.find(contact, device_.plan.lecture);
   if (destination && (carrier == Carrier::kWebTransport || destination->has_websocket)) {
     std::string& path = destination->watch.path;
+    if (const std::string ticket = device_.thread.swarm.students.ticket_of(device_.plan.index);
+        !ticket.empty())
+      path = "/watch?ticket=" + ticket;
     path +=
         fmt::format("{}tab={:016x}", path.find('?') == std::string::npos ? '?' : '&', device_.plan.index + 1);
     const auto open = carrier == Carrier::kWebTransport ? open_webtransport : open_websocket;

@@ -63,12 +63,14 @@ class SimulatedViewer final : LabViewer {
   void on_born(ViewerId id) override;
   void on_vanished() override;
   void on_new_address() override;
+  void on_forum_message(ByteView message) override;
 
   [[nodiscard]] TrueTime visit_due() const;
   void advance(TrueTime until, bool is_ahead);
   void use_sockets(TrueTime now);
   void take_turn(TrueTime now);
   TrueTime step(TrueTime now);
+  TrueTime run_student(TrueTime now);
   void poll(Open& open, TrueTime now);
   Open* find(ConnectionId id);
 
@@ -79,6 +81,7 @@ class SimulatedViewer final : LabViewer {
   TrueTime reached_ = -kForever;  // in modelled time
   std::vector<ConnectionId> failed_;
   TrueTime review_at_{};
+  std::unique_ptr<Student> student_;  // if the swarm answers polls
 };
 
 }  // namespace holdfast::inline lab

@@ -80,7 +80,8 @@ std::size_t threads_for(ViewerTime time, std::size_t viewers, std::size_t all_vi
 struct Swarm::State {
   State(const World& world, const SwarmOptions& options, const std::vector<std::uint32_t>& viewers)
       : directory(world, options.fleet, homes_of(world, viewers)),
-        commons{world, directory, RunClock()},
+        students(options.students, world.viewers().size()),
+        commons{world, directory, students, RunClock()},
         standings(world.viewers().size()),
         worker_of(world.viewers().size()) {}
 
@@ -103,6 +104,7 @@ struct Swarm::State {
   }
 
   SwarmDirectory directory;
+  StudentBody students;
   SwarmCommons commons;
   std::vector<std::atomic<Standing>> standings;
   std::vector<ViewerThread*> worker_of;  // null for a viewer of another share

@@ -6,6 +6,7 @@
 #include "lab/swarm/directory.h"
 #include "lab/swarm/lateness.h"
 #include "lab/swarm/run_clock.h"
+#include "lab/swarm/student.h"
 #include "lab/swarm/viewer_time.h"
 #include "lab/world/fault.h"
 #include "service/records/record_store.h"
@@ -14,6 +15,7 @@ namespace holdfast::inline lab {
 
 struct SwarmOptions {
   FleetAccess fleet;
+  StudentOptions students;
   // Of `shares` swarms, on as many hosts, that divide the world's viewers. It counts from 0.
   std::uint32_t share = 0;
   std::uint32_t shares = 1;
