@@ -33,11 +33,18 @@ void try_as_messages(ByteView rest) {
     });
     wire::dispatch<wire::TranscriptSummary, wire::TranscriptPage>(
         message, [&](const auto& part) { transcript.on_message(now, part); });
+    wire::dispatch<wire::CaptionStrike>(message, [&](const auto& strike) {
+      for (const std::uint64_t line : strike.lines) transcript.strike(now, line);
+    });
     wire::dispatch<wire::TranscriptRequest>(message, [&](const auto& request) {
       for (const auto& page : transcript.answer(now, request, 8, kMaxMessageBytes)) wire::write(page);
     });
     if (const auto captions = log.announce(now)) wire::write(*captions);
     log.take_news(now);
+  }
+  for (std::uint32_t number = 0; number < transcript.size(); ++number) {
+    const wire::CaptionLine line = transcript.line(Instant{1000h}, number);
+    invariant(line.text.empty() || !transcript.is_struck(line.id), "a line that is struck out has no text");
   }
 }
 

@@ -11,6 +11,7 @@ from pathlib import Path
 import recording_test as base
 from archive_file import FRAME, contents, entries
 from control_rig import in_seconds
+from doors_rig import Doors
 from off_the_record_test import WithOneCourse
 from rig import HOLDFAST, until
 
@@ -93,6 +94,29 @@ class OnACampus(WithOneCourse):
         self.until_whole(first, self.lecture)
         self.assertEqual(self.played(first)[0], counts)
         self.assertEqual((self.logged(first, "archive fetched"), self.logged(first, "copy begun")), (1, 0))
+
+    def test_a_caption_that_is_cut_in_a_pause_leaves_the_live_transcript_and_the_relays_disks(self):
+        self.until_long(1, 3)
+        self.caption(self.lecture, "Private.")
+        until("the caption", lambda: "Private." in self.played(1)[1])
+        minutes, seconds = re.search(r"\d+:(\d+):([\d.]+) -->", self.played(1)[1]).groups()
+        posted = 60 * int(minutes) + float(seconds)
+        self.until_long(1, posted + 9)
+        self.caption(self.lecture, "Public.")
+        self.holdfast("lecture", "no-record", self.lecture)
+        until("the recorders to leave", lambda: all(self.figure(number, "lectures") == 0 for number in (1, 2)))
+
+        def read_at(relay):
+            return Doors("law", self.viewer_port[relay], None).captions(self.link, b"Public.")
+
+        def is_stored():
+            return self.start("grep", "-rqs", "Private.", self.folder / "hosts.toml.state").wait() == 0
+        self.assertIn(b"Private.", read_at(1))
+        until("the line to be stored", is_stored)
+        self.holdfast("recording", "cut", self.lecture, posted - 1, posted + 1)
+        for relay in self.relays:
+            until("the line to go", lambda: b"Private." not in read_at(relay))
+        until("the line to leave the disks", lambda: not is_stored())
 
     def children(self, number):
         found = ""

@@ -19,6 +19,8 @@ class CaptionExchange {
   // The same for a log that is announced. Returns a request if it lacks lines, and has not asked too often.
   std::optional<wire::FleetCaptionRequest> follow(Instant now, const wire::FleetCaptions& message);
   void answer(Instant now, const Address& to, const wire::FleetCaptionRequest& message);
+  // As its log's.
+  std::optional<wire::Captions> announce(Instant now);
 
   // Of its transcript, if it is time to send that to every receiver.
   std::optional<wire::TranscriptSummary> summarize(Instant now);

@@ -24,7 +24,7 @@ CaptionReader::Outcome CaptionReader::on_captions(Instant now, const wire::Capti
   for (auto next = next_to_show(now); next != held_.end(); next = next_to_show(now)) {
     if (!shown_.contains(next->line.after) && before(next) == held_.end()) given_up_.insert(next->line.after);
     last_shown_ = {next->line.epoch, next->line.posted};
-    if (shown_.insert(next->line.id).second) outcome.lines.push_back(std::move(next->line));
+    if (shown_.insert(next->line.id).second && !next->line.text.empty()) outcome.lines.push_back(std::move(next->line));
     held_.erase(next);
   }
   return outcome;
@@ -32,8 +32,11 @@ CaptionReader::Outcome CaptionReader::on_captions(Instant now, const wire::Capti
 
 std::vector<wire::CaptionLine> CaptionReader::take_transcript(Instant now) {
   std::vector<wire::CaptionLine> lines;
-  for (; taken_lines_ < transcript_.size(); ++taken_lines_)
+  for (; taken_lines_ < transcript_.size(); ++taken_lines_) {
     lines.push_back(transcript_.line(now, taken_lines_));
+    const std::uint64_t struck = ~lines.back().id;
+    if (lines.back().text.empty()) lines.push_back({.id = struck});
+  }
   return lines;
 }
 

@@ -24,7 +24,8 @@ class CaptionReader {
   std::optional<wire::TranscriptRequest> on_transcript(Instant now, const auto& part) {
     return wants_transcript_ ? transcript_.on_message(now, part) : std::nullopt;
   }
-  // The lines that its transcript has gained since the last call, in no order.
+  // The lines that its transcript has gained since the last call, in no order. One with no text is struck out,
+  // also if it has been given before.
   std::vector<wire::CaptionLine> take_transcript(Instant now);
 
  private:

@@ -9,6 +9,7 @@ namespace holdfast::inline core {
 namespace {
 
 constexpr std::size_t kMaxUpwardBytes = 256 - kFleetIdsBytes - wire::FleetCaptions::kAddedBytes;
+constexpr std::ptrdiff_t kStrikesUpward = kMaxUpwardBytes / sizeof(std::uint64_t);
 constexpr std::size_t kPagesInAnswer = 8;
 constexpr Duration kResendAfter = 80ms;
 // An encoder that has restarted learns from this that it lacks the posts.
@@ -46,14 +47,18 @@ bool EncoderCaptions::on_server_message(Instant now, const Address& from, ByteVi
     for (const wire::TranscriptPage& page : answer_downward(now, exchange_.transcript(), request))
       send_message(port_, from, {}, page);
   };
+  const auto on_strike = [&](const wire::CaptionStrike& strike) {
+    for (const std::uint64_t line : strike.lines) exchange_.transcript().strike(now, line);
+  };
   return wire::dispatch<wire::FleetCaptions>(message, on_captions) ||
+         wire::dispatch<wire::CaptionStrike>(message, on_strike) ||
          wire::dispatch<wire::FleetCaptionRequest>(message, on_request) ||
          wire::dispatch<wire::TranscriptSummary, wire::TranscriptPage>(message, read_transcript) ||
          wire::dispatch<wire::TranscriptRequest>(message, give_transcript);
 }
 
 void EncoderCaptions::announce(Instant now, std::span<const Address> receivers) {
-  if (const std::optional<wire::Captions> captions = exchange_.log().announce(now)) {
+  if (const std::optional<wire::Captions> captions = exchange_.announce(now)) {
     for (const Address& receiver : receivers)
       send_message(port_, receiver, {}, wire::FleetCaptions{*captions});
   }
@@ -85,7 +90,12 @@ bool RelayCaptions::on_server_message(Instant now, const Address& from, ByteView
     if (before.request.next != place.request.next || before.challenge != place.challenge)
       delivery.due_at = place.request.next < posts_.end() ? now : now + kReminder;
   };
+  const auto on_strike = [&](const wire::CaptionStrike& strike) {
+    std::ranges::copy_if(strike.lines, std::back_inserter(untold_strikes_),
+                         [&](std::uint64_t line) { return transcript().strike(now, line); });
+  };
   return wire::dispatch<wire::FleetCaptions>(message, on_captions) ||
+         wire::dispatch<wire::CaptionStrike>(message, on_strike) ||
          wire::dispatch<wire::FleetCaptionRequest>(message, on_request) ||
          on_transcript_message(now, from, message);
 }
@@ -136,7 +146,11 @@ bool RelayCaptions::on_viewer_message(Instant now, ConnectionId connection, Byte
     for (const auto& each : make_messages()) host_.send_to_viewer(connection, wire::write(each).view());
   };
   const auto for_captions = [&](const wire::CaptionRequest& request) {
-    answer([&] { return log().answer(now, request); });
+    answer([&] {
+      std::vector<wire::Captions> messages = log().answer(now, request);
+      for (wire::Captions& each : messages) each = transcript().censored(std::move(each));
+      return messages;
+    });
   };
   const auto for_transcript = [&](const wire::TranscriptRequest& request) {
     answer([&] { return answer_downward(now, exchange_.transcript(), request); });
@@ -153,9 +167,11 @@ void RelayCaptions::tell_all(const auto& to_relays, const auto& to_viewers) {
 }
 
 Instant RelayCaptions::poll(Instant now) {
-  if (const auto captions = log().announce(now)) tell_all(wire::FleetCaptions{*captions}, *captions);
+  if (const auto captions = exchange_.announce(now)) tell_all(wire::FleetCaptions{*captions}, *captions);
   if (const auto summary = exchange_.summarize(now)) tell_all(*summary, *summary);
+  if (!untold_strikes_.empty() && transcript_upward_.try_spend(now, 1)) tell_strikes();
   Instant deadline = exchange_.deadline();
+  if (!untold_strikes_.empty()) deadline = std::min(deadline, transcript_upward_.ready_at(1));
   for (std::size_t encoder = 0; encoder < deliveries_.size(); ++encoder) {
     const Delivery& delivery = deliveries_.at(encoder);
     const auto due_at = [&] { return std::max(delivery.due_at, delivery.allowance.ready_at(1)); };
@@ -163,6 +179,14 @@ Instant RelayCaptions::poll(Instant now) {
     deadline = std::min(deadline, due_at());
   }
   return deadline;
+}
+
+// They would give the text to a relay that comes later. If this is lost, they find that they lack lines.
+void RelayCaptions::tell_strikes() {
+  const auto rest = untold_strikes_.begin() + std::min(std::ssize(untold_strikes_), kStrikesUpward);
+  const wire::Writer message = wire::write(wire::CaptionStrike{{untold_strikes_.begin(), rest}});
+  untold_strikes_.erase(untold_strikes_.begin(), rest);
+  for (const Address& encoder : host_.encoders()) host_.send_upward(encoder, message.view());
 }
 
 void RelayCaptions::deliver(Instant now, std::size_t encoder) {
@@ -178,7 +202,7 @@ void RelayCaptions::deliver(Instant now, std::size_t encoder) {
   delivery.allowance.spend(now, 1);
   delivery.due_at = now + (posts.lines.empty() ? kReminder : kResendAfter);
   const wire::FleetCaptions message{
-      .captions = std::move(posts), .proof = delivery.acknowledged.challenge, .are_posts = true};
+      .captions = transcript().censored(std::move(posts)), .proof = delivery.acknowledged.challenge, .are_posts = true};
   host_.send_upward(encoders[encoder], wire::write(message).view());
 }
 

@@ -65,6 +65,7 @@ class RelayCaptions {
   };
 
   void deliver(Instant now, std::size_t encoder);
+  void tell_strikes();
   bool on_transcript_message(Instant now, const Address& from, ByteView message);
   void tell_all(const auto& to_relays, const auto& to_viewers);
 
@@ -73,6 +74,7 @@ class RelayCaptions {
   CaptionLog posts_;
   std::array<Delivery, 2> deliveries_;
   TokenBucket transcript_upward_{2, 2};
+  std::vector<std::uint64_t> untold_strikes_;
   std::map<ConnectionId, int> viewers_requests_;  // in this second
   Instant second_began_at_ = kLongAgo;
 };

@@ -9,9 +9,28 @@ constexpr std::size_t kMostSenders = 256;
 
 void Transcript::add(Instant now, const wire::CaptionLine& line) {
   redate(lines_, now, line);
-  if (lines_.size() == kMostLines || !ids_.insert(line.id).second) return;
+  if (line.text.empty() && struck_.size() < 4 * kMostLines) {
+    for (const std::uint64_t id : {line.id, ~line.id}) {
+      if (struck_.insert(id).second && numbers_.contains(id)) lines_[numbers_.at(id)].line.text.clear();
+    }
+  }
+  if (lines_.size() == kMostLines || !numbers_.try_emplace(line.id, size()).second) return;
   lines_.push_back({line, now - line.age});
+  if (is_struck(line.id)) lines_.back().line.text.clear();
   digest_ += line.id;
+}
+
+bool Transcript::strike(Instant now, std::uint64_t line) {
+  const bool is_new = !is_struck(line);
+  add(now, {.id = ~line});
+  return is_new;
+}
+
+wire::Captions Transcript::censored(wire::Captions captions) const {
+  for (wire::CaptionLine& line : captions.lines) {
+    if (is_struck(line.id)) line.text.clear();
+  }
+  return captions;
 }
 
 wire::CaptionLine Transcript::line(Instant now, std::uint32_t number) const {

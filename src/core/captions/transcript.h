@@ -1,6 +1,7 @@
 #pragma once
 
 #include <optional>
+#include <unordered_map>
 #include <unordered_set>
 
 #include "core/captions/dated_line.h"
@@ -10,6 +11,9 @@ namespace holdfast::inline core {
 
 // All of a lecture's captions, as one server or viewer has them. It gets the lines that it missed from one
 // other at a time, apart from the live ones, which a backlog of hours would hold up.
+//
+// A line that is struck out keeps its place, with no text. The strike is one more line with no text, whose id
+// has every bit turned. So it spreads and is stored as lines are, and no copy of the text undoes it.
 class Transcript {
  public:
   // Some 40 hours of speech.
@@ -20,6 +24,12 @@ class Transcript {
   explicit Transcript(std::uint64_t id) : id_(id) {}
 
   void add(Instant now, const wire::CaptionLine& line);
+  // False if it knew of that strike.
+  bool strike(Instant now, std::uint64_t line);
+  [[nodiscard]] bool is_struck(std::uint64_t line) const { return struck_.contains(line); }
+  [[nodiscard]] std::size_t strikes() const { return struck_.size(); }
+  // Takes the text from those that are struck out.
+  [[nodiscard]] wire::Captions censored(wire::Captions captions) const;
   // Each returns what to ask the sender for next.
   std::optional<wire::TranscriptRequest> on_message(Instant now, const wire::TranscriptSummary& summary);
   std::optional<wire::TranscriptRequest> on_message(Instant now, const wire::TranscriptPage& page);
@@ -43,7 +53,8 @@ class Transcript {
 
   std::uint64_t id_;
   std::vector<DatedLine> lines_;
-  std::unordered_set<std::uint64_t> ids_;
+  std::unordered_map<std::uint64_t, std::uint32_t> numbers_;  // by id
+  std::unordered_set<std::uint64_t> struck_;
   std::uint64_t digest_ = 0;
   std::vector<Sender> senders_;  // the last heard comes last
   std::uint64_t reading_ = 0;    // the log that it has turned to

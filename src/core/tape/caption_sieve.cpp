@@ -39,6 +39,7 @@ std::vector<CaptionSieve::Kept> CaptionSieve::sift(Instant now, const Transcript
   std::vector<Kept> kept;
   std::erase_if(waiting_since_, [&](const auto& each) {
     wire::CaptionLine line = transcript.line(now, each.first);
+    if (line.text.empty()) return true;  // it has been cut
     const SourceTime posted = line.epoch == epoch ? line.posted : source_now - line.age;
     const bool is_vouched = now - line.age >= vouched.from && each.second <= vouched.until;
     Take take = is_vouched ? Take::kUnsealed : take_at(line.epoch, line.posted);

@@ -54,4 +54,15 @@ struct TranscriptPage {
   }
 };
 
+// Those lines have been cut from the recording. A recorder tells the relays, and each tells the encoders.
+struct CaptionStrike {
+  static constexpr std::uint8_t kType = 111;
+  static constexpr std::size_t kMaxLines = 128;
+  std::vector<std::uint64_t> lines;
+
+  static void fields(auto& io, auto& self) {
+    io.list(self.lines, kMaxLines, [&](auto& id) { io.fixed(id); });
+  }
+};
+
 }  // namespace holdfast::inline core::wire

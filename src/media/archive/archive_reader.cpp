@@ -38,7 +38,8 @@ void ArchiveReader::take_in(Instant now) {
       turn = raw(frame->header().id);
       is_a_copy = is_copy(frame->header().kind);
     } else if (entry.kind == EntryKind::kCaption) {
-      if (is_cut(cuts_, entry.kind, entry.epoch, entry.captured) || !captions_.insert(identity).second)
+      // A restarted recorder may have filed it again, under a later epoch.
+      if (!captions_.insert(identity).second || is_cut(cuts_, entry.kind, entry.epoch, entry.captured))
         return;
       turn = captions_.size();
     } else if (entry.kind != EntryKind::kSound && entry.kind != EntryKind::kStandIn) {

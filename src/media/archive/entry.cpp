@@ -47,6 +47,12 @@ Take ArchiveEntry::take() const {
   return frame ? frame->header().marks.take : caption_take;
 }
 
+std::uint64_t ArchiveEntry::caption_id() const {
+  std::uint64_t id = 0;
+  wire::Reader(body).fixed(id);
+  return id;
+}
+
 std::string ArchiveEntry::caption_text() const {
   const ByteView text = ByteView(body).subspan(std::min(body.size(), kCaptionIdBytes));
   return {text.begin(), text.end()};

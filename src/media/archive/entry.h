@@ -40,6 +40,7 @@ struct ArchiveEntry {
   // When its sender made it. That is `received`, unless it is marked as late.
   [[nodiscard]] DateSpan made() const;
   [[nodiscard]] Take take() const;
+  [[nodiscard]] std::uint64_t caption_id() const;
   [[nodiscard]] std::string caption_text() const;
 };
 

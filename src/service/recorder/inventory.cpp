@@ -59,7 +59,7 @@ const Inventory::Totals& Inventory::refresh() {
     items.sorted.insert(later, item);
     items.digest += identity;
     totals_.digest += identity;
-    if (entry.kind == EntryKind::kCaption) return;
+    if (entry.kind == EntryKind::kCaption) return captions_.push_back({entry.caption_id(), item});
     note_origin(entry);
     totals_.first = std::min(totals_.first, entry.received);
     totals_.last = std::max(totals_.last, entry.received);
@@ -73,6 +73,14 @@ std::vector<std::uint64_t> Inventory::identities() const {
     std::ranges::transform(items.sorted, std::back_inserter(all), &Item::identity);
   std::ranges::sort(all);
   return all;
+}
+
+std::vector<std::uint64_t> Inventory::captions_in(const Cuts& cuts) const {
+  std::vector<std::uint64_t> ids;
+  for (const auto& [id, item] : captions_) {
+    if (is_cut(cuts, item.kind, item.epoch, item.captured)) ids.push_back(id);
+  }
+  return ids;
 }
 
 // Each stretch, and its digest.

@@ -37,6 +37,8 @@ class Inventory {
 
   // Of its entries, sorted.
   [[nodiscard]] std::vector<std::uint64_t> identities() const;
+  // Their ids.
+  [[nodiscard]] std::vector<std::uint64_t> captions_in(const Cuts& cuts) const;
 
   // These three are a conversation: one recorder's summary, the other's request, and the first one's answer.
   [[nodiscard]] std::string summary() const;
@@ -89,6 +91,7 @@ class Inventory {
 
   ArchiveFiles files_;
   std::map<Stretch, Items> stretches_;
+  std::vector<std::pair<std::uint64_t, Item>> captions_;  // with their ids
   std::map<std::uint32_t, Duration> origins_;  // the date at which each epoch's clock began
   ArchiveWallTime upgraded_at_;
   Duration latest_input_{};  // the most by which an entry came after it was made

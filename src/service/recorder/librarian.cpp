@@ -107,6 +107,7 @@ void Librarian::tend(const std::shared_ptr<Recording>& recording, const Recorder
     return library_->expire(*recording);
   }
   if (note.has_ended && note.is_blank()) return library_->expire(*recording);
+  if (!note.has_ended && !note.orders.cuts.empty()) report.cut_captions[id] = recording->cut_captions();
   recording->review();
   make_copy(recording, news, report);
 }

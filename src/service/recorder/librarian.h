@@ -33,6 +33,7 @@ class Librarian {
     std::string fault;
     std::size_t recordings = 0;
     std::optional<std::uint64_t> free_bytes;
+    std::map<LectureId, std::vector<std::uint64_t>> cut_captions;  // of the lectures that go on
   };
 
   // `program` is holdfast-encoder.

@@ -139,7 +139,10 @@ void RecorderServer::start_side_threads(const std::filesystem::path& program, Re
   const auto librarian =
       std::make_shared<Librarian>(library_, program, settings_.keep_days, offer_.id.number);
   side_threads_.emplace_back(basics_.loop(), kTidyPeriod, [this, librarian, news = news_](bool /*is_asked*/) {
-    return [this, report = librarian->tidy(news->get())] { shelves_ = report; };
+    return [this, report = librarian->tidy(news->get())] {
+      shelves_ = report;
+      for (const auto& [lecture, lines] : report.cut_captions) strike_captions(lecture, lines);
+    };
   });
   const auto twins = std::make_shared<Twins>(library_, settings_);
   side_threads_.emplace_back(basics_.loop(), kTwinPeriod, [this, twins, news = news_](bool /*is_asked*/) {
@@ -208,6 +211,36 @@ RecorderServer::Tape& RecorderServer::tape_of(const RecordingNote& note) {
   return tape;
 }
 
+// In such an order that recorders differ in their relays, if there are many.
+std::vector<Address> RecorderServer::relays_of(LectureId lecture) const {
+  std::vector<Address> relays;
+  for (const auto& [relay, heard_at] : callers_)
+    relays.insert(offer_.id.number % 2 == 0 ? relays.begin() : relays.end(), relay);
+  if (!control_ || !control_->bulletin().lectures.contains(lecture)) return relays;
+  const Bulletin& bulletin = control_->bulletin();
+  const LecturePlan& plan = bulletin.lectures.at(lecture).plan;
+  for (const PlannedRelay& relay : plan.relays) relays.push_back(relay.address);
+  if (!relays.empty())
+    std::ranges::rotate(relays, relays.begin() + (2 * std::ptrdiff_t{offer_.id.number} % std::ssize(relays)));
+  for (const RelayId reserve : plan.reserves) {
+    if (bulletin.hosts.contains(host_of(reserve)))
+      relays.push_back(bulletin.hosts.at(host_of(reserve)).offer.address);
+  }
+  std::erase(relays, Address{});
+  return relays;
+}
+
+// For as long as the lecture lasts, since a relay may be away, and also in a pause, when it has no feed.
+void RecorderServer::strike_captions(LectureId lecture, std::span<const std::uint64_t> lines) {
+  LecturePort port(fleet_, lecture);
+  while (!lines.empty()) {
+    const auto some = lines.first(std::min(lines.size(), wire::CaptionStrike::kMaxLines));
+    lines = lines.subspan(some.size());
+    for (const Address& relay : relays_of(lecture))
+      send_message(port, relay, {}, wire::CaptionStrike{{some.begin(), some.end()}});
+  }
+}
+
 // Before a restart it may have heard of an end without having written all, which relays keep for a while.
 void RecorderServer::resume_ended(const std::function<bool(const RecordingNote&)>& is_wanted,
                                   const std::vector<Address>& relays) {
@@ -244,24 +277,12 @@ void RecorderServer::follow_bulletin(bool is_start) {
     // It may have been stopped before it had the end of the last take.
     const bool may_lack_some = is_start && !lecture.is_lit() && library_->note_of(id).bytes > 0;
     if (!is_named && !may_lack_some) continue;
-    std::vector<Address> relays;
-    for (const PlannedRelay& relay : lecture.plan.relays) relays.push_back(relay.address);
-    // So that recorders differ in their relays, if there are many.
-    if (!relays.empty()) {
-      std::ranges::rotate(relays,
-                          relays.begin() + (2 * std::ptrdiff_t{offer_.id.number} % std::ssize(relays)));
-    }
-    for (const RelayId reserve : lecture.plan.reserves) {
-      if (bulletin.hosts.contains(host_of(reserve)))
-        relays.push_back(bulletin.hosts.at(host_of(reserve)).offer.address);
-    }
-    std::erase(relays, Address{});
     const bool is_new_relief = !tapes_.contains(id) && lecture.recorders.size() > 2;
     Tape& tape = tape_of({id,
                           lecture.booking.stream,
                           lecture.booking.title,
                           {lecture.recorders.begin(), lecture.recorders.end()}});
-    tape.tap.set_relays(std::move(relays));
+    tape.tap.set_relays(relays_of(id));
     // What no disk took waits at the relays of the recorders before it.
     if (is_new_relief) tape.tap.call_round(now);
     if (!is_named) tape.closes_at = now + kLongestLinger;
@@ -306,16 +327,13 @@ void RecorderServer::follow_own_fleet(Instant now) {
   // Before that, the count may be only this recorder's own.
   if (plan.began != 0) note.counted_since = sys_seconds(std::chrono::seconds(plan.counted_since));
   for (const ListedRecorder& recorder : settings_.listed) note.recorders.insert(recorder.id);
-  std::vector<Address> relays;
-  for (const auto& [relay, heard_at] : callers_)
-    relays.insert(offer_.id.number % 2 == 0 ? relays.begin() : relays.end(), relay);
   // Any of them may have fed it before a restart.
   const bool is_new = !tapes_.contains(note.lecture);
   if (Tape& tape = tape_of(note); is_new) tape.tap.call_round(now);
   for (auto& [id, tape] : tapes_) {
     if (next_lecture(id) == plan.id && plan.last_end < UINT32_MAX)
       tape.note.last_picture = sys_seconds(std::chrono::seconds(plan.last_end));
-    tape.tap.set_relays(relays);
+    tape.tap.set_relays(relays_of(id));
     tape.due_at = kLongAgo;
   }
 }

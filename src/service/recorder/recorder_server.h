@@ -52,6 +52,8 @@ class RecorderServer {
   HttpsIdentity serve(const Certificate& certificate);
   Timekeeper& times_of(LectureId lecture);
   Tape& tape_of(const RecordingNote& note);
+  [[nodiscard]] std::vector<Address> relays_of(LectureId lecture) const;
+  void strike_captions(LectureId lecture, std::span<const std::uint64_t> lines);
   void resume_ended(const std::function<bool(const RecordingNote&)>& is_wanted,
                     const std::vector<Address>& relays);
   void follow_bulletin(bool is_start = false);

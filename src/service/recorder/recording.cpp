@@ -458,6 +458,11 @@ void Recording::revive(const RecordingNote& other) {
   publish();
 }
 
+std::vector<std::uint64_t> Recording::cut_captions() {
+  const std::scoped_lock lock(mutex_);
+  return inventory().captions_in(note_.orders.cuts);
+}
+
 std::string Recording::summary() {
   const std::scoped_lock lock(mutex_);
   return inventory().summary();

@@ -89,6 +89,7 @@ class Recording {
   void revive(const RecordingNote& other);
 
   // As Inventory's.
+  std::vector<std::uint64_t> cut_captions();
   std::string summary();
   std::vector<std::string> requests(std::string_view summary);
   bool holds(std::string_view request);

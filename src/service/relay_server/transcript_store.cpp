@@ -126,6 +126,10 @@ bool TranscriptStore::Kept::take(const Now& now, const Transcript& transcript) {
       has_changed = true;
     }
   }
+  if (std::exchange(strikes, transcript.strikes()) == strikes) return has_changed;
+  for (Line& line : lines) {
+    if (transcript.is_struck(line.caption.id)) has_changed |= !std::exchange(line.caption.text, "").empty();
+  }
   return has_changed;
 }
 
@@ -134,6 +138,7 @@ void TranscriptStore::keep(const Now& now, LectureId lecture, Transcript& transc
   Kept& kept = kept_[lecture];
   if (std::exchange(kept.log, transcript.summary().log) != transcript.summary().log) {
     kept.taken = 0;
+    kept.strikes = 0;
     kept.has_given = false;
   }
   if ((now.campus || !dates_matter) && !std::exchange(kept.has_given, true)) {
@@ -146,12 +151,12 @@ void TranscriptStore::keep(const Now& now, LectureId lecture, Transcript& transc
     }
   }
   const std::size_t stored = kept.lines.size();
-  const bool is_redated = kept.take(now, transcript);
-  if (!is_redated && stored == kept.lines.size()) return;
+  const bool has_changed = kept.take(now, transcript);
+  if (!has_changed && stored == kept.lines.size()) return;
   std::string news;
-  for (const Line& line : std::span(kept.lines).subspan(is_redated ? 0 : stored)) news += line.as_json();
+  for (const Line& line : std::span(kept.lines).subspan(has_changed ? 0 : stored)) news += line.as_json();
   const std::scoped_lock lock(disk_->mutex);
-  if (is_redated) disk_->texts.erase(lecture);
+  if (has_changed) disk_->texts.erase(lecture);
   disk_->texts[lecture] += news;
   disk_->changed.insert(lecture);
   writer_.ask();

@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <memory>
+#include <numeric>
 #include <random>
 #include <set>
 
@@ -34,13 +35,25 @@ class Fleet {
   void post(std::uint16_t relay, std::uint64_t id, const std::string& text, std::uint64_t after = 0) {
     servers_.at(relay)->relay.post(now_, {.id = id, .after = after, .text = text});
   }
+  // As a recorder does.
+  void strike(std::uint16_t relay, const std::vector<std::uint64_t>& lines) {
+    const wire::Writer message = wire::write(wire::CaptionStrike{lines});
+    Bytes datagram(sizeof(SessionId));
+    datagram.insert(datagram.end(), message.view().begin(), message.view().end());
+    land({kServers, relay, datagram});
+  }
   bool came_back(std::uint16_t relay, std::uint64_t id) { return servers_.at(relay)->relay.log().has(id); }
   const std::vector<std::string>& shown(std::uint16_t viewer) { return viewers_.at(viewer).shown; }
   void open_transcript(std::uint16_t viewer) { viewers_.at(viewer).reader.want_transcript(true); }
   std::set<std::string> transcript(std::uint16_t viewer) {
     Student& student = viewers_.at(viewer);
-    for (const wire::CaptionLine& line : student.reader.take_transcript(now_))
-      EXPECT_TRUE(student.transcript.insert(line.text).second);
+    for (const wire::CaptionLine& line : student.reader.take_transcript(now_)) {
+      if (line.text.empty()) {
+        student.transcript.erase(student.texts[line.id]);
+      } else {
+        EXPECT_TRUE(student.transcript.insert(student.texts[line.id] = line.text).second);
+      }
+    }
     return student.transcript;
   }
 
@@ -111,6 +124,7 @@ class Fleet {
     CaptionReader reader;
     std::vector<std::string> shown;
     std::set<std::string> transcript;
+    std::map<std::uint64_t, std::string> texts;
   };
   struct Flight {
     std::uint16_t from = 0;
@@ -405,6 +419,34 @@ TEST(Transcript, ALoneEncoderThatRestartsGetsItBackFromTheRelaysWithinTheirLimit
   fleet.open_transcript(kViewer);
   fleet.run(20s);
   EXPECT_EQ(fleet.transcript(kViewer), posted);
+}
+
+TEST(Transcript, LosesTheLinesThatAreStruckOutAtOneRelayAndNoRestartBringsThemBack) {
+  for (std::uint64_t seed = 0; seed < 8; ++seed) {
+    Fleet fleet(seed, 0.08);
+    fleet.seat(kViewer, 5);
+    fleet.open_transcript(kViewer);
+    std::set<std::string> kept = lecture(fleet, 80);
+    fleet.run(5s);
+    ASSERT_EQ(fleet.transcript(kViewer), kept);
+    std::vector<std::uint64_t> cut(40);
+    std::iota(cut.begin(), cut.end(), 41);
+    for (const std::uint64_t id : cut) ASSERT_EQ(kept.erase(text_of(id).substr(0, wire::kMaxCaptionBytes)), 1U);
+    const auto expect_only_the_rest = [&](std::uint16_t newcomer, std::uint16_t relay) {
+      fleet.seat(newcomer, relay);
+      fleet.open_transcript(newcomer);
+      fleet.run(10s);
+      EXPECT_EQ(fleet.transcript(newcomer), kept) << seed;
+      EXPECT_EQ(std::set(fleet.shown(newcomer).begin(), fleet.shown(newcomer).end()), kept) << seed;
+    };
+    fleet.strike(4, cut);
+    expect_only_the_rest(kViewer + 1, 4);
+    fleet.run(1min);
+    EXPECT_EQ(fleet.transcript(kViewer), kept) << "a page that is open";
+    for (std::uint16_t relay = 2; relay < kServers; ++relay) fleet.start(relay);
+    expect_only_the_rest(kViewer + 2, 5);
+    EXPECT_LE(fleet.most_upward, 15U);
+  }
 }
 
 TEST(Transcript, TakesNoPageThatWasMeantForAnotherAndNoMoreThanItsLimit) {

@@ -27,11 +27,13 @@ class StoredTranscript : public testing::Test {
     store_->keep({kStart + at, kNoon + at + error, is_told ? std::optional(kNoon + at) : std::nullopt},
                  kLecture, transcript, /*dates_matter=*/true);
   }
-  void restart_once_stored(const std::string& words) {
-    for (std::string text; text.find(words) == std::string::npos; std::this_thread::sleep_for(1ms))
+  std::string restart_once_stored(const std::string& words) {
+    std::string text;
+    for (; text.find(words) == std::string::npos; std::this_thread::sleep_for(1ms))
       std::getline(std::ifstream(folder_ / format_lecture_id(kLecture)), text, '\0');
     store_.emplace(loop_, folder_);
     transcript = Transcript(transcript.summary().log + 1);
+    return text;
   }
   Duration posted(std::uint32_t number) { return 1h - transcript.line(kStart + 1h, number).age; }
 
@@ -68,6 +70,18 @@ TEST_F(StoredTranscript, HasTheBetterDateOfALineThatWaitedInASocket) {
   keep(20s);
   ASSERT_EQ(transcript.size(), 2U);
   EXPECT_EQ(posted(0), 0s);
+}
+
+TEST_F(StoredTranscript, LosesTheTextOfALineThatIsStruckOut) {
+  transcript.add(kStart, {.id = 1, .text = "private"});
+  for (std::uint64_t id = 2; id < 300; ++id) transcript.add(kStart, {.id = id, .text = "public"});
+  keep(1s);
+  transcript.strike(kStart + 2s, 1);
+  keep(2s);
+  EXPECT_EQ(restart_once_stored(std::to_string(~std::uint64_t{1})).find("private"), std::string::npos);
+  transcript.add(kStart + 3s, {.id = 1, .text = "private"});
+  keep(3s);
+  EXPECT_EQ(transcript.line(kStart + 3s, 0).text, "");
 }
 
 }  // namespace

@@ -74,12 +74,15 @@ export class Transcript {
     return !this.panel.hidden;
   }
 
-  /** With no lines it says only that there is a transcript. */
+  /** With no lines it says only that there is a transcript. A line with no text has been cut. */
   add(lines: Said[]): void {
     this.toggle.hidden = false;
     this.hasLiveLines = true;
-    for (const said of lines)
-      if (!this.entries.has(said.id)) this.entries.set(said.id, { said, at: Date.now() - said.ageMs });
+    for (const said of lines) {
+      const known = this.entries.get(said.id);
+      if (!known) this.entries.set(said.id, { said, at: Date.now() - said.ageMs });
+      else if (said.text === "") known.said.text = "";
+    }
     if (lines.length > 0) this.frame ??= requestAnimationFrame(this.render.bind(this));
   }
 
@@ -126,7 +129,7 @@ export class Transcript {
     const unrecorded = (this.showsLive ? this.ordered() : []).filter(({ said }) => {
       const count = counts.get(said.text) ?? 0;
       counts.set(said.text, count - 1);
-      return count <= 0;
+      return count <= 0 && said.text !== "";
     });
     return [
       ...this.recorded.map(({ row }) => row),
