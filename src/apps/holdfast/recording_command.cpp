@@ -24,6 +24,9 @@ std::function<int()> declare_recording(CLI::App& app) {
   const auto span = std::make_shared<std::array<std::string, 2>>();
   cut->add_option("from", span->at(0), "Its beginning as the player shows it, such as 12:30")->required();
   cut->add_option("until", span->at(1), "Its end")->required();
+  const auto anyway = std::make_shared<bool>();
+  cut->add_flag("--anyway", *anyway,
+                "Go by the times of the recorders that answer, though they may lack a part");
   const std::map<const CLI::App*, Kind> orders{
       {cut, Kind::kCut},
       {add("hide", "Keep a recording from students, and erase nothing"), Kind::kHide},
@@ -36,7 +39,7 @@ std::function<int()> declare_recording(CLI::App& app) {
     if (list->parsed()) return list_recordings(sources(), std::cout, std::cerr);
     for (const auto& [command, kind] : orders) {
       if (!command->parsed()) continue;
-      RecordingOrder order{.kind = kind};
+      RecordingOrder order{.kind = kind, .goes_anyway = *anyway};
       if (kind == Kind::kCut) {
         std::tie(order.from, order.until) =
             std::pair(parse_played_time(span->at(0)), parse_played_time(span->at(1)));

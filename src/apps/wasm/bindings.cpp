@@ -115,6 +115,7 @@ void read_captions(Instant now, ConnectionId connection, const wire::Captions& c
   const auto [lines, request] = module().captions.on_captions(now, captions);
   if (request) module().host.send(connection, wire::write(*request).view());
   for (const wire::CaptionLine& line : lines) {
+    if (line.text.empty()) continue;
     const Instant show_at = module().viewer().heard_at(now, line.epoch, line.posted);
     host_caption(line.id, line.text.data(), line.text.size(), to_ms(show_at.time_since_epoch()),
                  to_ms(line.age));

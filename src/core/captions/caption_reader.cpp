@@ -24,7 +24,7 @@ CaptionReader::Outcome CaptionReader::on_captions(Instant now, const wire::Capti
   for (auto next = next_to_show(now); next != held_.end(); next = next_to_show(now)) {
     if (!shown_.contains(next->line.after) && before(next) == held_.end()) given_up_.insert(next->line.after);
     last_shown_ = {next->line.epoch, next->line.posted};
-    if (shown_.insert(next->line.id).second && !next->line.text.empty()) outcome.lines.push_back(std::move(next->line));
+    if (shown_.insert(next->line.id).second) outcome.lines.push_back(std::move(next->line));
     held_.erase(next);
   }
   return outcome;

@@ -11,7 +11,7 @@ namespace holdfast::inline core {
 class CaptionReader {
  public:
   struct Outcome {
-    std::vector<wire::CaptionLine> lines;         // to show, each at most once and in order
+    std::vector<wire::CaptionLine> lines;         // to show if they have text, each once and in order
     std::optional<wire::CaptionRequest> request;  // to send back on the same connection
   };
 
@@ -24,8 +24,8 @@ class CaptionReader {
   std::optional<wire::TranscriptRequest> on_transcript(Instant now, const auto& part) {
     return wants_transcript_ ? transcript_.on_message(now, part) : std::nullopt;
   }
-  // The lines that its transcript has gained since the last call, in no order. One with no text is struck out,
-  // also if it has been given before.
+  // The lines that its transcript has gained since the last call, in no order. One with no text is struck
+  // out, also if it has been given before.
   std::vector<wire::CaptionLine> take_transcript(Instant now);
 
  private:

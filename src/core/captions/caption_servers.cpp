@@ -201,8 +201,9 @@ void RelayCaptions::deliver(Instant now, std::size_t encoder) {
   posts.log += encoder;
   delivery.allowance.spend(now, 1);
   delivery.due_at = now + (posts.lines.empty() ? kReminder : kResendAfter);
-  const wire::FleetCaptions message{
-      .captions = transcript().censored(std::move(posts)), .proof = delivery.acknowledged.challenge, .are_posts = true};
+  const wire::FleetCaptions message{.captions = transcript().censored(std::move(posts)),
+                                    .proof = delivery.acknowledged.challenge,
+                                    .are_posts = true};
   host_.send_upward(encoders[encoder], wire::write(message).view());
 }
 

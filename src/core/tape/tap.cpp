@@ -19,6 +19,8 @@ constexpr std::uint64_t kSpread = 0x9e3779b97f4a7c15;
 constexpr Duration kBreak = 500ms;
 constexpr Duration kCatchingUp = 2s;
 constexpr Duration kBeaconAwaited = 1s;
+// Its relays may have joined a moment after the first.
+constexpr std::uint32_t kOpeningFrames = 90;
 constexpr Duration kSiftingPeriod = 200ms;
 
 std::uint64_t mark_of(const wire::FrameTag& tag) {
@@ -139,8 +141,20 @@ void Tap::give(Instant now, Waiting each) {
     Continuity& line = lines_[each.frame->header().epoch];
     if (is_unsealed && vouched_.from != kLongAgo) is_kept = line.admits(each.frame->header(), is_kept);
     is_kept ? line.add(now, *each.frame) : line.pass_over(each.frame->header());
+    look_for_the_start(now, each, is_kept);
   }
   if (is_kept) sink_(std::move(each.taken));
+}
+
+void Tap::look_for_the_start(Instant now, const Waiting& each, bool is_kept) {
+  const FrameHeader& header = each.frame.value().header();
+  if (!header.on_spine() || is_copy(header.kind) || now >= start_seen_at_) return;
+  if (header.serial < kOpeningFrames) {
+    start_seen_at_ = kLongAgo;
+  } else if (each.taken.captured_at < oldest_captured_at_) {
+    oldest_captured_at_ = each.taken.captured_at;
+    start_seen_at_ = is_kept ? kNever : now + kCatchingUp;  // older ones may yet come
+  }
 }
 
 void Tap::give_waiting(Instant now) {

@@ -53,6 +53,8 @@ class Tap {
   [[nodiscard]] std::size_t feeders() const;
   // Relays have fed it with no break for long enough to give it all that they have.
   [[nodiscard]] bool has_caught_up(Instant now) const;
+  // What it was sent reaches back to the stream's beginning, or to something that is off the record.
+  [[nodiscard]] bool has_seen_the_start(Instant now) const { return now >= start_seen_at_; }
   // It is being sent what it has missed.
   [[nodiscard]] bool is_catching_up(Instant now) const;
   // Recording is off, and a late sender may yet bring something from before then.
@@ -119,6 +121,7 @@ class Tap {
   void on_sound(Instant now, Feed& feed, const wire::Sound& sound);
   void on_captions(Instant now, const Address& from, ByteView message);
   void give(Instant now, Waiting each);
+  void look_for_the_start(Instant now, const Waiting& each, bool is_kept);
   void give_waiting(Instant now);
   void give_captions(Instant now);
   void send_receipt(Instant now, Feed& feed);
@@ -144,6 +147,8 @@ class Tap {
   Instant heard_since_ = kLongAgo;
   Instant live_since_ = kNever;
   Instant live_until_ = kLongAgo;
+  Instant oldest_captured_at_ = kNever;  // of a frame on the spine
+  Instant start_seen_at_ = kNever;
   FrameHeader newest_;  // on the spine of the epoch that was live last
   Instant newest_came_at_ = kLongAgo;
   std::vector<Waiting> waiting_;

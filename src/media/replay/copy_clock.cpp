@@ -43,6 +43,23 @@ std::pair<CopyClock, Duration> CopyClock::run_on(const std::filesystem::path& co
   return {clock, length};
 }
 
+Duration CopyClock::sure_until(const std::filesystem::path& copy, ArchiveWallTime agreed) {
+  const CopyClock former = read(copy);
+  CopyClock clock;
+  ArchiveReader reader({copy.parent_path()}, CodecId::kAv1);
+  reader.read_to_end();
+  while (const std::optional<PlayedEntry> entry = reader.next()) {
+    const std::size_t next = clock.pieces_.size();
+    const Duration at = clock.follow(*entry, former);
+    if (clock.pieces_.size() == next) continue;
+    // The archive has been filled since the copy was made.
+    if (next < former.pieces_.size() && former.pieces_[next] != clock.pieces_[next])
+      return std::min(at, former.pieces_[next].from);
+    if (next > 0 && entry->received > agreed) return at;
+  }
+  return former.end_of(std::max<std::size_t>(clock.pieces_.size(), 1) - 1);
+}
+
 Duration CopyClock::follow(const PlayedEntry& entry, const CopyClock& former) {
   if (entry.kind != EntryKind::kCaption &&
       (pieces_.empty() || entry.epoch != pieces_.back().epoch || entry.shift != readers_shift_)) {

@@ -23,6 +23,9 @@ class CopyClock {
   static CopyClock find(const std::filesystem::path& copy);
   // The same clock, run on beyond that copy's end through all of the archive, whose length it gives too.
   static std::pair<CopyClock, Duration> run_on(const std::filesystem::path& copy);
+  // Up to which of that copy's times any other of the lecture has the same. Another archive is known to have
+  // no more than this one only up to the date `agreed`, so a later break may be a hole.
+  static Duration sure_until(const std::filesystem::path& copy, ArchiveWallTime agreed);
 
   // Takes each entry in turn, and gives its time. A few more packets at an epoch's edge would move all that
   // follows, so it keeps to a `former` copy's times where they are nearly the same.
@@ -37,6 +40,8 @@ class CopyClock {
     Duration from{};
     std::uint32_t epoch = 0;
     Duration shift{};  // from the capture to the copy's time
+
+    friend bool operator==(const Piece&, const Piece&) = default;
   };
 
   [[nodiscard]] Duration end_of(std::size_t piece) const;

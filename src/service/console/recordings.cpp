@@ -82,7 +82,7 @@ bool ask_all(const Settings& settings, std::ostream& errors, const Errand& erran
 
 const char* state_of(const RecordingNote& note, const std::vector<RecordingNote>& damaged, bool is_coding) {
   if (!note.has_ended) return note.is_paused ? "paused" : "recording";
-  if (note.lacks_end ||
+  if (note.begins_late() || note.lacks_end ||
       !std::ranges::all_of(damaged, [&](const auto& each) { return note.makes_up_for(each); }))
     return "damaged";
   if (is_coding) return "coding";
@@ -102,7 +102,7 @@ bool list_recordings(const Sources& sources, std::ostream& out, std::ostream& er
   };
   std::map<std::pair<std::string, LectureId>, Row> rows;
   const auto worth = [](const RecordingNote& note) {
-    return std::pair(!note.is_damaged() && !note.lacks_end, note.until - note.from);
+    return std::pair(!note.is_damaged() && !note.lacks_end && !note.begins_late(), note.until - note.from);
   };
   const bool is_whole =
       ask_all(load_settings(sources), errors, [&](const std::string& recorder, const Ask& ask) {

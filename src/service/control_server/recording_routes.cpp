@@ -31,6 +31,7 @@ RecordingOrder read_order(const HttpRequest& request) {
   const Cell cell = read_object(request.body, kFields);
   order.from = parse_played_time(cell("from"));
   order.until = parse_played_time(cell("until"));
+  order.goes_anyway = request.query("anyway") == "1";
   return order;
 }
 
@@ -47,6 +48,8 @@ HttpResponse answer(const ServerSettings& settings, const std::map<std::string, 
   return plain(refusal.status, refusal.line);
 } catch (const NoSuchRecording& error) {
   return plain(404, error.what());
+} catch (const UnsureTimes& error) {
+  return plain(409, error.what());
 } catch (const std::invalid_argument& error) {
   return plain(400, error.what());
 }

@@ -44,9 +44,14 @@ HttpResponse give_note(Library& library, LectureId id) {
 }
 
 // After a line with the time up to which they are sure.
-HttpResponse give_cuts(const Recording& recording, const PlayedSpan& span) {
+HttpResponse give_cuts(const Recording& recording, const PlayedSpan& span, bool is_alone) {
   const RecordingNote note = recording.note();
   const std::filesystem::path copy = recording.copy_folder(note.copy);
+  const bool is_settled = note.copy_state == RecordingNote::Copy::kWhole && note.has_agreed();
+  if (is_alone &&
+      (note.begins_late() ||
+       (!is_settled && CopyClock::sure_until(copy, note.agreed_until.value_or(note.until)) < span.until)))
+    return answer(kBinary, "unsure");
   const Duration copied = from_seconds(note.seconds);
   auto [clock, length] = span.until <= copied || note.copy_state == RecordingNote::Copy::kWhole
                              ? std::pair(CopyClock::find(copy), copied)
@@ -99,7 +104,7 @@ HttpResponse answer_for_archives(Library& library, const std::string& fleet_secr
             }};
   }
   if (request.path() == "/archives/cuts")
-    return give_cuts(*recording, {Duration(number("from")), Duration(number("until"))});
+    return give_cuts(*recording, {Duration(number("from")), Duration(number("until"))}, number("alone") != 0);
   if (request.path() == "/archives/entries") {
     const Bytes entries = recording->answer(request.body);
     return answer(kBinary, std::string(entries.begin(), entries.end()));

@@ -92,7 +92,7 @@ class Inventory {
   ArchiveFiles files_;
   std::map<Stretch, Items> stretches_;
   std::vector<std::pair<std::uint64_t, Item>> captions_;  // with their ids
-  std::map<std::uint32_t, Duration> origins_;  // the date at which each epoch's clock began
+  std::map<std::uint32_t, Duration> origins_;             // the date at which each epoch's clock began
   ArchiveWallTime upgraded_at_;
   Duration latest_input_{};  // the most by which an entry came after it was made
   Totals totals_;

@@ -162,6 +162,12 @@ void Library::read_folder(const fs::path& folder, const std::map<std::string, st
     note.life = orders.life;
     note.age = std::max<Duration>(note.age, age);
   }
+  // That release gave a deletion no life, and only its date sets it against a restore that others know of.
+  if (note.format == 0 && note.is_deleted && !note.has_expired && !has_archive(folder)) {
+    const auto written = std::chrono::file_clock::to_sys(fs::last_write_time(folder / kNoteFile));
+    note.life =
+        std::max<std::uint64_t>(note.life, std::max<std::int64_t>(written.time_since_epoch() / 1ms, 0));
+  }
   // A backup undoes an expiry, in a life that is still below any order's. A tool that overwrites nothing
   // leaves the expiry's note among its files.
   if (note.is_deleted ? note.has_expired && has_archive_ended(folder) && has_archive(folder)
@@ -231,7 +237,11 @@ std::vector<RecordingNote> Library::notes_of(const std::string& stream) const {
 
 std::shared_ptr<Recording> Library::open(const RecordingNote& other) {
   if (std::shared_ptr<Recording> known = find(other.lecture)) return known;
-  const RecordingNote note{.lecture = other.lecture, .stream = other.stream, .life = other.life};
+  const RecordingNote note{.lecture = other.lecture,
+                           .stream = other.stream,
+                           .life = other.life,
+                           .lacks_start = other.lacks_start,
+                           .agreed_until = std::chrono::sys_seconds{}};
   auto made = std::make_shared<Recording>(folder_of(other.lecture), note, false, commons_);
   const std::scoped_lock lock(mutex_);
   return recordings_.try_emplace(other.lecture, std::move(made)).first->second;

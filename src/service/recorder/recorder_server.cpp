@@ -355,6 +355,7 @@ void RecorderServer::publish_news() {
   for (const auto& [id, tape] : tapes_) {
     news.taped.push_back(tape.note);
     news.taped.back().is_unjudged = control_ && tape.has_unsealed;
+    news.taped.back().lacks_start = !tape.tap.has_seen_the_start(monotonic_now());
     news.taped.back().lacks_end = tape.is_cut_short;
     news.taped.back().live_until =
         std::chrono::floor<std::chrono::seconds>(times_.at(id).clock().at(tape.tap.live_until()));

@@ -53,6 +53,7 @@ std::size_t hash_of(RecordingNote note) {
     note.until = floor<std::chrono::minutes>(note.until);
     note.digest = note.bytes = 0;
     note.seconds = 0;
+    note.agreed_until = {};
   }
   note.age = {};  // the library stores that
   return std::hash<std::string>()(write_notes({note}));
@@ -209,6 +210,7 @@ void Recording::learn(const RecordingNote& other) {
   note_.counted_since = std::max(note_.counted_since, other.counted_since);
   note_.last_picture = std::max(note_.last_picture, other.last_picture);
   note_.is_unjudged = note_.is_unjudged || other.is_unjudged;
+  note_.lacks_start = note_.lacks_start && other.lacks_start;
   if (note_.stream.empty()) note_.stream = other.stream;
   if (note_.title.empty() || (!note_.has_ended && !other.title.empty())) note_.title = other.title;
   const Duration age = note().age;
@@ -294,6 +296,14 @@ void Recording::share_damage(const RecordingNote& other) {
   } else {
     return;
   }
+  publish();
+}
+
+void Recording::agree(bool has_start) {
+  const std::scoped_lock lock(mutex_);
+  if (note_.has_agreed() && !(has_start && note_.lacks_start)) return;
+  note_.agreed_until = note_.until;
+  note_.lacks_start = note_.lacks_start && !has_start;
   publish();
 }
 
@@ -412,7 +422,9 @@ void Recording::bury(std::uint64_t life, bool has_expired) {
            .life = life,
            // An expiry does not spread, but a deletion in a pause must.
            .pauses = has_expired ? deletions_in(note_.pauses) : Pauses{},
-           .bearings = {.lead = note_.bearings.lead}};
+           .bearings = {.lead = note_.bearings.lead},
+           .lacks_start = note_.lacks_start,
+           .agreed_until = std::chrono::sys_seconds{}};
   fit_from_ = ++repairs_;
   is_blanking_ = false;
   listed_digest_ = 0;

@@ -62,6 +62,8 @@ class Recording {
   void read_again();
   // It has just what that one has, and so is as damaged or as mended.
   void share_damage(const RecordingNote& other);
+  // It has all that another recorder has so far.
+  void agree(bool has_start);
   void set_lacks_end(bool lacks_end);
   std::shared_ptr<const Draft> begin_copy(std::uint32_t repairs);
   // True while a former copy has yet to go.

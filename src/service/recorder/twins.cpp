@@ -151,6 +151,8 @@ void Twins::take_orders(Twin& twin) {
 void Twins::compare(Twin& twin, RecordingNote theirs, bool is_taped) {
   const RecordingNote own = library_->note_of(theirs.lecture);
   const bool is_known = own.lecture != LectureId{};
+  // That counts only once it has fetched all.
+  const bool has_start = !std::exchange(theirs.lacks_start, true);
   // Only an operator's deletion spreads, and only a restore undoes it. An age is judged by its own keep_days.
   if (theirs.has_expired && own.has_ended && !own.is_deleted) library_->adopt(theirs);
   if (theirs.has_expired && is_known && !own.is_deleted && theirs.life >= own.life &&
@@ -201,6 +203,7 @@ void Twins::compare(Twin& twin, RecordingNote theirs, bool is_taped) {
     if (fetch_entries(twin, theirs, *recording)) return;
     if (is_final) twin.exhausted[theirs.lecture] = digests();
   }
+  if (theirs.digest != 0) recording->agree(has_start);
   if (is_final && !is_taped && digests().first == digests().second) {
     recording->share_damage(theirs);
     if (theirs.lacks_end && !own.has_ended) recording->set_lacks_end(true);

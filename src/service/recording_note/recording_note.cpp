@@ -170,6 +170,8 @@ std::string write_notes(const std::vector<RecordingNote>& notes) {
     if (note.orders != RecordingOrders{}) list.back()["orders"] = write_one(note.orders);
     if (!note.erased.empty()) list.back()["erased"] = write_cuts(note.erased);
     if (note.is_unjudged) list.back()["unjudged"] = true;
+    if (note.agreed_until) list.back()["agreed_until"] = note.agreed_until->time_since_epoch().count();
+    if (note.lacks_start) list.back()["lacks_start"] = true;
     if (note.lacks_end) list.back()["lacks_end"] = true;
     if (note.bearings.lead) list.back()["clock_lead"] = note.bearings.lead->count();
     if (note.bearings.fed_until_pause != 0) list.back()["fed_until_pause"] = note.bearings.fed_until_pause;
@@ -227,6 +229,7 @@ std::vector<RecordingNote> read_notes(std::string_view text) try {
                        .is_paused = each.value("paused", false),
                        .is_unjudged = each.value("unjudged", !each.contains("paused")),
                        .bearings = read_bearings(each),
+                       .lacks_start = each.value("lacks_start", false),
                        .lacks_end = each.value("lacks_end", false),
                        .sound_digest = number("sound_digest"),
                        .sound_bytes = number("sound_bytes"),
@@ -241,6 +244,7 @@ std::vector<RecordingNote> read_notes(std::string_view text) try {
                        .is_coding = each.value("coding", false)};
     for (const json& recorder : each.value("recorders", json::array()))
       note.recorders.insert(static_cast<std::uint32_t>(recorder.get_ref<const std::uint64_t&>()));
+    if (each.contains("agreed_until")) note.agreed_until = time("agreed_until");
     if (!each.contains("paused")) read_open_pause(each, note);
     if (!note.stream.empty() && !are_of_one_stream(note.lecture, first_lecture_of(note.stream)))
       throw std::invalid_argument("a lecture is not of its stream");

@@ -64,8 +64,11 @@ struct RecordingNote {
   // It may have entries that no leader has judged, so control's pauses hold for what has no seal.
   bool is_unjudged = false;
   ClockBearings bearings;
-  bool lacks_end =
-      false;  // no relay fed it up to the lecture's end, and no other recorder has made up for that
+  // No relay fed it from the beginning, or up to the end, and no other recorder has made up for that.
+  bool lacks_start = false;
+  bool lacks_end = false;
+  // Up to then it has all that another recorder had. Before release 0.8.0 that was not noted.
+  std::optional<std::chrono::sys_seconds> agreed_until;
   // What the archive had, for as long as it lacks some of that.
   std::uint64_t sound_digest = 0;
   std::uint64_t sound_bytes = 0;
@@ -83,6 +86,8 @@ struct RecordingNote {
   friend bool operator==(const RecordingNote&, const RecordingNote&) = default;
 
   [[nodiscard]] bool is_damaged() const { return sound_bytes > 0; }
+  [[nodiscard]] bool has_agreed() const { return agreed_until.value_or(until) >= until; }
+  [[nodiscard]] bool begins_late() const { return lacks_start && deletions_in(pauses).empty(); }
   [[nodiscard]] bool makes_up_for(const RecordingNote& damaged) const {
     return digest == damaged.sound_digest || (mended_digest != 0 && mended_digest == damaged.sound_digest);
   }

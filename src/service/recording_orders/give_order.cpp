@@ -72,15 +72,25 @@ Cuts find_cuts(Recorders& recorders, std::vector<Holder> holders, const Recordin
                            "&from=" + std::to_string(order.from.count()) +
                            "&until=" + std::to_string(order.until.count());
   std::optional<std::chrono::seconds> longest;
+  bool is_unsure = false;
   for (const auto& [name, note] : holders) {
-    const std::string answer = recorders.ask(path, kWorkAwaited, "", name)[name];
-    if (answer.empty()) continue;
+    const bool is_alone = !order.goes_anyway && !recorders.failures.empty() && note.recorders.size() > 1;
+    const std::string answer =
+        recorders.ask(path + (is_alone ? "&alone=1" : ""), kWorkAwaited, "", name)[name];
+    is_unsure = is_unsure || answer == "unsure";
+    if (answer.empty() || answer == "unsure") continue;
     const auto length =
         std::chrono::ceil<std::chrono::seconds>(Duration(std::strtoll(answer.c_str(), nullptr, 10)));
     const bool has_all = note.has_ended && !note.lacks_end && !note.is_damaged();
     if (order.from < length && (order.until <= length || has_all))
       return read_orders(answer.substr(answer.find('\n') + 1))[order.lecture].cuts;
     longest = std::max(longest.value_or(length), length);
+  }
+  if (is_unsure) {
+    throw UnsureTimes(
+        "nothing is cut, since " + recorders.failures.begin()->first +
+        " does not answer, and the others may have missed a part, which would move their times. Hide the "
+        "recording until it is back. Or find the span again in a player that you open now, and cut anyway");
   }
   if (!longest) return {};
   throw std::invalid_argument("nothing is cut, since the recorders that answer have only " +

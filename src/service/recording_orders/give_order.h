@@ -19,6 +19,7 @@ struct RecordingOrder {
   // Of a cut, as a player shows them.
   Duration from{};
   Duration until{};
+  bool goes_anyway = false;  // those are the times of the recorders that answer
 };
 
 struct OrderOutcome {
@@ -30,11 +31,17 @@ struct NoSuchRecording : ServerError {
   using ServerError::ServerError;
 };
 
+// The copy that was watched may be that of a recorder which does not answer, and have other times.
+struct UnsureTimes : ServerError {
+  using ServerError::ServerError;
+};
+
 // As `90`, `1:30` or `0:01:30.5`. Throws std::invalid_argument.
 Duration parse_played_time(std::string_view text);
 
 // Gives it to all of a fleet's recorders at once, by their names and addresses. To give one again changes
-// nothing. Throws NoSuchRecording, or std::invalid_argument for a cut that is not within the recording.
+// nothing. Throws NoSuchRecording, UnsureTimes, or std::invalid_argument for a cut that is not within the
+// recording.
 OrderOutcome give_order(const std::map<std::string, std::string>& addresses, const ServerSettings& settings,
                         const RecordingOrder& order);
 

@@ -46,7 +46,7 @@ class TranscriptStore {
     std::unordered_map<std::uint64_t, std::size_t> places;  // by id
     std::uint64_t log = 0;                                  // of the transcript that it was last given
     std::uint32_t taken = 0;                                // of that one's lines
-    std::size_t strikes = 0;  // that it had then
+    std::size_t strikes = 0;                                // that it had then
     bool has_given = false;
     std::pair<Date, bool> clock;  // that dated them: its origin, and whether it is the campus's
   };

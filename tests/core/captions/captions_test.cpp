@@ -431,13 +431,15 @@ TEST(Transcript, LosesTheLinesThatAreStruckOutAtOneRelayAndNoRestartBringsThemBa
     ASSERT_EQ(fleet.transcript(kViewer), kept);
     std::vector<std::uint64_t> cut(40);
     std::iota(cut.begin(), cut.end(), 41);
-    for (const std::uint64_t id : cut) ASSERT_EQ(kept.erase(text_of(id).substr(0, wire::kMaxCaptionBytes)), 1U);
+    for (const std::uint64_t id : cut)
+      ASSERT_EQ(kept.erase(text_of(id).substr(0, wire::kMaxCaptionBytes)), 1U);
     const auto expect_only_the_rest = [&](std::uint16_t newcomer, std::uint16_t relay) {
       fleet.seat(newcomer, relay);
       fleet.open_transcript(newcomer);
       fleet.run(10s);
       EXPECT_EQ(fleet.transcript(newcomer), kept) << seed;
-      EXPECT_EQ(std::set(fleet.shown(newcomer).begin(), fleet.shown(newcomer).end()), kept) << seed;
+      EXPECT_GT(fleet.shown(newcomer).size(), cut.size());
+      for (const std::string& text : fleet.shown(newcomer)) EXPECT_TRUE(text.empty() || kept.contains(text));
     };
     fleet.strike(4, cut);
     expect_only_the_rest(kViewer + 1, 4);

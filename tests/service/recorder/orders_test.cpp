@@ -178,6 +178,47 @@ TEST_F(Commanded, ACutIsNeverShortenedToWhatARecorderHasSoFar) {
   EXPECT_THAT(hosts[0].library.get()->note_of(id).orders.cuts, testing::ElementsAre(Cut{1, 120s, 150s}));
 }
 
+// The second has missed the 20 s from the lecture's second 30 on, so what follows is 19 s earlier there.
+class CommandedWithAHole : public Commanded {
+ protected:
+  CommandedWithAHole() {
+    for (const std::uint32_t number : {0, 1}) {
+      std::vector<ArchiveEntry> entries;
+      for (std::uint32_t second = number == 0 ? 130 : 150; second < 180; ++second)
+        entries.push_back(frame_at(second));
+      const std::shared_ptr<Recording> recording = record(*hosts[number].library.get(), entries);
+      recording->learn({.recorders = {1, 2}});
+      recording->read_again();
+    }
+  }
+  Cuts cuts() { return hosts[1].library.get()->note_of(id).orders.cuts; }
+};
+
+TEST_F(CommandedWithAHole, ACutBeyondItIsRefusedWhileTheOtherIsDown) {
+  stop(0);
+  EXPECT_THROW(order(Kind::kCut, 35s, 37s), UnsureTimes);
+  EXPECT_THAT(cuts(), testing::IsEmpty());
+  order(Kind::kCut, 5s, 7s);
+  EXPECT_THAT(cuts(), testing::ElementsAre(Cut{1, 105s, 107s}));
+  give_order(addresses, {}, {id, Kind::kCut, 35s, 37s, /*goes_anyway=*/true});
+  EXPECT_THAT(cuts(), testing::SizeIs(2));
+}
+
+TEST_F(CommandedWithAHole, ACutBeyondItIsRightOnceItHasBeenFilled) {
+  visit(1);
+  stop(0);
+  order(Kind::kCut, 35s, 37s);
+  EXPECT_THAT(cuts(), testing::ElementsAre(Cut{1, 135s, 137s}));
+}
+
+TEST_F(CommandedWithAHole, ABreakThatBothHaveIsNoHole) {
+  record(*hosts[0].library.get(), {frame_at(300), frame_at(305), frame_at(310)})->read_again();
+  for (int turn = 0; turn < 2; ++turn) visit(1);
+  stop(0);
+  order(Kind::kCut, 82s, 83s);
+  EXPECT_THAT(cuts(), testing::SizeIs(1));
+}
+
 TEST_F(Commanded, AFormerCopyGivesItsSegmentsButNoPlaylistToWaitOn) {
   const std::shared_ptr<Library> own = hosts[0].library.get();
   write_its_copy(*own->find(id));

@@ -182,13 +182,49 @@ TEST_F(Restore, IsNotWhatRelease060LeftBetweenTwoUpgrades) {
   old.is_deleted = true;
   fs::remove(folder / "1.hfa");
   go_back_and_return();
-  EXPECT_EQ(note().life, 7U) << "its deletion must hold at a twin that has that life";
+  EXPECT_GE(note().life, 7U) << "its deletion must hold at a twin that has that life";
   record(twin, {frame_at(1)})->revive({.life = 7});
   twin.obey(library->book().all());
   EXPECT_TRUE(twin.note_of(id).is_deleted);
   old.is_deleted = false;
   go_back_and_return();
   expect_it_gone();
+}
+
+// It had been restored, the fleet went back to 0.6.0, and only this recorder was up for a deletion.
+class DeletedUnder060 : public Restore {
+ protected:
+  void delete_and_upgrade(const std::string& in_ages, Duration ago = {}) {
+    RecordingNote old = note();
+    old.format = old.life = 0;
+    old.is_deleted = true;
+    fs::remove(folder / "1.hfa");
+    std::ofstream(folder / kNoteFile) << write_notes({old});
+    fs::last_write_time(folder / kNoteFile, fs::file_time_type::clock::now() - ago);
+    std::ofstream(library->folder() / "ages") << format_lecture_id(id) << in_ages << " 600\n";
+    restart();
+    record(twin, {frame_at(1)})->revive({.life = restored});
+    twin.obey(library->book().all());
+  }
+
+  const std::uint64_t restored = life_after(0) - (1h / 1ms);
+};
+
+TEST_F(DeletedUnder060, HoldsAgainstARestoreThatIsInNoBookOfOrders) {
+  delete_and_upgrade("");
+  EXPECT_TRUE(twin.note_of(id).is_deleted);
+}
+
+TEST_F(DeletedUnder060, HoldsThoughThatReleaseRanForUnderAMinute) {
+  lift(restored - 1);
+  delete_and_upgrade('.' + std::to_string(restored));
+  EXPECT_TRUE(twin.note_of(id).is_deleted);
+  EXPECT_FALSE(note().has_expired) << "it would fetch the recording again";
+}
+
+TEST_F(DeletedUnder060, GivesWayToALaterRestore) {
+  delete_and_upgrade("", 2h);
+  EXPECT_FALSE(twin.note_of(id).is_deleted);
 }
 
 }  // namespace

@@ -158,6 +158,24 @@ TEST_P(Tapped, BeginsInMidLectureBehindAHubWithACheckpointAndCostsTheClassNoKey)
   EXPECT_THAT(fleet.events(EventKind::kDisplayed, began), SizeIs(testing::Ge(449)));
 }
 
+TEST_P(Tapped, KnowsWhetherItHasSeenTheStart) {
+  const auto sees_it_after = [&](Duration absence) {
+    tap.reset();
+    run(absence);
+    start();
+    run(4s);
+    return tap->has_seen_the_start(fleet.now());
+  };
+  record(true, kAlways);
+  EXPECT_TRUE(sees_it_after(0s));
+  EXPECT_TRUE(sees_it_after(10s)) << "the relays still have it";
+  EXPECT_FALSE(sees_it_after(5min));
+  record(false);
+  run(40s);
+  record(true);
+  EXPECT_TRUE(sees_it_after(5s)) << "of that take";
+}
+
 TEST_P(Tapped, GoesOnFromACheckpointWhenItsDiskHasLostFrames) {
   start();
   run(10s);

@@ -609,6 +609,28 @@ TEST_F(TwoRecorders, ADeletionInAPauseGivesWayToALaterRestore) {
   EXPECT_EQ(fetch(*deleted, *library->find(id)), 1U);
 }
 
+TEST_F(TwoRecorders, OneThatWasAwayAtTheStartKnowsThatUntilItHasFetchedFromOneThatWasThere) {
+  for (Library* each : {library.get(), &twin}) {
+    ArchiveWriter(each->folder_of(id), id).write(std::vector{frame_at(60)});
+    each->adopt({.lecture = id, .stream = "law", .recorders = {3, 4}, .lacks_start = true});
+  }
+  visit();
+  EXPECT_TRUE(note().lacks_start) << "the other has lost its disk, and has begun as late";
+  ArchiveWriter(twin.folder_of(id), id).write(std::vector{frame_at(1)});
+  twin.adopt({.lecture = id});
+  visit();
+  visit();
+  EXPECT_THAT(bytes_on_disk(), HasSubstr("<picture 1>"));
+  EXPECT_FALSE(note().lacks_start);
+}
+
+TEST_F(TwoRecorders, AnEmptyOneTakesOverThatTheStartIsMissing) {
+  ArchiveWriter(twin.folder_of(id), id).write(std::vector{frame_at(60)});
+  twin.adopt({.lecture = id, .stream = "law", .recorders = {3, 4}, .has_ended = true, .lacks_start = true});
+  visit();
+  EXPECT_TRUE(note().has_ended && note().lacks_start);
+}
+
 TEST_F(TwoRecorders, OneThatWasAwayAtTheEndKnowsThatUntilTheOtherHasFilledItsArchive) {
   record_live(*library, 1);
   record(twin, {frame_at(1), frame_at(2)});
