@@ -48,6 +48,7 @@ class SrtFeed final : public ByteFeed {
     return !is_from_page() && call_->has_hung_up().value_or(false);
   }
   [[nodiscard]] bool is_copy() const override { return call_->is_copy(); }
+  [[nodiscard]] Instant backlog_since() const override { return call_->backlog_since(); }
   [[nodiscard]] bool is_from_room() const override { return call_->kind().is_room; }
   [[nodiscard]] bool is_from_page() const override { return call_->kind().is_page(); }
   void reply(ByteView message) override { call_->reply(message); }

@@ -32,9 +32,10 @@ class ByteFeed {
   [[nodiscard]] virtual std::optional<Instant> heard_until() const { return std::nullopt; }
   [[nodiscard]] virtual bool has_had_goodbye() const { return false; }
   [[nodiscard]] virtual bool is_from_room() const { return false; }
-  // These three are as in SrtCall.
+  // These four are as in SrtCall.
   [[nodiscard]] virtual Duration latency() const { return {}; }
   [[nodiscard]] virtual bool is_copy() const { return false; }
+  [[nodiscard]] virtual Instant backlog_since() const { return kLongAgo; }
   [[nodiscard]] virtual std::optional<Instant> called_at() const { return std::nullopt; }
   // Each read then gives one PagePiece, and the page can be replied to.
   [[nodiscard]] virtual bool is_from_page() const { return false; }

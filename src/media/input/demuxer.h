@@ -101,6 +101,7 @@ class Demuxer {
   [[nodiscard]] bool has_had_goodbye() const { return feed_ && feed_->has_had_goodbye(); }
   [[nodiscard]] bool is_room() const { return feed_ && feed_->is_from_room(); }
   [[nodiscard]] bool is_copy() const { return feed_ && feed_->is_copy(); }
+  [[nodiscard]] Instant backlog_since() const { return feed_ ? feed_->backlog_since() : kLongAgo; }
   // Whether the last packet had arrived some time before it could be read.
   [[nodiscard]] bool was_held() const { return flushes_ || gate_.stop() != TsGate::Stop::kNone; }
 

@@ -72,7 +72,8 @@ Duration latency_of(const InputPlace& place) {
 SenderClock::Opening opening_of(const Demuxer& demuxer) {
   const Instant now = monotonic_now();
   const Duration segment = demuxer.longest_segment();
-  const Duration waited = demuxer.is_copy() ? now - demuxer.called_at().value_or(now) : 0s;
+  const Duration waited =
+      demuxer.is_copy() ? now - std::max(demuxer.called_at().value_or(now), demuxer.backlog_since()) : 0s;
   return {.latency = demuxer.latency(),
           .settles_at = now + segment + kBacklogArrives,
           .doubt = segment + std::min(waited, kLongestBacklog),

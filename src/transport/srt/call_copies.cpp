@@ -13,6 +13,7 @@ namespace {
 constexpr Duration kNewCall = 3s;
 // Time for the encoders that a call has started to answer.
 constexpr Duration kLongestOpening = 4s;
+constexpr Duration kQueueIsGoneAfter = 30s;
 
 }  // namespace
 
@@ -75,7 +76,13 @@ CallStart CallCopies::start() {
   const auto age = [now = monotonic_now()](Instant then) {
     return std::chrono::floor<std::chrono::seconds>(now - then);
   };
-  return {place_.started, age(started_at_), age(first_called_at_), call_.latency};
+  CallStart start{place_.started, age(started_at_), age(first_called_at_), call_.latency};
+  // A call that has outlasted this host's restart may have begun anew with a queue.
+  const Instant now = monotonic_now();
+  if (const auto backlog = backlog_.backlog(now);
+      backlog && (first_called_at_ == called_at_ || called_at_ < now - kQueueIsGoneAfter))
+    start.backlog = *backlog + EncoderCopy::kLongestWait;
+  return start;
 }
 
 bool CallCopies::has_lapsed() const {
@@ -113,6 +120,10 @@ void CallCopies::put(ByteView bytes) {
   const Duration opening =
       first_taken_at_ > now - EncoderCopy::kLongestWait ? kLongestOpening : EncoderCopy::kLongestWait;
   const bool is_opening = !call_.kind.is_page() && now - resumed_at_ <= opening;
+  {
+    const std::scoped_lock lock(mutex_);
+    backlog_.put(now, bytes, is_opening);
+  }
   for (EncoderCopy& copy : copies_) copy.put(bytes, is_opening ? opening : 0s);
 }
 

@@ -3,6 +3,7 @@
 #include <list>
 #include <span>
 
+#include "transport/srt/backlog_watch.h"
 #include "transport/srt/encoder_copy.h"
 
 namespace holdfast::inline transport {
@@ -50,7 +51,8 @@ class CallCopies {
   CopiedCall call_;
   const Instant called_at_;
   Instant first_called_at_ = called_at_;  // before this host's restart
-  std::mutex mutex_;                      // for the next two
+  std::mutex mutex_;                      // for the next three
+  BacklogWatch backlog_{call_.kind.is_page()};
   CallPlaces::Place place_;
   Instant started_at_;
   Instant heard_at_ = kLongAgo;

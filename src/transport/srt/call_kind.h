@@ -40,7 +40,12 @@ struct CallStart {
   Duration age{};
   Duration age_of_call{};  // which is greater if the call has lapsed since
   Duration latency{};      // of SRT, from the presenter to the copier
+  // The most by which the copy's first bytes were late when it was dialled, if the copier knows that.
+  std::optional<Duration> backlog;
 };
+
+// A copier then gives a dial up, and makes a new one.
+inline constexpr Duration kLongestCopyDial = 3s;
 
 inline std::uint64_t wall_us_now() {
   return std::chrono::system_clock::now().time_since_epoch() / 1us;

@@ -24,6 +24,7 @@ Contender::Contender(const Address& peer, std::string_view stream_id, Instant no
   copy_name = without_start(stream_id);
   const CallStart start = start_of_copy(stream_id);
   called_at -= start.age_of_call;
+  if (start.backlog) backlog_since = now - kLongestCopyDial - *start.backlog;
   own_wall_us_ = start.wall_us;
   place_ = {start.wall_us, now - start.age - kLongestDial, now - start.age};
 }

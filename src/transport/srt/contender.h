@@ -27,7 +27,8 @@ class Contender {
   std::string label;
   std::string copy_name;  // less its start; empty unless it is a copy
   CallKind kind;
-  Instant called_at;  // by the presenter, however often its copy has been dialled since
+  Instant called_at;                 // by the presenter, however often its copy has been dialled since
+  Instant backlog_since = kLongAgo;  // a copy brings nothing that was made before
 
  private:
   // When a call began.

@@ -34,14 +34,16 @@ inline std::string draw_copy_name(const Address& presenter, std::string_view cop
                      kind.is_room ? kRoomMark : "/", mark, format_address(kind.backs.value_or(presenter)));
 }
 
-// Each dial adds "+WALL+AGE+AGE_OF_CALL+LATENCY" to the name's second part.
+// Each dial adds "+WALL+AGE+AGE_OF_CALL+LATENCY" to the name's second part. The last field's upper half,
+// which release 0.7.0 passes over, is one more than the backlog, or zero.
 inline constexpr std::size_t kStartFieldSize = 17;
 inline constexpr std::size_t kStartSize = 4 * kStartFieldSize;
 
 inline std::string with_start(std::string name, const CallStart& start) {
+  const std::uint64_t backlog = start.backlog ? 1 + (std::min<Duration>(*start.backlog, 24h) / 1ms) : 0;
   return name.insert(name.find('/', kCopyPrefix.size()),
                      fmt::format("+{:016x}+{:016x}+{:016x}+{:016x}", start.wall_us, start.age / 1ms,
-                                 start.age_of_call / 1ms, start.latency / 1ms));
+                                 start.age_of_call / 1ms, (backlog << 32) + (start.latency / 1ms)));
 }
 
 inline std::string without_start(std::string_view stream_id) {
@@ -55,7 +57,9 @@ inline CallStart start_of_copy(std::string_view stream_id) {
     return parse_hex_id(start.substr((index * kStartFieldSize) + 1, kStartFieldSize - 1)).value_or(0);
   };
   const auto span = [&](std::size_t index) { return static_cast<std::uint32_t>(field(index)) * 1ms; };
-  return {field(0), span(1), span(2), span(3)};
+  CallStart read{field(0), span(1), span(2), span(3)};
+  if (const auto backlog = static_cast<std::uint32_t>(field(3) >> 32)) read.backlog = (backlog - 1) * 1ms;
+  return read;
 }
 
 inline CallKind kind_of_call(std::string_view stream_id) {

@@ -118,6 +118,7 @@ std::unique_ptr<SrtSocket> EncoderCopy::make_socket(const std::string& name,
   auto call = std::make_unique<SrtSocket>(SRT_EPOLL_OUT);
   if (call_.kind.is_page()) deliver_all_at_once(call->id());
   const bool is_set = call->set(SRTO_PAYLOADSIZE, SRT_LIVE_MAX_PLSIZE) &&
+                      call->set(SRTO_CONNTIMEO, static_cast<int>(kLongestCopyDial / 1ms)) &&
                       call->set(SRTO_STREAMID, with_start(name, start_())) &&
                       call->set(SRTO_PASSPHRASE, inlet.passphrase);
   return is_set ? std::move(call) : nullptr;

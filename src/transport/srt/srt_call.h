@@ -54,6 +54,8 @@ class SrtCall {
   [[nodiscard]] virtual Duration latency() const;
   // A copy may begin with what has waited for this encoder.
   [[nodiscard]] virtual bool is_copy() const { return false; }
+  // None of that was made before then.
+  [[nodiscard]] virtual Instant backlog_since() const { return kLongAgo; }
   // To a presenter's page. It may be lost.
   virtual void reply(ByteView /*message*/) {}
   [[nodiscard]] virtual bool is_another_waiting() const { return false; }

@@ -100,6 +100,7 @@ class SrtListener::Call final : public SrtCall {
         listener_(listener),
         label_(caller.label),
         called_at_(caller.called_at),
+        backlog_since_(caller.backlog_since),
         latency_to_copier_(caller.latency_to_copier),
         is_copy_(!caller.copy_name.empty()) {
     if (kind().is_page()) paths_.emplace().add(caller.socket);
@@ -135,6 +136,7 @@ class SrtListener::Call final : public SrtCall {
   [[nodiscard]] std::optional<Instant> called_at() const override { return called_at_; }
   [[nodiscard]] Duration latency() const override { return SrtCall::latency() + latency_to_copier_; }
   [[nodiscard]] bool is_copy() const override { return is_copy_; }
+  [[nodiscard]] Instant backlog_since() const override { return backlog_since_; }
 
   void reply(ByteView message) override {
     if (paths_) paths_->send(message);
@@ -171,6 +173,7 @@ class SrtListener::Call final : public SrtCall {
   SrtListener& listener_;
   std::string label_;
   Instant called_at_;
+  Instant backlog_since_;
   Duration latency_to_copier_;
   bool is_copy_;
   std::int64_t received_before_rival_ = 0;

@@ -24,6 +24,10 @@ class TsWatch {
   [[nodiscard]] Instant sound_at() const { return sound_at_; }
   // By how much the newest stamp took longer to come than the quickest within kMemory.
   [[nodiscard]] Duration lateness() const { return lateness_; }
+  // When the newest stamp would have come, had it been as quick.
+  [[nodiscard]] std::optional<Instant> newest_made_at() const {
+    return origins_.empty() ? std::nullopt : std::optional(stamped_at_ - lateness_);
+  }
   // The longest that there has been between keys. Nothing until two have come.
   [[nodiscard]] std::optional<Duration> key_interval(Instant now) const;
 

@@ -2,12 +2,13 @@
 
 #include <set>
 
-#include "kits/known_kit/known_issue.h"
 #include "media/input/outlet.h"
 #include "media/input/page_joiner.h"
 #include "media/input/playback.h"
 #include "media/input/timeline.h"
 #include "transport/net/clock.h"
+#include "transport/srt/contender.h"
+#include "transport/srt/copy_name.h"
 
 namespace holdfast {
 namespace {
@@ -133,28 +134,39 @@ TEST(APage, IsAskedForAKeyWhenItsPictureCannotBeDecoded) {
 
 class CopyOfAnOldCall final : public ByteFeed {
  public:
+  CopyOfAnOldCall(const CallStart& start, Instant now)
+      : caller_({}, with_start(draw_copy_name({}), start), now) {}
+
   int read(std::span<std::uint8_t> /*into*/) override { return AVERROR_EOF; }
   [[nodiscard]] bool is_from_page() const override { return true; }
   [[nodiscard]] bool is_copy() const override { return true; }
-  [[nodiscard]] std::optional<Instant> called_at() const override { return called_at_; }
+  [[nodiscard]] std::optional<Instant> called_at() const override { return caller_.called_at; }
+  [[nodiscard]] Instant backlog_since() const override { return caller_.backlog_since; }
 
  private:
-  Instant called_at_ = monotonic_now() - 1min;
+  Contender caller_;
 };
 
-// Recorders drop what may have been made in a pause.
-TEST(ARestartedEncodersFirstPicture, IsNotDatedBackIntoAPause) {
+Duration first_picture_is_dated_back_by(std::optional<Duration> backlog) {
   const InputPlace place = parse_input("srt://127.0.0.1:9000?mode=listener", "").value();
   Av1Source source(8, [] {}, 240ms);
   Outlet outlet(source);
   const Instant now = monotonic_now();
-  const Playback playback(Demuxer::open(place, {}, {}, std::make_unique<CopyOfAnOldCall>()).value(), nullptr,
-                          place, {}, outlet, [](const std::string& /*line*/) {});
+  auto copy = std::make_unique<CopyOfAnOldCall>(CallStart{.age_of_call = 1min, .backlog = backlog}, now);
+  const Playback playback(Demuxer::open(place, {}, {}, std::move(copy)).value(), nullptr, place, {}, outlet,
+                          [](const std::string& /*line*/) {});
   outlet.sender_clock().on_read(now, 0s);
-  const Duration dated_back = now - outlet.sender_clock().made(now, 0s, now).value().earliest;
-  ASSERT_LE(dated_back, 30s);
-  const KnownIssue issue("restart-after-a-pause", "dated_back");
-  EXPECT_LT(dated_back, 8s) << "recording was turned on 8 s ago";
+  return now - outlet.sender_clock().made(now, 0s, now).value().earliest;
+}
+
+// Recorders drop what may have been made in a pause.
+TEST(ARestartedEncodersFirstPicture, IsNotDatedBackIntoAPause) {
+  EXPECT_LT(first_picture_is_dated_back_by(600ms), 8s) << "recording was turned on 8 s ago";
+}
+
+TEST(ARestartedEncodersFirstPicture, IsDatedBackIfItsSenderHasStalledOrItsCopierCannotTell) {
+  EXPECT_GE(first_picture_is_dated_back_by(20s), 20s);
+  EXPECT_EQ(first_picture_is_dated_back_by(std::nullopt), 30s);
 }
 
 TEST(APagesLatePicture, AddsNothingToTheDelayOfItsSound) {
