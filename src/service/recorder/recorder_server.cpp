@@ -28,6 +28,8 @@ constexpr Duration kLinger = 3s;
 constexpr Duration kLongestLinger = 10s;
 constexpr Duration kCallerMemory = 30s;
 constexpr Duration kLastWrite = 3s;
+// Waking costs more than its packets do, and nobody waits for them.
+constexpr Duration kRoundSpacing = 10ms;
 constexpr Duration kTidyPeriod = 500ms;
 constexpr Duration kTwinPeriod = 2s;
 constexpr Duration kScrubPeriod = 1s;
@@ -130,6 +132,8 @@ RecorderServer::RecorderServer(const RecorderSettings& settings, ServerClock& cl
   };
   operators_.emplace(std::move(config));
   operators_->limit_downloads(std::numeric_limits<double>::max());
+  // Or the librarian might end a recording whose last seconds the relays still have.
+  if (keeper_) follow_own_fleet(monotonic_now());
   publish_news();
   start_side_threads(program, std::move(reload));
 }
@@ -566,7 +570,7 @@ HttpResponse RecorderServer::answer_operator(const HttpRequest& request) const {
 void RecorderServer::run() {
   log_event(LogLevel::kInfo, "recorder started", {{"url", settings_.url}, {"dir", settings_.dir}});
   Instant house_at = kLongAgo;
-  basics_.loop().set_round_spacing(2ms);
+  basics_.loop().set_round_spacing(kRoundSpacing);
   basics_.loop().run([&](Instant now) {
     if (now >= house_at) {
       keep_house(now);
