@@ -131,10 +131,13 @@ class OnACampus(WithRecorders, PoolRig):
         presenter.terminate()
         presenter.wait()
         until("the end of the call", lambda: self.api(f"/lectures/{lecture}")["state"] == "open")
+
+        def shared_keys():
+            confirmed = self.events(self.folder / lecture / "records", "--event", "confirmed")
+            return {event["frame"] for event in confirmed if event["frame_kind"] == "shared_key"}
+        of_the_first_size = shared_keys()  # none, if the class came late
         self.speak(lecture, "480x270")
-        until("a key of the new size", lambda: 2 <= len({
-            event["frame"] for event in self.events(self.folder / lecture / "records", "--event", "confirmed")
-            if event["frame_kind"] == "shared_key"}))
+        until("a key of the new size", lambda: shared_keys() - of_the_first_size)
         self.caption(lecture, "That is all.")
         self.until_it_grows(1, lecture)
         self.holdfast("lecture", "end", lecture)
