@@ -22,7 +22,7 @@ PacketCoder open_x264(PictureSize size, int threads) {
            {"qp", "28"},
            {"forced-idr", "1"},
            // Each key states its size: after a seek, Firefox may keep the header of another size.
-           {"x264-params", "keyint=infinite:scenecut=0:subme=0:weightp=0:repeat-headers=1"},
+           {"x264-params", "keyint=infinite:scenecut=0:subme=0:weightp=0:no-deblock=1:repeat-headers=1"},
            {"colorspace", "bt709"},
            {"color_primaries", "bt709"},
            {"color_trc", "iec61966-2-1"},

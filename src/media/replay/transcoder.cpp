@@ -11,7 +11,7 @@ constexpr ReplayTime kSoundDelay{43};
 }  // namespace
 
 void Transcoder::go_on_from(const PictureChains& chains) {
-  chains.restore(decoder_);
+  chains.restore(decoder_.take_over());
   if (const auto shown = chains.picture()) show(fit_picture(shown->first, shown->second)->view(), cut_at_);
 }
 
@@ -23,12 +23,12 @@ void Transcoder::add(const PlayedEntry& entry) {
   cut_at_border(at);
   while (video_ && cut_at_ + settings_.clip_length <= at) cut(cut_at_ + settings_.clip_length);
   if (entry.is_cut) {
-    if (entry.frame) decoder_.show(entry.frame->payload());
+    if (entry.frame) decoder_.pass(*entry.frame);
   } else if (entry.kind == EntryKind::kSound) {
     sound_.add(entry.opus, at);
   } else if (is_dispensable(*entry.frame)) {
     return;
-  } else if (const std::optional<PictureView> picture = decoder_.show(entry.frame->payload())) {
+  } else if (const std::optional<PictureView> picture = decoder_.show(*entry.frame)) {
     const PictureSize size = settings_.size.value_or(decoder_.stream_size());
     show(size == picture->size ? *picture : fit_picture(Picture(*picture), size)->view(), at);
   }

@@ -3,10 +3,10 @@
 #include <stdexcept>
 
 #include "media/archive/archive_reader.h"
-#include "media/av1/dav1d_decoder.h"
 #include "media/replay/aac_track.h"
 #include "media/replay/h264_track.h"
 #include "media/replay/picture_chains.h"
+#include "media/replay/sparing_decoder.h"
 
 namespace holdfast::inline media {
 
@@ -60,7 +60,7 @@ class Transcoder {
 
   Settings settings_;
   std::function<void(Clip)> take_;
-  Dav1dDecoder decoder_;
+  SparingDecoder decoder_;
   std::unique_ptr<H264Track> video_;
   // The last clip of another size, which waits for the sound up to its end.
   std::unique_ptr<H264Track> former_video_;
