@@ -35,9 +35,10 @@ std::optional<wire::FleetCaptionRequest> CaptionExchange::follow(Instant now,
 }
 
 void CaptionExchange::answer(Instant now, const Address& to, const wire::FleetCaptionRequest& message) {
-  for (wire::Captions& captions : log_.answer(now, message.request))
+  for (wire::Captions& captions : log_.answer(now, message.request)) {
     send_message(port_, to, {},
                  wire::FleetCaptions{transcript_.censored(std::move(captions)), message.challenge});
+  }
 }
 
 std::optional<wire::Captions> CaptionExchange::announce(Instant now) {

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <sstream>
+
 #include "media/replay/publish.h"
 
 namespace holdfast::inline media {
@@ -10,15 +12,22 @@ namespace {
 constexpr Duration kNearlyTheSame = 250ms;
 // Of what lies beyond a piece's edge and is not played, such as a deposed leader's last frames.
 constexpr Duration kUnplayed = 5s;
+constexpr std::int64_t kLatest = std::int64_t{1} << 59;  // so that sums do not overflow
 
 }  // namespace
 
 CopyClock CopyClock::read(const std::filesystem::path& copy) {
+  return parse(content_of(copy / kFile));
+}
+
+CopyClock CopyClock::parse(const std::string& text) {
   CopyClock clock;
-  std::ifstream numbers(copy / kFile);
+  std::istringstream numbers(text);
   std::uint32_t epoch = 0;
-  for (std::int64_t from = 0, shift = 0; numbers >> from >> epoch >> shift;)
+  for (std::int64_t from = 0, shift = 0; numbers >> from >> epoch >> shift;) {
+    if (from < 0 || from > kLatest || shift < -kLatest || shift > kLatest) return {};
     clock.pieces_.push_back({Duration(from), epoch, Duration(shift)});
+  }
   return clock;
 }
 
@@ -94,7 +103,7 @@ Cuts CopyClock::cuts_of(const PlayedSpan& span) const {
     const Duration first =
         span.from == 0us && at == 0 ? 0us : (span.from < from ? from - kUnplayed : span.from) - shift;
     const Duration last = (span.until > end_of(at) ? end_of(at) + kUnplayed : span.until) - shift;
-    cuts.insert({epoch, std::max(first, 0us), std::max(last, 0us)});
+    if (first <= last) cuts.insert({epoch, std::max(first, 0us), std::max(last, 0us)});
   }
   return cuts;
 }

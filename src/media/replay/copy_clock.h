@@ -17,6 +17,7 @@ class CopyClock {
  public:
   static constexpr const char* kFile = "clock";
 
+  static CopyClock parse(const std::string& text);
   // Empty if that copy has none.
   static CopyClock read(const std::filesystem::path& copy);
   // For a copy from before release 0.8.0, it reads the whole archive above it, and then stores the clock.

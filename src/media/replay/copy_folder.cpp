@@ -6,6 +6,7 @@
 #include <xxhash.h>
 
 #include <cmath>
+#include <sstream>
 
 #include "media/replay/cues.h"
 #include "media/replay/publish.h"
@@ -25,6 +26,12 @@ constexpr std::string_view kEnd = "#EXT-X-ENDLIST";
 constexpr Duration kSoundCarried = 100ms;
 // A thumbnail is of a look after its cue's beginning.
 constexpr Duration kThumbnailLater = 2s;
+
+// A damaged list must not lead out of its folder.
+std::string name_in(std::string text) {
+  std::ranges::replace(text, '/', '_');
+  return text;
+}
 
 std::vector<std::string> media_of(const CopyPlaylist& playlist) {
   std::vector<std::string> names;
@@ -51,20 +58,28 @@ void sync(const fs::path& path) {
 }  // namespace
 
 CopyPlaylist CopyPlaylist::read(const fs::path& copy) {
+  return parse(content_of(copy / kFile));
+}
+
+void CopyPlaylist::store(const fs::path& copy) const {
+  publish_file(copy / kFile, text());
+}
+
+CopyPlaylist CopyPlaylist::parse(const std::string& text) {
   CopyPlaylist playlist;
-  std::ifstream lines(copy / kFile);
+  std::istringstream lines(text);
   Segment next;
   for (std::string line; std::getline(lines, line);) {
     if (line.starts_with(kHeader))
-      next.header = line.substr(kHeader.size(), line.size() - kHeader.size() - 1);
+      next.header = name_in(line.substr(kHeader.size(), line.size() - kHeader.size() - 1));
     if (line.starts_with(kLength)) {
-      next.until +=
-          ReplayTime(std::lround(std::clamp(std::strtod(&line[kLength.size()], nullptr), 0.0, 1e6) * 1000));
+      const double seconds = std::strtod(&line[kLength.size()], nullptr);
+      if (seconds > 0) next.until = next.from + ReplayTime(std::lround(std::min(seconds, 1e6) * 1000));
     }
     next.is_gap = next.is_gap || line == kGap;
     playlist.has_ended = playlist.has_ended || line == kEnd;
     if (line.starts_with('#')) continue;
-    next.name = line;
+    next.name = name_in(line);
     playlist.segments.push_back(next);
     next = {.header = next.header, .from = next.until, .until = next.until};
   }
@@ -72,7 +87,7 @@ CopyPlaylist CopyPlaylist::read(const fs::path& copy) {
 }
 
 // FFmpeg's own writer of HLS has one header for a whole playlist, so the picture could not change its size.
-void CopyPlaylist::store(const fs::path& copy) const {
+std::string CopyPlaylist::text() const {
   std::string text = fmt::format(
       "#EXTM3U\n#EXT-X-VERSION:7\n#EXT-X-TARGETDURATION:{}\n#EXT-X-PLAYLIST-TYPE:EVENT\n#EXT-X-INDEPENDENT-"
       "SEGMENTS\n",
@@ -88,7 +103,7 @@ void CopyPlaylist::store(const fs::path& copy) const {
     text += fmt::format("{}{:.3f},\n{}\n", kLength, to_seconds(segment.until - segment.from), segment.name);
   }
   if (has_ended) text += fmt::format("{}\n", kEnd);
-  publish_file(copy / kFile, text);
+  return text;
 }
 
 double seconds_of_copy(const fs::path& copy) {

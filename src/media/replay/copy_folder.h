@@ -25,7 +25,9 @@ struct CopyPlaylist {
   // With the archive's 2 s and a player's wait for the next playlist, any moment is offered within 10 s.
   static constexpr std::chrono::seconds kSegmentLength{3};
 
+  static CopyPlaylist parse(const std::string& text);
   static CopyPlaylist read(const std::filesystem::path& copy);
+  [[nodiscard]] std::string text() const;
   void store(const std::filesystem::path& copy) const;
   [[nodiscard]] ReplayTime length() const { return segments.empty() ? ReplayTime{} : segments.back().until; }
 
