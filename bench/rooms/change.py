@@ -1,27 +1,38 @@
 #!/usr/bin/env python3
 """Many rooms change lectures in one second, as a server is killed. Checks all that each lecture got.
 
-usage: [ROOMS=100] [FAULT=ingest|control|both|none] change.py
+usage: [ROOMS=100] [FAULT=ingest|control|both|none] [LATE=0] change.py
 
 Each room sends 128x64 at 10 pictures a second, with sound, to both ingest hosts. Their key intervals are 1 to 10 s.
 A student waits for each next lecture, which is live once that student has its first frame.
+The first LATE rooms fall behind by up to 8 s around the hour. Their lectures must begin late, so they are not timed.
 """
 
+import math
+import multiprocessing
 import os
+import random
 import statistics
 import sys
+import threading
 import time
 import unittest
-from concurrent.futures import ThreadPoolExecutor
+from collections.abc import Callable
+from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 from pathlib import Path
+from typing import Any
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[2] / "tests/operations"))
-from room_rig import HIGH_HZ, LOW_HZ, RoomRig, SrtOutput, make_clip  # noqa: E402
+from room_rig import HIGH_HZ, LOW_HZ, SRT, RoomRig, SrtOutput, make_clip, send_clips  # noqa: E402
 
 ROOMS = int(os.environ.get("ROOMS", 100))
 FAULT = os.environ.get("FAULT", "both")
-BEFORE_S, AFTER_S = 70, 12
+LATE = int(os.environ.get("LATE", 0))
+BEFORE_S, AFTER_S = 70, 22 if LATE else 12
 PROMISED_S = 4
+ROOMS_OF_A_SENDER = 8
+
+Room = tuple[int, list[tuple[float, bytes]], list[str]]  # its number, clip and addresses
 
 
 def busy_seconds() -> float:
@@ -31,29 +42,59 @@ def busy_seconds() -> float:
     return sum(int(row[each]) for row in rows if row[0] in cores for each in (1, 3, 6, 7)) / os.sysconf("SC_CLK_TCK")
 
 
+def lateness_of(room: int) -> Callable[[float], float]:
+    """A queue that grows slowly, or a stall that is not made up for."""
+    since, rate, most = random.uniform(-15, 0), random.choice((0.2, 0.5, 1, 100)), random.uniform(0.5, 8)
+    return lambda made: min(max(made - since, 0) * rate, most) if room < LATE else 0
+
+
+def send_rooms(hour: int, rooms: list[Room]) -> tuple[int, float]:
+    """In a process of its own. Gives how many calls it made, and the most that it fell behind."""
+    SRT.srt_startup()
+    SRT.srt_setloglevel(0)
+    sent = [(clip, [SrtOutput(url) for url in urls], lateness_of(number)) for number, clip, urls in rooms]
+    behind = send_clips(hour, sent, threading.Event())
+    return sum(each.calls for _, outputs, _ in sent for each in outputs), behind
+
+
+def crossings(room: int, early: Any, late: Any) -> dict[str, list[str]]:
+    """What each of a room's two lectures has of the other, or of another room."""
+    return {"pictures": [f"{each:.1f} s in the early one" for each in early.pictures if each >= 0]
+            + [f"{each:.1f} s in the late one" for each in late.pictures if each < 0]
+            + [f"of room {each}" for each in (early.rooms | late.rooms) - {room}],
+            "sounds": ["in the early one"] * (HIGH_HZ in early.tones) + ["in the late one"] * (LOW_HZ in late.tones)}
+
+
 class Change(RoomRig):  # type: ignore[misc]
     AGENTS = 2 + ROOMS // 24
+
+    def crossed_captions(self, tokens: list[str], hour: int) -> int:
+        """One that is not answered by then proves nothing, since it may have been read after the hour."""
+        return sum(self.caption(each, "Of the other class.") == 202 and time.time() < hour for each in tokens)
 
     def test_change(self) -> None:
         with ThreadPoolExecutor() as pool:
             making = [pool.submit(make_clip, room, BEFORE_S, AFTER_S, 1 + room % 10) for room in range(ROOMS)]
-        clips = [each.result() for each in making]
         names = [f"Hall {room}" for room in range(ROOMS)]
         callers = self.enterContext(ThreadPoolExecutor(16))
-        keys = list(callers.map(self.add_room, names))
-        outputs = [[SrtOutput(each[way][0]) for way in ("presenter_urls", "backup_urls")] for each in keys]
+        rooms = [(room, making[room].result(), [keys[way][0] for way in ("presenter_urls", "backup_urls")])
+                 for room, keys in enumerate(callers.map(self.add_room, names))]
         hour = int(time.time()) + BEFORE_S + 2
-        self.send(hour, [(clip, own, lambda _: 0) for clip, own in zip(clips, outputs)])
+        count = math.ceil(ROOMS / ROOMS_OF_A_SENDER)
+        senders = self.enterContext(ProcessPoolExecutor(count, multiprocessing.get_context("spawn")))
+        sending = [senders.submit(send_rooms, hour, rooms[first::count]) for first in range(count)]
         turns = list(callers.map(self.book_turn, names, range(ROOMS), [hour] * ROOMS))
         tokens = [[self.api(f"/lectures/{each}/keys", "")["caption_token"] for each in turn] for turn in turns]
         students = [self.seat(late, room) for room, (_, late) in enumerate(turns)]
         print(f"set up {hour - time.time():.0f} s before the hour")
-        time.sleep(hour - 3 - time.time())
-        crossed = sum(self.caption(late, "Of the early class.") == 202 for _, late in tokens)
+        time.sleep(hour - 1.5 - time.time())
+        too_soon = [callers.submit(self.crossed_captions, [late], hour) for _, late in tokens]
         time.sleep(max(hour - 0.2 - time.time(), 0))
         for name, server in (("ingest", self.ingests[1]), ("control", self.control)):
             if FAULT in (name, "both"):
                 server.kill()
+        time.sleep(max(hour - time.time(), 0))
+        too_late = [callers.submit(self.crossed_captions, [early], hour + 3600) for early, _ in tokens]
 
         live_s: dict[int, float] = {}
         busy = busy_seconds()
@@ -61,24 +102,28 @@ class Change(RoomRig):  # type: ignore[misc]
             live_s |= {room: now for room, each in enumerate(students) if each.client.confirmed and room not in live_s}
             time.sleep(0.02)
         cores = (busy_seconds() - busy) / (AFTER_S - 2)
-        crossed += sum(self.caption(early, "Of the late class.") == 202 for early, _ in tokens)
-        time.sleep(8)
+        calls, behind = zip(*(each.result() for each in sending))
+        time.sleep(6)
 
         with ThreadPoolExecutor(len(os.sched_getaffinity(0))) as pool:
             got = list(pool.map(lambda turn: [self.got(each, BEFORE_S) for each in turn], turns))
+        crossed = {"pictures": 0, "sounds": 0, "captions": sum(each.result() for each in too_soon + too_late)}
+        for room, turn in enumerate(got):
+            for kind, found in crossings(room, *turn).items():
+                crossed[kind] += len(found)
+                if found:
+                    print(f"room {room}, lectures {turns[room]}, {kind}: {', '.join(found[:20])}")
         empty = sum(not each.pictures or not each.tones for turn in got for each in turn)
-        for room, (early, late) in enumerate(got):
-            crossed += sum(each >= 0 for each in early.pictures) + sum(each < 0 for each in late.pictures)
-            crossed += len((early.rooms | late.rooms) - {room}) + (HIGH_HZ in early.tones) + (LOW_HZ in late.tones)
-        times = sorted(live_s.get(room, float("inf")) for room in range(ROOMS))
-        calls = sum(each.calls for own in outputs for each in own)
-        print(f"\n{ROOMS} rooms, fault {FAULT}, {cores:.1f} of {len(os.sched_getaffinity(0))} cores, {calls} calls: "
-              f"{crossed} crossed among {sum(len(each.pictures) for turn in got for each in turn)} pictures, "
-              f"{empty} lectures with no picture or sound; the early ones ended at "
-              f"{min(max(early.pictures, default=-BEFORE_S) for early, _ in got):.1f} s at the soonest; "
+        ends = [max(early.pictures, default=-BEFORE_S) for early, _ in got[LATE:]]
+        times = sorted(live_s.get(room, math.inf) for room in range(LATE, ROOMS))
+        print(f"\n{ROOMS} rooms, {LATE} late, fault {FAULT}, {cores:.1f} of {len(os.sched_getaffinity(0))} cores, "
+              f"{sum(calls)} calls from senders at most {max(behind):.2f} s behind\n"
+              f"crossed: {crossed}, among {sum(len(each.pictures) for turn in got for each in turn)} pictures; "
+              f"{empty} lectures with no picture or sound\n"
+              f"the early ones ended at {min(ends):.1f} to {max(ends):.1f} s\n"
               f"live after {times[0]:.2f} s at the least, {statistics.median(times):.2f} at the median, "
               f"{times[len(times) * 9 // 10]:.2f} for 90%, and {times[-1]:.2f} s at the most")
-        self.assertEqual((crossed, empty), (0, 0))
+        self.assertEqual((sum(crossed.values()), empty), (0, 0))
         self.assertLess(times[-1], PROMISED_S)
 
 

@@ -5,6 +5,7 @@ when all of it was made.
 """
 
 import array
+import contextlib
 import ctypes
 import itertools
 import socket
@@ -114,6 +115,25 @@ class RtmpOutput:
         self.sender.communicate()
 
 
+def send_clips(hour, rooms, ended):
+    """Each is a clip, its outputs, and how late it sends what it made at a time. Gives the most that it fell behind."""
+    schedule = sorted(((hour + made + late(made), message, outputs) for clip, outputs, late in rooms
+                       for made, message in clip), key=lambda each: each[0])
+    began_at, behind = time.time(), 0
+    for due, message, outputs in schedule:
+        if due < began_at:
+            continue
+        if ended.wait(max(due - time.time(), 0)):
+            break
+        for output in outputs:
+            output.send(message)
+        behind = max(behind, time.time() - due)
+    for _, outputs, _ in rooms:
+        for output in outputs:
+            output.close()
+    return behind
+
+
 @dataclass
 class Got:
     """What a lecture's recording has. Times are from the hour."""
@@ -124,7 +144,7 @@ class Got:
 
 
 class RoomRig(WithRecorders, ControlTest):
-    reader, kill_host = READER, PoolRig.kill_host
+    reader, kill_host, processes = READER, PoolRig.kill_host, PoolRig.processes
     AGENTS = 2
 
     def setUp(self):
@@ -137,15 +157,21 @@ class RoomRig(WithRecorders, ControlTest):
             for number, (srt, rtmp) in self.ingest_ports.items():
                 config.write(f'[ingests.{number}]\nlisten = "127.0.0.1:{srt}"\nrtmp_listen = "127.0.0.1:{rtmp}"\n')
         self.ingests = {number: self.serve_ingest(number) for number in self.ingest_ports}
+        self.agents, self.logs = {}, []
         for number in range(1, self.AGENTS + 1):
-            agent = self.start(HOLDFAST, "agent", "--config", self.hosts_config, "--id", number, "--max-leaders", 32,
-                               "--address", f"{own_loopback()}:{FIRST_PORT}", "--threads", 1, process_group=0)
-            self.addCleanup(self.kill_host, agent)
+            self.serve_agent(number)
         for number in (1, 2, 3):
             self.serve_relay(number)
         self.ports, self.recorders = {1: (free_port(), free_port())}, {}
         self.serve_recorder(1)
         self.until_hosts(self.AGENTS + 6)
+
+    def serve_agent(self, number):
+        agent = self.start(HOLDFAST, "agent", "--config", self.hosts_config, "--id", number, "--max-leaders", 32,
+                           "--address", f"{own_loopback()}:{FIRST_PORT}", "--threads", 1, process_group=0)
+        self.addCleanup(self.kill_host, agent)
+        self.agents[number] = agent
+        self.logs.append((number, agent.log))
 
     def start_recorder(self, number, *arguments):
         address, listen = (f"127.0.0.1:{port}" for port in self.ports[number])
@@ -170,22 +196,9 @@ class RoomRig(WithRecorders, ControlTest):
                 for stream, start in (("early", hour - 600), ("late", hour))]
 
     def send(self, hour, rooms):
-        """Each is a clip, its outputs, and how late it sends what it made at a time. It ends with the test."""
-        schedule = sorted(((hour + made + late(made), message, outputs) for clip, outputs, late in rooms
-                           for made, message in clip), key=lambda each: each[0])
+        """As send_clips() does, until the test ends."""
         ended = threading.Event()
-
-        def run():
-            began_at = time.time()
-            for due, message, outputs in schedule:
-                if ended.wait(max(due - time.time(), 0)):
-                    break
-                for output in outputs if due >= began_at else ():
-                    output.send(message)
-            for _, outputs, _ in rooms:
-                for output in outputs:
-                    output.close()
-        sender = threading.Thread(target=run)
+        sender = threading.Thread(target=send_clips, args=[hour, rooms, ended])
         sender.start()
         self.addCleanup(sender.join)
         self.addCleanup(ended.set)
@@ -194,8 +207,12 @@ class RoomRig(WithRecorders, ControlTest):
         """Gives a student who waits for it."""
         booking = self.api(f"/lectures/{lecture}")
         ticket = self.api("/tickets", {"lecture": lecture})["ticket"]
+
+        def connect():
+            with contextlib.suppress(AssertionError):
+                return Person(self, self.viewer_port[1], ticket, number + 1, booking["stream"])
         until("its door", lambda: self.door(ticket) != "no_lecture")
-        return Person(self, self.viewer_port[1], ticket, number + 1, booking["stream"])
+        return until("a seat", connect)
 
     def caption(self, token, text):
         return fetch(f"http://{self.place(3)}/captions", {"Authorization": f"Bearer {token}"}, text.encode())[0]
