@@ -29,3 +29,16 @@ Holding a booked lecture open to its very end, so that no break ends it, would h
 
 Control places no relays and starts no encoders. Its key is derived from the fleet secret, so any server can sign a plan. The schema and the `$1` parameters were written for PostgreSQL too, but have only been run on SQLite.
 No power cut was tried; the tests kill the process.
+
+## Fine points of bookings
+
+These hold, and the manual leaves them out.
+
+- A course's name is shortened if it has over 32 bytes, or more than ASCII letters, digits, spaces and `.-_`. `record` also takes `true` and `1`.
+- `class_size` keeps no seat in which another class already sits when it is booked. A `site` that no relay has is refused, and one with no relay in service shows a fault.
+- A lecture that is removed or ended before it opens has ended for its links and presenter too. Hosts are told of the next 1,000 such. Once a lecture has opened, its stream's earlier time cannot be booked.
+- A later `until` is confirmed once a relay keeps it and its encoders have it, and a new `input` once both encoders have stopped. An encoder of 0.6.0 takes none.
+- A change is refused only for the time or the seats that it adds. A rate is fixed as if each overlapping booking that has yet to open took the same.
+- In a CSV file up to 999 lines may stand above the names. A lecture among those, or inside another row's quotes, stops the whole file. Rows are booked in the order of their starts, and of two that differ and have one stream and start, the later is refused.
+- An order sets every field that it gives, but an `until` only if that is new.
+- In a summary, a term, a room or a code with a section is no course code, and a number like a year needs a colon or a dash before its topic. A calendar of 100,000 lectures keeps other changes waiting for about 5 s.

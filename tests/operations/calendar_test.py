@@ -6,6 +6,7 @@ import unittest
 from datetime import datetime, timedelta, timezone
 
 from control_rig import ControlTest, WithPostgresql
+from rig import until
 
 FIRST = datetime.now(timezone.utc).replace(hour=9, minute=0, second=0, microsecond=0) + timedelta(days=3)
 
@@ -33,7 +34,7 @@ LAW = event("l", "Law of torts", at(0, 2))
 class CalendarTest(ControlTest):
     def setUp(self):
         super().setUp()
-        self.serve_control()
+        self.control = self.serve_control()
         self.serve_relay(1)
         self.offer_encoders(4)
         self.until_hosts(2)
@@ -132,9 +133,7 @@ class CalendarTest(ControlTest):
         self.read(physics(), event("p", "Guest", at(1), f"RECURRENCE-ID:{at(1)}", "X-HOLDFAST-STREAM:law"))
         self.assertEqual((list(self.booked()), list(self.booked("law"))), ([0, 48, 72], [24]))
 
-    def test_a_feed_removes_what_it_no_longer_has_unless_it_fails(self):
-        answer = {}
-
+    def serve_feed(self, answer):
         class Feed(http.server.BaseHTTPRequestHandler):
             def do_GET(self):
                 self.send_response_only(302 if self.path == "/secret" else answer["status"])
@@ -144,10 +143,35 @@ class CalendarTest(ControlTest):
         server = self.enterContext(http.server.HTTPServer(("127.0.0.1", 0), Feed))
         threading.Thread(target=server.serve_forever, daemon=True).start()
         self.addCleanup(server.shutdown)
+        return f"http://127.0.0.1:{server.server_port}/secret"
+
+    def test_control_follows_a_feed_by_itself_and_shows_what_fails(self):
+        def says(words):
+            return words in self.call("/status")[1]
+        url = self.serve_feed(answer := {"status": 200, "text": calendar(physics(), LAW)})
+        self.kill(self.control)
+        settings = self.config.read_text()
+        self.config.write_text(f'{settings}calendars = ["{url}#recorded=yes"]\n')
+        self.assertRegex(self.holdfast("control", code=2), "control.calendars: after # it takes only")
+        self.config.write_text(f'{settings}calendars = ["{url}#record=yes&class_size=9"]\ncalendar_period_s = 1\n')
+        log = self.serve_control().log
+        first = until("its lectures", self.booked)
+        self.assertEqual([(each["class_size"], each["record"]) for each in first.values()], [(9, True)] * 4)
+        for status, text, words in ((500, calendar(LAW), "status 500"), (200, calendar(LAW)[:-15], "cut short"),
+                                    (200, calendar(LAW, physics("EXDATE:Easter")), "EXDATE: cannot be read")):
+            answer.update(status=status, text=text)
+            until(words, lambda: says(words))
+            self.assertTrue(says("Calendar 1 is not booked whole") and not says("secret"))
+            self.assertEqual(self.booked(), first)
+        answer.update(text=calendar(LAW))
+        until("its change", lambda: not self.booked() and not says("Calendar 1"))
+        self.assertNotIn("/secret", log.read_text())
+
+    def test_a_feed_removes_what_it_no_longer_has_unless_it_fails(self):
+        url = self.serve_feed(answer := {})
 
         def follow(text, status=200, code=0):
             answer.update(text=text, status=status)
-            url = f"http://127.0.0.1:{server.server_port}/secret"
             said = self.holdfast("lecture", "add", "--calendar", url, code=code)
             self.assertNotIn("secret", said)
             return said

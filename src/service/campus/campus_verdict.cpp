@@ -165,6 +165,7 @@ Finding judge_relays(const CampusVerdict& campus) {
 Finding judge_control(const CampusWatch& watch, Hosts hosts) {
   Finding finding = judge_role("control", hosts, Role::kControl, "control host");
   if (!watch.roster().fault.empty()) add(finding, kBad, watch.roster().fault);
+  for (const std::string& warning : watch.roster().warnings) add(finding, kWarning, warning);
   std::map<std::string, std::size_t> versions;
   for (const HostVerdict& each : hosts) {
     if (each.is_present && !each.host->version.empty()) ++versions[each.host->version];

@@ -91,6 +91,7 @@ struct Roster {
   std::vector<RosterHost> hosts;        // a control host's `silence` is left empty, if it is to be asked
   std::vector<RosterLecture> lectures;  // from those that ended an hour ago to those that start within a day
   std::vector<RosterRoom> rooms;
+  std::vector<std::string> warnings;  // sentences about control
 };
 
 }  // namespace holdfast::inline service

@@ -39,6 +39,8 @@ std::vector<Key> bind_fleet_keys(Settings& settings) {
       {"control", "token", &settings.control.token, kSecret},
       {"control", "database", &settings.control.database, kPath},
       {"control", "attendance_days", &settings.control.attendance_days, kAny, "", 0, 3660},
+      {"control", "calendars", &settings.control.calendars, kFeed},
+      {"control", "calendar_period_s", &settings.control.calendar_period_s, kAny, "", 1, 86'400},
 
       {"lti", "issuer", &settings.control.lti.issuer},
       {"lti", "client_id", &settings.control.lti.client_id},

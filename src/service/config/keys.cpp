@@ -8,6 +8,7 @@
 #include <sstream>
 
 #include "core/base/terms.h"
+#include "service/settings/calendar_feed.h"
 #include "transport/net/places.h"
 #include "transport/net/quoting.h"
 
@@ -38,6 +39,17 @@ void check_secure_url(std::string_view text) {
   require(site && (text.starts_with("https:") || is_loopback(*site)) &&
               text.find_first_of(" #") == std::string_view::npos,
           "must be a whole https:// address");
+}
+
+void check_feed(const CalendarFeed& feed) {
+  constexpr std::array kFields{"class_size=", "record=", "site=", "max_mbps=", "input=", "zone="};
+  require(feed.is_on_the_web() && (feed.url + feed.query).find_first_of(" #") == std::string::npos,
+          "must be an https, http or webcal address, with %20 for a space");
+  std::istringstream fields(feed.query);
+  for (std::string field; std::getline(fields, field, '&');) {
+    require(std::ranges::any_of(kFields, [&](const char* name) { return field.starts_with(name); }),
+            fmt::format("after # it takes only {} with & between them", fmt::join(kFields, " ")));
+  }
 }
 
 // A phrase may be a secret too, and so may random punctuation, so only whole keys in hex or base64 count.
@@ -94,6 +106,9 @@ void check_form(Form form, std::string_view text) {
       break;
     case Form::kSecureUrl:
       check_secure_url(text);
+      break;
+    case Form::kFeed:
+      check_feed(CalendarFeed(std::string(text)));
       break;
     case Form::kLevel:
       require(text == "debug" || text == "info" || text == "warn" || text == "error" || text == "off",

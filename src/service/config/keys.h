@@ -38,6 +38,7 @@ enum class Form : std::uint8_t {
   kAdvertised,
   kUrl,
   kSecureUrl,  // with any path
+  kFeed,
   kLevel
 };
 

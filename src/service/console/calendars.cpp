@@ -3,26 +3,17 @@
 #include <fmt/format.h>
 
 #include <nlohmann/json.hpp>
-#include <regex>
 
 #include "control/timetable/timetable_file.h"
 #include "service/console/bookings.h"
 #include "service/console/control_client.h"
-#include "transport/net/server_error.h"
+#include "service/fetch/feed_fetch.h"
+#include "service/settings/calendar_feed.h"
 
 namespace holdfast::inline service {
 namespace {
 
 using nlohmann::json;
-
-std::string fetch_feed(const std::string& url) {
-  const auto reply =
-      fetch({.url = url, .headers = {"User-Agent: Holdfast"}, .timeout = 30s, .follows_redirects = true});
-  if (!reply) throw ServerError("the feed does not answer, so nothing is changed: " + reply.error());
-  if (reply->status != 200)
-    throw ServerError(fmt::format("the feed answers with status {}, so nothing is changed", reply->status));
-  return reply->body;
-}
 
 std::string remark_on(const json& event) {
   const int others = event.value("lectures", 1) - 1;
@@ -37,14 +28,15 @@ bool add_calendar(const Sources& sources, const std::string& place,
   if (sources.flags.contains("fleet.stream"))
     throw std::invalid_argument("--calendar excludes --stream, since each event names its course");
   ControlClient control(load_settings(sources));
-  const std::string url = std::regex_replace(place, std::regex("^webcals?://"), "https://");
-  const bool is_feed = url.starts_with("https://") || url.starts_with("http://");
+  const CalendarFeed feed(place);
+  const bool is_feed = feed.is_on_the_web();
   // A feed's address is often its password.
   const std::string name = is_feed ? "the feed" : place;
-  const std::string text = is_feed ? fetch_feed(url) : read_timetable_file(place);
+  const std::string text = is_feed ? fetch_feed(feed.url) : read_timetable_file(place);
   if (text.size() > kMaxTimetableBytes) throw std::invalid_argument(name + ": is larger than 8 MiB");
-  std::string path = "/timetable?format=ics&feed=" + percent_encoded(is_feed ? url : "");
+  std::string path = "/timetable?format=ics&feed=" + percent_encoded(is_feed ? feed.url : "");
   for (const auto& [field, value] : fields) path += fmt::format("&{}={}", field, percent_encoded(value));
+  if (is_feed) path += '&' + feed.query;
   const json answer = control.post(path, text);
   int refused = 0;
   for (const json& event : answer.at("refused")) {

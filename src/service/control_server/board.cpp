@@ -62,10 +62,22 @@ void Board::note_copy_fault(std::string fault) {
   copy_fault_ = std::move(fault);
 }
 
+void Board::note_feed_fault(std::size_t index, const std::string& fault) {
+  const std::scoped_lock lock(mutex_);
+  feed_faults_.erase(index);
+  if (!fault.empty()) feed_faults_[index] = fault;
+}
+
+bool Board::steers() const {
+  const std::scoped_lock lock(mutex_);
+  return view_.steers;
+}
+
 CampusView Board::view() const {
   const std::scoped_lock lock(mutex_);
   CampusView view = view_;
   view.copy_fault = copy_fault_;
+  view.feed_faults = feed_faults_;
   view.are_standbys_behind = are_standbys_behind_;
   view.hosts = roll_.hosts(monotonic_now(), *view.bulletin);
   view.now =

@@ -19,6 +19,7 @@ struct CampusView {
   std::string database_fault;
   bool are_standbys_behind = false;  // those of its database
   std::string copy_fault;
+  std::map<std::size_t, std::string> feed_faults;  // by their places in control.calendars
   std::uint64_t secret_lent_in = 0;  // the first revision seen with this Bulletin::secret_lent_from
   bool steers = false;               // and no other control host does
   HeardHosts hosts;
@@ -53,6 +54,8 @@ class Board {
   void post(CampusView view);
   void note_standbys(bool are_behind) { are_standbys_behind_ = are_behind; }
   void note_copy_fault(std::string fault);
+  void note_feed_fault(std::size_t index, const std::string& fault);
+  [[nodiscard]] bool steers() const;
   // When the oldest sign-in came that has been answered and is not stored yet, or kNever.
   void note_unstored_since(Instant time) { unstored_since_ = time; }
   [[nodiscard]] Instant unstored_since() const { return unstored_since_; }
@@ -77,6 +80,7 @@ class Board {
   HostRoll roll_;
   CampusView view_;
   std::string copy_fault_;
+  std::map<std::size_t, std::string> feed_faults_;
   Posted posted_;
   mutable std::pair<Instant, sys_seconds> last_time_{kLongAgo, {}};
 };

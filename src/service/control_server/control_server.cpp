@@ -8,6 +8,7 @@
 #include "service/campus/campus_admin.h"
 #include "service/control_server/campus_roster.h"
 #include "service/control_server/clock_note.h"
+#include "service/control_server/feed_follower.h"
 #include "service/control_server/helm.h"
 #include "service/control_server/lent_secret.h"
 #include "service/control_server/sign_in.h"
@@ -89,6 +90,14 @@ ControlServer::ControlServer(const ControlSettings& settings, ServerClock& clock
       listener_(listener_config(
           settings, api_,
           with_fleet_page(settings, board_, guarded(settings.server.admin_token, std::ref(api_))))) {
+  for (std::size_t index = 0; index < settings.calendars.size(); ++index) {
+    feed_followers_.emplace_back(
+        basics_.loop(), 1s,
+        [follower = std::make_shared<FeedFollower>(settings, index, board_)](bool /*is_asked*/) {
+          follower->turn();
+          return SideThread::Sequel();
+        });
+  }
   if (!names_several_servers(settings.database)) return;
   standby_watch_.emplace(
       basics_.loop(), 2s,

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <list>
 #include <stop_token>
 
 #include "service/control_server/control_api.h"
@@ -30,6 +31,7 @@ class ControlServer {
   std::optional<SideThread> standby_watch_;
   ControlApi api_;
   HttpServer listener_;
+  std::list<SideThread> feed_followers_;
 };
 
 }  // namespace holdfast::inline service

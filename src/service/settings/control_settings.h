@@ -26,6 +26,8 @@ struct ControlSettings {
   // How long each student's minutes are kept. It is off at zero, since they are personal data: set it where
   // the institution needs them, and has told its students. See journal/sign-in.md.
   std::uint32_t attendance_days = 0;
+  std::vector<std::string> calendars;  // each as for a CalendarFeed
+  std::uint32_t calendar_period_s = 300;
   LtiSettings lti;
   std::string page_url;  // fleet.url
 };
