@@ -71,6 +71,17 @@ class RedialTest(SplitFleetTest):
         self.assertIn("02 of lecture has begun", self.lecture("start", "--this-call"))
         self.await_sources("live")
 
+    def test_one_who_comes_after_a_long_break_has_a_new_lecture_though_nobody_has_ended_the_last(self):
+        for role, number in ("encoder", 1), ("encoder", 2), ("relay", 1), ("relay", 2), ("relay", 3):
+            self.serve(role, number)
+        first = self.present()
+        until("the lecture", lambda: "01 of lecture has begun" in self.lecture("list"))
+        self.await_sources("live")
+        first.kill()
+        until("its end", lambda: "02 of lecture has not begun" in self.lecture("list"))
+        self.present()
+        until("the next lecture", lambda: "02 of lecture has begun" in self.lecture("list"))
+
     def test_the_next_one_begins_a_lecture_after_a_power_cut_once_the_timeout_has_passed(self):
         self.config.write_text(f"encoder.ends_after_s = {ENDS_AFTER_S}\n{self.config.read_text()}")
 

@@ -11,6 +11,8 @@ namespace {
 constexpr Duration kConfirmationLasts = 1500ms;
 // For the plan of the other side of a split to come. Those of this side confirm nothing about that.
 constexpr Duration kHealing = 3s;
+// An encoder that stands still for longer may have missed its presenter's call.
+constexpr Duration kLongestUnseen = 2s;
 // So that a start outranks all renewals of the wait for it, on any side of a split.
 constexpr std::uint64_t kFirstStartedRevision = 1 << 30;
 
@@ -57,7 +59,9 @@ bool LectureLife::seems_vacated(Instant now, const PlanExchange& plans) const {
 // An encoder that is started after a recording's end plays another, or the same from its start.
 bool LectureLife::seems_over(Instant now, const PlanExchange& plans) const {
   const bool is_replayed = plans.plan().phase == LecturePhase::kPlayedOut && plans.revised_at() < started_at_;
-  const bool is_abandoned = plans.plan().phase != LecturePhase::kAwaited && has_timed_out(now, plans);
+  const bool has_broken = longest_break_ != Duration{} && seen_break_ >= longest_break_;
+  const bool is_abandoned =
+      plans.plan().phase != LecturePhase::kAwaited && (has_broken || has_timed_out(now, plans));
   return (is_replayed || is_abandoned) &&
          std::cmp_greater_equal(wall().time_since_epoch().count(), plans.plan().held_until);
 }
@@ -86,6 +90,17 @@ bool LectureLife::is_left_over(const PlanExchange& plans, SourceState source, In
   return awaits_start(plan) || (plan.needs_new_source && called_at < last_ended_at_);
 }
 
+// Once it is long enough, a source that comes before the end is confirmed is the next lecture's.
+void LectureLife::watch_break(Instant now, const PlanExchange& plans, const Encoder& encoder) {
+  const Duration passed = std::min(now - std::exchange(judged_at_, now), kLongestUnseen);
+  if (plans.plan().phase != LecturePhase::kBegun || plans.revised_at() > live_at_ + 1s) {
+    seen_break_ = {};
+  } else if (seen_break_ < longest_break_) {
+    if (encoder.source == SourceState::kLive) seen_break_ = {};
+    if (encoder.source == SourceState::kDisconnected && encoder.speaks_for_fleet) seen_break_ += passed;
+  }
+}
+
 std::optional<LecturePlan> LectureLife::judge_vacancy(Instant now, const PlanExchange& plans,
                                                       const Encoder& encoder) const {
   LecturePlan plan = plans.plan();
@@ -101,6 +116,7 @@ std::optional<LecturePlan> LectureLife::judge_vacancy(Instant now, const PlanExc
 std::optional<LecturePlan> LectureLife::judge(Instant now, const PlanExchange& plans,
                                               const Encoder& encoder) {
   const bool is_live = encoder.leads && encoder.source == SourceState::kLive;
+  watch_break(now, plans, encoder);
   const bool is_over = seems_over(now, plans);
   if (is_live && !is_over) live_at_ = now;
   if (!encoder.leads) live_at_ = kLongAgo;

@@ -26,9 +26,11 @@ class LectureLife {
     bool has_source = false;  // that is live, even if it is withheld
   };
 
-  // With an `ends_after` of zero, no absence ends a lecture.
-  LectureLife(Instant now, Duration ends_after, std::function<std::chrono::system_clock::time_point()> clock)
-      : started_at_(now), ends_after_(ends_after), clock_(std::move(clock)) {}
+  // With an `ends_after` of zero, no absence ends a lecture. A `longest_break` ends it sooner, but only if
+  // the leader sees all of that. So a fault of the fleet's own has the longer time to pass.
+  LectureLife(Instant now, Duration ends_after, std::function<std::chrono::system_clock::time_point()> clock,
+              Duration longest_break = {})
+      : started_at_(now), ends_after_(ends_after), longest_break_(longest_break), clock_(std::move(clock)) {}
 
   // By what this server knows, which others have then to confirm.
   [[nodiscard]] bool seems_over(Instant now, const PlanExchange& plans) const;
@@ -53,13 +55,17 @@ class LectureLife {
   }
   [[nodiscard]] Duration renewal_period() const { return ends_after_ / 10; }
   [[nodiscard]] bool has_timed_out(Instant now, const PlanExchange& plans) const;
+  void watch_break(Instant now, const PlanExchange& plans, const Encoder& encoder);
   [[nodiscard]] std::optional<LecturePlan> judge_vacancy(Instant now, const PlanExchange& plans,
                                                          const Encoder& encoder) const;
 
   Instant started_at_;
   Duration ends_after_;
+  Duration longest_break_;
   std::function<std::chrono::system_clock::time_point()> clock_;
   Instant live_at_ = kLongAgo;  // if it has led ever since
+  Instant judged_at_ = kLongAgo;
+  Duration seen_break_{};  // for which it has spoken for the fleet since then
   LectureId followed_{};
   Instant last_ended_at_ = kLongAgo;  // of the lecture before that one, or when this was ordered to start
   Instant parted_since_ = kNever;

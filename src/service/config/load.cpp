@@ -8,6 +8,7 @@
 #include <array>
 #include <charconv>
 #include <fstream>
+#include <utility>
 
 #include "core/base/least_rate.h"
 #include "service/config/dotted_keys.h"
@@ -21,6 +22,8 @@ namespace holdfast::inline service {
 namespace {
 
 constexpr std::size_t kMaxFileBytes = std::size_t{1} << 20;
+// Time for a sender to call again by itself, and too little for one class to follow another.
+constexpr double kLongestBreakS = 30;
 
 // Puts `where` in front of what `apply` throws.
 template <typename Apply>
@@ -302,8 +305,13 @@ Settings merge(const ConfigFile& file, const Sources& sources, const Reader& rea
   Settings settings;
   const std::vector<Key> keys = bind_keys(settings);
   settings.encoder.max_mbps = 0;  // until it is set, or chosen to suit the fleet
+  const double usual_ends_after_s = std::exchange(settings.encoder.ends_after_s, -1);
   file.apply(keys, reader);
   apply_overrides(keys, sources);
+  if (settings.encoder.ends_after_s < 0) {
+    settings.encoder.ends_after_s = usual_ends_after_s;
+    settings.encoder.longest_break_s = kLongestBreakS;
+  }
   settings.relay.class_size = settings.class_size;
   if (settings.relay.server.state_dir.empty()) settings.relay.server.state_dir = default_state_dir(sources);
   settings.relay.id = reader.relay;

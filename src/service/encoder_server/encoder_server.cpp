@@ -78,7 +78,9 @@ EncoderServer::EncoderServer(const EncoderSettings& settings, ServerClock& clock
              [this](const Address& from, ByteView datagram) { on_datagram(from, datagram); }),
       lecture_(basics_.loop(), settings.server, "encoder-" + std::to_string(settings.index() + 1), fleet_,
                lecture_hooks()),
-      life_(monotonic_now(), from_seconds(settings.ends_after_s), [this] { return basics_.clock().wall(); }),
+      life_(
+          monotonic_now(), from_seconds(settings.ends_after_s), [this] { return basics_.clock().wall(); },
+          from_seconds(settings.longest_break_s)),
       sound_(settings.input.empty() ? std::nullopt : std::optional<SoundMeter>(std::in_place)),
       source_(open_source(basics_.loop(), [this](ByteView opus) { sound_->add(monotonic_now(), opus); })),
       peer_(basics_.loop(), other_encoders(settings), AddressBook::Start::kAtOnce,

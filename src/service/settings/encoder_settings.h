@@ -1,9 +1,11 @@
 #pragma once
 
 #include <functional>
+#include <memory>
 #include <optional>
 #include <vector>
 
+#include "core/base/presenter_pause.h"
 #include "core/base/terms.h"
 #include "service/settings/server_settings.h"
 
@@ -30,9 +32,13 @@ struct EncoderSettings {
   std::optional<std::uint32_t> playout_ms;
   std::uint32_t threads = 0;  // of each codec; with zero they follow from the cores
   double ends_after_s = 300;  // with no source; zero for never
+  // It ends the lecture sooner if this encoder sees all of it. It is zero if the operator states
+  // `ends_after_s`.
+  double longest_break_s = 0;
   // On a campus, recording can be turned on and off with no word to the encoder.
   bool may_go_off_the_record = false;
   std::function<std::pair<Instant, Instant>(bool is_page)> shown_hours;  // on a campus; see StartGate
+  std::shared_ptr<PresenterPause> presenter_pause;                       // on a campus
   std::uint32_t generation = 0;
   std::uint32_t input_mark = 0;  // as in EncoderConfig
   std::string replaces;          // HOST:PORT of the generation before

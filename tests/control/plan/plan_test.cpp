@@ -160,6 +160,26 @@ TEST_F(Plans, ALeaderThatWakesEndsNothingOnAnAnswerThatWaitedForIt) {
   EXPECT_EQ(number(), 1U);
 }
 
+TEST_F(Plans, ABreakEndsALectureSoonerOnlyIfItsLeaderSeesAllOfIt) {
+  life = LectureLife(now, kEndsAfter, wall, 30s);
+  const auto stand_still = [&] { now += 2min; };
+  const auto be_cut_off = [&] { run(2min, {true, false, SourceState::kDisconnected}); };
+  for (const std::function<void()>& fault : std::vector<std::function<void()>>{stand_still, be_cut_off}) {
+    run(1s, kLive);
+    fault();
+    run(25s, kSourceless);
+    EXPECT_EQ(number(), 1U);
+  }
+  run(1s, kLive);
+  run(29s, kSourceless);
+  EXPECT_EQ(number(), 1U);
+  run(2s, kSourceless);
+  EXPECT_EQ(number(), 2U);
+  run(1min, kLive);
+  EXPECT_EQ(number(), 2U);
+  EXPECT_EQ(encoder.plan().phase, LecturePhase::kBegun);
+}
+
 TEST_F(Plans, AnEncoderWithNoDiskLearnsFromARelayThatItsSourceIsOfAnotherLecture) {
   run(1s, kLive);
   now += 1h;

@@ -65,6 +65,26 @@ TEST_F(ConfigTest, EachSourceOverridesTheOneBefore) {
   EXPECT_EQ(load(text).relay.site, "flag");
 }
 
+TEST_F(ConfigTest, AStatedTimeoutHoldsForAPresentersBreaksToo) {
+  const auto timeouts = [this](const std::string& text) {
+    const EncoderSettings encoder = load(text).encoder;
+    return std::pair(encoder.ends_after_s, encoder.longest_break_s);
+  };
+  EXPECT_EQ(timeouts(""), std::pair(300.0, 30.0));
+  EXPECT_EQ(timeouts("encoder.ends_after_s = 300"), std::pair(300.0, 0.0));
+  EXPECT_EQ(timeouts("encoder.ends_after_s = 0"), std::pair(0.0, 0.0));
+}
+
+TEST_F(ConfigTest, ACalendarIsAFeedWithKnownFieldsAndIsNeverQuoted) {
+  const auto verdict = [this](const std::string& item) {
+    return complaint([&] { load("control.calendars = ['" + item + "']"); });
+  };
+  EXPECT_EQ(verdict("webcal://a.example/private?x=1#record=yes&zone=Europe/Oslo"), "accepted");
+  for (const char* item :
+       {"file:///private", "private.ics", "https://a/private#feed=b", "https://a/private#site=a b"})
+    EXPECT_THAT(verdict(item), AllOf(HasSubstr("control.calendars"), Not(HasSubstr("private"))));
+}
+
 constexpr std::string_view kTwoEncoders = R"([fleet]
 encoder = ["127.0.0.1:7400", "127.0.0.2:7400"]
 [encoder]
