@@ -1,9 +1,17 @@
 """A room's one call goes to each of its lectures for its hours, and nothing of one reaches another."""
 
+import contextlib
+import os
+import select
+import signal
+import socket
+import socketserver
+import threading
 import time
 import unittest
 
 from archive_file import FRAME, entries
+from page_call import PageCall
 from rig import until
 from room_rig import HIGH_HZ, LOW_HZ, RoomRig, RtmpOutput, SrtOutput, at
 
@@ -18,7 +26,7 @@ def outputs_of(keys, **options):
     return [SrtOutput(keys[each][0], **options) for each in ("presenter_urls", "backup_urls")]
 
 
-class RoomsTest(RoomRig):
+class ChangeTest(RoomRig):
     def begin(self, *rooms, key_s=2, is_lost=lambda _made: False):
         """Each is its outputs, and how late it sends. Gives their lectures, once the early ones are recorded."""
         clips = self.make_clips(len(rooms), BEFORE_S, AFTER_S, key_s)
@@ -46,6 +54,8 @@ class RoomsTest(RoomRig):
             self.assertGreaterEqual(min(late.pictures), 0)
             self.assertEqual((early.tones, late.tones), ({LOW_HZ}, {HIGH_HZ}))
 
+
+class RoomsTest(ChangeTest):
     def test_lectures_change_with_no_new_call_while_control_and_an_ingest_host_are_dead(self):
         both = outputs_of(self.add_room("Hall 0"))
         rtmp = [url for url in self.add_room("Hall 1")["presenter_urls"] if url.startswith("rtmp:")][0]
@@ -70,9 +80,14 @@ class RoomsTest(RoomRig):
             (outputs_of(self.add_room("Hall 2", delay_s=8))[:1], lambda _: 8),
             (outputs_of(self.add_room("Hall 3"))[:1], lambda _: 2.2)))
 
-    def test_nor_does_it_in_a_new_call_after_its_ingest_hosts_restart(self):
-        turns = self.begin((outputs_of(self.add_room("Hall 0")), lambda made: min(max(made + 34, 0) * 0.8, 14)))
+    def test_nor_does_it_in_a_new_call_after_its_ingest_hosts_restart_or_at_another_host(self):
+        def queue(made):
+            return min(max(made + 34, 0) * 0.8, 14)
+        first, backup = outputs_of(self.add_room("Hall 1"))
+        self.addCleanup(first.close)
+        turns = self.begin((outputs_of(self.add_room("Hall 0")), queue), (in_use := [first], queue))
         self.sleep_until(-5)
+        in_use[0] = backup
         self.kill(self.ingests[1])
         self.serve_ingest(1)
         self.assert_nothing_crossed(turns)
@@ -131,6 +146,80 @@ class RoomsTest(RoomRig):
         left_at = time.time() - start
         until("the room", lambda: max(self.got(lecture, 0).pictures, default=0) > left_at + 2)
         self.assertEqual([each.calls for each in room], [1, 1])
+
+    def test_no_new_encoder_shows_the_room_after_a_presenter_has_paused_and_left(self):
+        room, start = outputs_of(self.add_room("Hall 0")), int(time.time())
+        lecture = self.api("/lectures", {"stream": "law", "room": "Hall 0", "from": at(start - 60), "record": True,
+                                         "until": at(start + 600)})["lecture"]
+        key = self.api(f"/lectures/{lecture}/keys", "")["presenter_key"]
+        self.send(start, [(self.make_clips(1, 0, AFTER_S, key_s=1)[0], room, on_time)])
+        self.until_pictures(lecture)
+
+        def calls():
+            return sum(log.read_text().count("is connected") for _, log in self.logs)
+
+        def present_and_leave(number, is_paused):
+            with PageCall(self.ingest_ports[1][0], lecture, key, number, is_paused):
+                until("the presenter", lambda: number in self.got(lecture, 0).rooms)
+                time.sleep(3)  # for the word to go round
+            return time.time() - start
+
+        def assert_room_waits_for_the_presenter(number, replace_encoders):
+            left_at = present_and_leave(number, is_paused=True)
+            before = calls()
+            replace_encoders()
+            until("the room's new calls", lambda: calls() >= before + 4)
+            time.sleep(4)  # for its keys
+            back_at = present_and_leave(number + 1, is_paused=False)
+            until("the room", lambda: max(self.got(lecture, 0).pictures, default=0) > back_at)
+            self.assertEqual([each for each in self.got(lecture, 0).pictures if left_at < each < back_at - 3], [])
+
+        def move_both():
+            for number in (1, 2):
+                self.serve_agent(number + 2)
+                self.kill_host(self.agents[number])
+
+        def restart_both():
+            for pid in self.processes(lecture):
+                os.kill(pid, signal.SIGKILL)
+        assert_room_waits_for_the_presenter(1, move_both)
+        self.kill(self.control)
+        assert_room_waits_for_the_presenter(3, restart_both)
+
+
+class SlowReportsTest(ChangeTest):
+    """Most hosts are relays, whose reports take so long to reach control. Its time for the campus lags as much."""
+
+    DELAY_S = 0.7
+
+    def slow_way(self):
+        control = ("127.0.0.1", self.apis[0])
+
+        class Way(socketserver.BaseRequestHandler):
+            def handle(self):
+                with contextlib.suppress(OSError), socket.create_connection(control) as onward:
+                    other = {self.request: onward, onward: self.request}
+                    while True:
+                        side = select.select(other, [], [])[0][0]
+                        if not (data := side.recv(1 << 20)):
+                            return
+                        time.sleep(SlowReportsTest.DELAY_S * data.startswith(b"POST /reports"))
+                        other[side].sendall(data)
+        way = self.enterContext(socketserver.ThreadingTCPServer(("127.0.0.1", 0), Way))
+        way.daemon_threads = True
+        threading.Thread(target=way.serve_forever, daemon=True).start()
+        self.addCleanup(way.shutdown)
+        return f"127.0.0.1:{way.server_address[1]}"
+
+    def serve_relay(self, number):
+        config = self.folder / f"relay-{number}.toml"
+        config.write_text(self.hosts_config.read_text().replace(f"'127.0.0.1:{self.apis[0]}'", f"'{self.slow_way()}'"))
+        return self.serve("relay", "--config", config, "--id", number, "--listen", "127.0.0.1:0")
+
+    def test_the_last_class_gets_nothing_of_the_next(self):
+        for number in range(4, 8):
+            self.serve_relay(number)
+        self.assert_nothing_crossed(self.begin((outputs_of(self.add_room("Hall 0")), on_time)))
 
 
 if __name__ == "__main__":

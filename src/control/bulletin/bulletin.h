@@ -36,6 +36,7 @@ struct OpenLecture {
   std::uint64_t made_longer_at = 0;    // likewise
   std::uint64_t switching_since = 0;   // likewise, until both encoders have its recording's last switch
   Take take{};                         // while it is recorded
+  std::uint32_t pause_turns = 0;       // as in PresenterPause
 
   friend bool operator==(const OpenLecture&, const OpenLecture&) = default;
 
@@ -60,6 +61,16 @@ struct RecordingPause {
   bool was_lost = false;       // by a restored control service, which may have denied it to a recorder
 
   friend bool operator==(const RecordingPause&, const RecordingPause&) = default;
+};
+
+// One output of a room's encoder is late. A call that has begun since it was on time cannot measure that.
+struct RoomQueue {
+  bool is_backup = false;
+  std::uint32_t late_s = 0;
+  std::uint64_t on_time_ms = 0;  // as in a RoomCall
+  sys_seconds unheard_from;      // zero while that output has a call
+
+  friend bool operator==(const RoomQueue&, const RoomQueue&) = default;
 };
 
 struct ListedHost {
@@ -92,6 +103,7 @@ struct Bulletin {
   // control. Lectures of earlier starts keep the keys that have been handed out.
   sys_seconds secret_lent_from;
   CampusRooms rooms;
+  std::map<RoomId, std::vector<RoomQueue>> room_queues;
 
   friend bool operator==(const Bulletin&, const Bulletin&) = default;
 

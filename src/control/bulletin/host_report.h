@@ -86,11 +86,12 @@ struct EncoderReport {
   bool is_ready = false;  // it could take the lead
   bool leads = false;
   bool has_source = false;
-  bool has_failed = false;       // it cannot be kept running here, so its slot should go elsewhere
-  bool is_wanted = false;        // its hour or its presenter has come
-  std::string fault;             // why it last stopped, if it does not run
-  std::uint64_t revision = 0;    // of the plan that it follows
-  bool keeps_its_input = false;  // it is of release 0.6.0, which takes no other
+  bool has_failed = false;        // it cannot be kept running here, so its slot should go elsewhere
+  bool is_wanted = false;         // its hour or its presenter has come
+  std::string fault;              // why it last stopped, if it does not run
+  std::uint64_t revision = 0;     // of the plan that it follows
+  bool keeps_its_input = false;   // it is of release 0.6.0, which takes no other
+  std::uint32_t pause_turns = 0;  // as in PresenterPause
 
   friend bool operator==(const EncoderReport&, const EncoderReport&) = default;
 };
@@ -101,7 +102,8 @@ struct RoomCall {
   bool is_backup = false;
   bool has_picture = false;
   bool has_sound = false;
-  std::uint32_t late_s = 0;  // more than it was lately, as behind a link that is too slow
+  std::uint32_t late_s = 0;      // more than it was lately, as behind a link that is too slow
+  std::uint64_t on_time_ms = 0;  // since 1970: when it last was under 1 s late, or else began
 
   friend bool operator==(const RoomCall&, const RoomCall&) = default;
 };

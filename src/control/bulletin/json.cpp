@@ -57,6 +57,7 @@ void fields(auto io, Is<EncoderReport> auto& self) {
   io("revision", self.revision);
   io("fault", self.fault);
   io("keeps_input", self.keeps_its_input);
+  io("pause_turns", self.pause_turns);
 }
 
 void fields(auto io, Is<RoomCall> auto& self) {
@@ -65,6 +66,14 @@ void fields(auto io, Is<RoomCall> auto& self) {
   io("picture", self.has_picture);
   io("sound", self.has_sound);
   io("late_s", self.late_s);
+  io("on_time_ms", self.on_time_ms);
+}
+
+void fields(auto io, Is<RoomQueue> auto& self) {
+  io("backup", self.is_backup);
+  io("late_s", self.late_s);
+  io("on_time_ms", self.on_time_ms);
+  io("unheard_from", self.unheard_from);
 }
 
 void fields(auto io, Is<HostReport> auto& self) {
@@ -155,6 +164,7 @@ void fields(auto io, Is<OpenLecture> auto& self) {
   io("made_longer_at", self.made_longer_at);
   io("switching_since", self.switching_since);
   io("take", self.take);
+  io("pause_turns", self.pause_turns);
 }
 
 void fields(auto io, Is<RecordingPause> auto& self) {
@@ -185,6 +195,7 @@ void fields(auto io, Is<Bulletin> auto& self) {
   io("retired_lives", self.retired_lives);
   io("secret_lent_from", self.secret_lent_from);
   io("rooms", self.rooms);
+  io("room_queues", self.room_queues);
 }
 
 void require(bool holds, const char* cause) {

@@ -49,7 +49,9 @@ void take_lectures(Bulletin& next, const Bulletin& other) {
       next.lectures[id] = lecture;
     } else if (open->first == id) {
       const Take take = std::max(open->second.take, lecture.take);
+      const std::uint32_t pause_turns = std::max(open->second.pause_turns, lecture.pause_turns);
       take_later_hosts(open->second, lecture);
+      open->second.pause_turns = pause_turns;
       if (open->second.take != Take{}) open->second.take = take;
       open->second.booking = reconciled(open->second.booking, lecture.booking);
     } else {

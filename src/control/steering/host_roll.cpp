@@ -10,7 +10,8 @@ namespace {
 
 // When nobody at all is heard for so long, the fault is this host's.
 constexpr Duration kDeafAfter = 2s;
-constexpr std::uint64_t kUsualDelayMs = 100;
+// A busy host or a full link can hold up every report by so much.
+constexpr std::uint64_t kLastingDelayMs = 2000;
 constexpr Duration kPastAKey = 2 * kConsentLife + kKeySpacing;
 // It may have restarted since it was last heard, and clocks drift.
 constexpr Duration kPastTrust = kVoterTrustedFor + kPastAKey + kDeafAfter;
@@ -63,10 +64,12 @@ void HostRoll::Entry::note_progress(Instant now, const HostReport& next, std::ui
 }
 
 // A report that has waited on its way looks like a clock that was set back, until a prompt one follows.
+// A clock that really is a little slow is followed too, since each step is rounded down.
 void HostRoll::Entry::allow_for_delay(Instant now, HostReport& next) {
   if (report.clock_ms == 0 || next.clock_ms == 0) return;
   const std::uint64_t expected = report.clock_ms + static_cast<std::uint64_t>((now - heard_at) / 1ms);
-  const bool is_behind = next.life == report.life && next.clock_ms + kUsualDelayMs < expected;
+  const bool is_behind = next.life == report.life && next.clock_ms + kLastingDelayMs < expected;
+  if (next.life == report.life && !is_behind) next.clock_ms = std::max(next.clock_ms, expected);
   if (!is_behind || now - heard_at > 2 * kHostReportPeriod) clock_behind_since = kNever;
   if (!is_behind) return;
   clock_behind_since = std::min(clock_behind_since, now);

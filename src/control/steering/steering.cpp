@@ -4,6 +4,7 @@
 #include "control/steering/recorder_steering.h"
 #include "control/steering/recording_pauses.h"
 #include "control/steering/relay_steering.h"
+#include "control/steering/room_steering.h"
 #include "control/steering/voter_steering.h"
 #include "core/wire/lecture_id.h"
 
@@ -137,6 +138,8 @@ Steered steer(sys_seconds now, const Bulletin& last, const HeardHosts& hosts,
   note_pauses(now, last, next);
   steer_recorders(hosts, next.lectures);
   note_changes(revision, last, next);
+  note_room_queues(now, hosts, next);
+  note_presenters_pauses(hosts, next.lectures);
   steered.faults = place_encoders(now, pool_of(hosts), next.lectures);
   keep_seats(now, Room(hosts, bookings, next, least), bookings, next);
   for (auto& [id, lecture] : next.lectures) {

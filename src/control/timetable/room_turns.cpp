@@ -32,8 +32,8 @@ std::vector<LectureId> lectures_to_feed(std::chrono::sys_time<Duration> now,
         late_room != lecture.orders.end() || (sending.late > kHarmlessLateness && sent >= from);
     const sys_seconds own_from = late_room == lecture.orders.end() ? from : std::max(from, late_room->second);
     const bool may_be_of_the_last = is_unguarded && sent - sending.late < own_from + kRunUpOfARoom;
-    if (lecture.input.empty() && now >= from - lead && now < lecture.until && !may_be_of_the_last &&
-        !(is_disputed && is_on(lecture)))
+    if (lecture.input.empty() && now >= from - lead && now + sending.clock_lag < lecture.until &&
+        !may_be_of_the_last && !(is_disputed && is_on(lecture)))
       fed.push_back(lecture.id);
   }
   return fed;

@@ -16,6 +16,7 @@ struct RoomSending {
   Duration latency{};  // of SRT, which a lecture's encoders are told
   Duration late{};     // on top of that, which they may not know
   std::optional<Duration> key_interval;
+  Duration clock_lag{};  // by which the true time may be later than the one that is given
 };
 
 // Which of a room's open lectures get what comes from it at that time: the one that is on, and the next,

@@ -42,6 +42,7 @@ class InputSource final : public Av1Source {
         notice_(options.notice),
         on_sound_(options.on_sound),
         shown_hours_(options.shown_hours),
+        pause_(options.presenter_pause),
         shown_for_(options.shown_for),
         is_one_of_a_pair_(options.is_one_of_a_pair) {
     if (options.may_go_off_the_record) keep_the_past_out_of_keys();
@@ -57,7 +58,8 @@ class InputSource final : public Av1Source {
     return parse_input(url, passphrase)
         .map([&](const InputPlace& place) { return with_fitting_latency(place, is_one_of_a_pair_); })
         .and_then([&](const InputPlace& place) {
-          return readers_.emplace_back(place, wanted, Outlet(*this, shown_hours_), notice_).wait_until_open();
+          return readers_.emplace_back(place, wanted, Outlet(*this, shown_hours_, pause_), notice_)
+              .wait_until_open();
         })
         .map_error([&](std::string cause) {
           // What was meant for the passphrase looks like a file's name.
@@ -90,6 +92,7 @@ class InputSource final : public Av1Source {
   std::function<void(const std::string&)> notice_;
   std::function<void(ByteView)> on_sound_;
   ShownHours shown_hours_;
+  std::shared_ptr<PresenterPause> pause_;
   Duration shown_for_;
   bool is_one_of_a_pair_;
   std::optional<StreamSaver> saver_;

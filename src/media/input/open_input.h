@@ -7,6 +7,7 @@
 #include <string_view>
 #include <tl/expected.hpp>
 
+#include "core/base/presenter_pause.h"
 #include "core/base/terms.h"
 #include "core/source/source.h"
 
@@ -26,6 +27,7 @@ struct InputOptions {
   bool is_one_of_a_pair = false;  // of encoders, which must play a live input at the same time
   bool may_go_off_the_record = false;
   std::function<std::pair<Instant, Instant>(bool is_page)> shown_hours;  // as for StartGate
+  std::shared_ptr<PresenterPause> presenter_pause;                       // if others know of it too
   unsigned threads = 0;  // for each codec of the process; with 0, one for each core, from 4 to 8
   // These three may be called on any thread, and never after the source is destroyed.
   std::function<void()> wake = [] {};  // a take_ call or state() has something new

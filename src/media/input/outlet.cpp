@@ -82,12 +82,12 @@ void Outlet::confirm_picture(Instant at) {
 }
 
 void Outlet::set_paused(bool is_paused) {
-  if (!is_room_) *has_presenter_paused_ = is_paused;
+  if (!is_room_) pause_->hear(is_paused);
   if (is_on_air() && !is_shut_out()) source_.set_paused(is_paused);
 }
 
 void Outlet::note_sender(bool is_page, bool is_room) {
-  gate_->note_sender(is_page);
+  gate_->note_sender(is_page, is_room);
   is_room_ = is_room;
 }
 

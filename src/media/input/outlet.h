@@ -1,10 +1,10 @@
 #pragma once
 
 #include <array>
-#include <atomic>
 #include <mutex>
 #include <utility>
 
+#include "core/base/presenter_pause.h"
 #include "media/av1/av1_source.h"
 #include "media/input/sender_clock.h"
 #include "media/input/start_gate.h"
@@ -65,8 +65,10 @@ class OutputSwitch {
 // What one reader may do to the source. Its methods are those of Av1Source and OutputSwitch.
 class Outlet {
  public:
-  explicit Outlet(Av1Source& source, ShownHours shown_hours = {})
-      : source_(source), gate_(std::make_shared<StartGate>(std::move(shown_hours))) {}
+  explicit Outlet(Av1Source& source, ShownHours shown_hours = {}, std::shared_ptr<PresenterPause> pause = {})
+      : source_(source),
+        gate_(std::make_shared<StartGate>(std::move(shown_hours))),
+        pause_(pause ? std::move(pause) : std::make_shared<PresenterPause>()) {}
   // For the reader of the same presenter's backup.
   [[nodiscard]] Outlet for_backup() const;
 
@@ -96,14 +98,14 @@ class Outlet {
 
  private:
   // A room does not stand in for a presenter who has paused the lecture.
-  [[nodiscard]] bool is_shut_out() const { return is_room_ && *has_presenter_paused_; }
+  [[nodiscard]] bool is_shut_out() const { return is_room_ && pause_->is_on(); }
 
   Av1Source& source_;
   std::shared_ptr<StartGate> gate_;
   std::shared_ptr<OutputSwitch> switch_ = std::make_shared<OutputSwitch>(source_.stamps());
   std::shared_ptr<SenderClock> sender_clock_ = std::make_shared<SenderClock>();
   std::size_t output_ = 0;
-  std::shared_ptr<std::atomic<bool>> has_presenter_paused_ = std::make_shared<std::atomic<bool>>();
+  std::shared_ptr<PresenterPause> pause_;
   bool is_room_ = false;
 };
 

@@ -4,9 +4,10 @@
 
 namespace holdfast::inline media {
 
-void StartGate::note_sender(bool is_page) {
+void StartGate::note_sender(bool is_page, bool is_room) {
   const std::scoped_lock lock(mutex_);
   is_page_ = is_page;
+  is_room_ = is_room;
   held_.reset();
 }
 
@@ -14,7 +15,7 @@ bool StartGate::passes(Instant at, const std::optional<Made>& made) const {
   if (!shown_hours_) return true;
   const auto [from, until] = shown_hours_(is_page_);
   const auto [earliest, latest] = made.value_or(Made{at, at});
-  return std::max(earliest, latest - kLongestDoubt) >= from && latest < until;
+  return (is_room_ ? earliest : std::max(earliest, latest - kLongestDoubt)) >= from && latest < until;
 }
 
 bool StartGate::passes_sound(Instant at, const std::optional<Made>& made) {

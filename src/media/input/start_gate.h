@@ -17,7 +17,8 @@ using ShownHours = std::function<std::pair<Instant, Instant>(bool is_page)>;
 // stands after the decoder, so the start waits for no key. Thread-safe.
 class StartGate {
  public:
-  // A sender whose stamps have lost time, as in a sleep, looks late for good.
+  // A sender whose stamps have lost time, as in a sleep, looks late for good. A room is doubted with no
+  // limit, since its call comes only just before the start, and the last class is what it would bring.
   static constexpr Duration kLongestDoubt = 10s;
 
   struct Still {
@@ -30,7 +31,7 @@ class StartGate {
 
   [[nodiscard]] const ShownHours& shown_hours() const { return shown_hours_; }
   // Before each sender's first picture or sound.
-  void note_sender(bool is_page);
+  void note_sender(bool is_page, bool is_room = false);
   // `at` is when it would be played.
   bool passes_sound(Instant at, const std::optional<Made>& made);
   bool passes_picture(Instant at, const std::optional<Made>& made, Still still);
@@ -45,6 +46,7 @@ class StartGate {
   const ShownHours shown_hours_;
   std::mutex mutex_;
   bool is_page_ = false;
+  bool is_room_ = false;
   std::optional<Still> held_;
 };
 

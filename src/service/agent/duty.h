@@ -54,6 +54,7 @@ struct Pulse {
     io.number(self.revision);
     io.flags(report.holds_slot, report.is_ready, report.leads, report.has_source, self.serves);
     io.tagged(1, self.stops_for_new_settings);
+    io.tagged(130, report.pause_turns);
   }
 };
 

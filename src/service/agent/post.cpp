@@ -47,6 +47,8 @@ void Post::keep(Instant now, CampusTime time, const Bulletin& bulletin, LectureI
   needless_for_ = {};
   const sys_seconds wall = std::chrono::floor<std::chrono::seconds>(time);
   if (wall >= open.booking.shown_from()) has_hour_come_ = true;
+  if (process_ && process_->pulse())
+    pause_turns_ = std::max(pause_turns_, process_->pulse()->report.pause_turns);
   if (process_ && process_->has_ended() && process_->last_words() == LastWords::kHasNewSettings) {
     log(LogLevel::kInfo, "encoder stopped for new settings");
     process_.reset();
@@ -70,7 +72,9 @@ void Post::keep(Instant now, CampusTime time, const Bulletin& bulletin, LectureI
     server.input_secret = secret;
     const Duration on_for =
         bulletin.pauses.contains(lecture) ? now - host_.takes.at(lecture).second : kAlways;
-    process_->tell({server, own.site, own.threads, own.playout_ms, slot, excerpt_for(open, bulletin), origin,
+    OpenLecture told = open;
+    told.pause_turns = std::max(told.pause_turns, pause_turns_);
+    process_->tell({server, own.site, own.threads, own.playout_ms, slot, excerpt_for(told, bulletin), origin,
                     on_for, host_.control.campus_time(now).has_value()});
   }
   kill_if_hung();
@@ -154,6 +158,7 @@ std::optional<EncoderReport> Post::report() const {
   std::optional<EncoderReport> report = is_heard ? process_->pulse()->report : planned_;
   if (!report) return report;
   report->is_wanted = is_wanted_;
+  report->pause_turns = std::max(report->pause_turns, pause_turns_);
   if (is_heard && process_->silence() > kPulseLasts)
     report->holds_slot = report->leads = report->is_ready = report->has_source = false;
   const bool is_adopted = process_ && started_at_ == kLongAgo;

@@ -67,6 +67,7 @@ class Post {
   Instant next_start_at_ = kLongAgo;
   std::uint32_t failures_ = 0;  // in a row
   std::string fault_;
+  std::uint32_t pause_turns_ = 0;  // of its encoders so far, since control may be down
   Duration needless_for_{};
 };
 

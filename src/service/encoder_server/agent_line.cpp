@@ -72,11 +72,13 @@ AgentLine::AgentLine() {
   while (message.empty()) message = agent_.emplace(accept_agent()).receive();
   duty_ = read_duty(message);
   start_->follow(duty_);
+  pause_->take_turns(duty_.lecture().pause_turns);
 }
 
 EncoderSettings AgentLine::settings() const {
   EncoderSettings settings = settings_for(duty_);
   settings.shown_hours = [start = start_](bool is_page) { return start->at(is_page); };
+  settings.presenter_pause = pause_;
   return settings;
 }
 
@@ -121,6 +123,7 @@ void AgentLine::hear(EncoderServer& server) try {
   if (duty.bulletin.revision < duty_.bulletin.revision) return;
   duty_ = std::move(duty);
   start_->follow(duty_);
+  pause_->take_turns(duty_.lecture().pause_turns);
   server.follow(duty_.lecture().plan, duty_.slot);
   server.follow(duty_.record_switch());
 } catch (const std::invalid_argument& error) {
@@ -152,6 +155,7 @@ void AgentLine::beat(EncoderServer& server) {
   const bool awaits_first_picture = status.term == Term{} && !status.lacks_relays && !status.lacks_voters &&
                                     status.source == SourceState::kNotStarted && !status.has_begun;
   pulse.report.is_ready = status.ready || awaits_first_picture;
+  pulse.report.pause_turns = pause_->turns();
   pulse.report.leads = status.leads;
   pulse.report.has_source = status.source == SourceState::kLive;
   if (agent_) agent_->send(wire::write(pulse).view());

@@ -36,6 +36,7 @@ class AgentLine {
   Duty duty_;
   Instant current_at_ = kLongAgo;  // when an agent that hears control last had no more revocations
   std::shared_ptr<LectureStart> start_ = std::make_shared<LectureStart>();
+  std::shared_ptr<PresenterPause> pause_ = std::make_shared<PresenterPause>();
   Instant needed_at_ = kLongAgo;
 };
 

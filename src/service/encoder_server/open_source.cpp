@@ -36,6 +36,7 @@ std::unique_ptr<Source> open_source(const EncoderSettings& settings, EventLoop& 
        .is_one_of_a_pair = settings.encoders.size() > 1,
        .may_go_off_the_record = settings.may_go_off_the_record,
        .shown_hours = settings.shown_hours,
+       .presenter_pause = settings.presenter_pause,
        .threads = settings.threads,
        .wake = [&loop] { loop.wake(); },
        .notice = log_input,

@@ -53,9 +53,10 @@ void Reception::follow(std::shared_ptr<const Bulletin> bulletin, std::string len
   std::map<RoomId, std::shared_ptr<const ServedRoom>> rooms;
   for (const auto& [id, room] : bulletin->rooms) {
     if (room.is_removed) continue;
-    rooms[id] =
-        std::make_shared<ServedRoom>(ServedRoom{room_key(presenters_secret_ + lent_secret, id, room.keyed_at),
-                                                room.delay_s * 1s, std::move(lectures[id])});
+    ServedRoom served{room_key(presenters_secret_ + lent_secret, id, room.keyed_at), room.delay_s * 1s,
+                      std::move(lectures[id])};
+    if (bulletin->room_queues.contains(id)) served.queues = bulletin->room_queues.at(id);
+    rooms[id] = std::make_shared<ServedRoom>(std::move(served));
   }
   const std::scoped_lock lock(mutex_);
   bulletin_.swap(bulletin);
@@ -65,6 +66,12 @@ void Reception::follow(std::shared_ptr<const Bulletin> bulletin, std::string len
 
 sys_seconds Reception::time() const {
   return std::chrono::floor<std::chrono::seconds>(time_at(monotonic_now()));
+}
+
+Duration Reception::clock_lag() const {
+  const auto own = std::chrono::floor<Duration>(std::chrono::system_clock::now());
+  const Duration lag = own - time_at(monotonic_now());
+  return lag > 0s && lag <= kClocksAgreeWithin ? lag : Duration{};
 }
 
 std::shared_ptr<const Bulletin> Reception::bulletin() const {

@@ -12,6 +12,10 @@ using enum Reception::Refusal;
 
 constexpr Duration kTrackLasts = 5s;
 
+std::uint64_t ms_of(std::chrono::sys_time<Duration> time) {
+  return static_cast<std::uint64_t>(time.time_since_epoch() / 1ms);
+}
+
 }  // namespace
 
 RoomFeed::RoomFeed(Reception& reception, CalledName called, const Address& caller, Duration latency)
@@ -19,13 +23,15 @@ RoomFeed::RoomFeed(Reception& reception, CalledName called, const Address& calle
       called_(std::move(called)),
       caller_(caller),
       latency_(latency),
+      began_ms_(ms_of(reception.time_at(monotonic_now()))),
       heard_at_(monotonic_now()) {
   const RoomId room = called_.room.value();
   const std::scoped_lock lock(reception_.mutex_);
   if (reception_.is_full_for(room)) refusal_ = kTooManyCalls;
   if (const auto queue = reception_.queues_.find(room); queue != reception_.queues_.end())
-    watch_ = TsWatch(queue->second.late_s * 1s);
-  entry_ = reception_.room_calls_.insert({room, {.report = {room, called_.kind.is_backup}}});
+    watch_.presume(queue->second.late_s * 1s);
+  entry_ = reception_.room_calls_.insert(
+      {room, {.report = {.room = room, .is_backup = called_.kind.is_backup, .on_time_ms = began_ms_}}});
 }
 
 RoomFeed::~RoomFeed() {
@@ -41,8 +47,9 @@ std::optional<Reception::Refusal> RoomFeed::pass_on(ByteView bytes) {
   if (!refusal_ && now >= next_look_at_) look(now);
   if (refusal_) return refusal_;
   // For each message, so that none that comes after a lecture's end goes to it.
-  turn_to(lectures_to_feed(reception_.time_at(now), room_->lectures,
-                           {latency_, room_->delay + watch_.lateness(), watch_.key_interval(now)}));
+  turn_to(lectures_to_feed(
+      reception_.time_at(now), room_->lectures,
+      {latency_, room_->delay + watch_.lateness(), watch_.key_interval(now), reception_.clock_lag()}));
   if (bytes.empty()) return std::nullopt;
   has_begun_ = true;
   for (const auto& [lecture, copies] : copies_) copies->put(bytes);
@@ -59,6 +66,7 @@ void RoomFeed::look(Instant now) {
     // The machine of a program that has frozen keeps its call up for good.
     refusal_ = reception_.screen(called_);
   }
+  if (room_) presume_unseen_queues();
   std::vector<LectureId> fed;
   for (const auto& [lecture, copies] : copies_) {
     aim(lecture, *copies);
@@ -70,8 +78,17 @@ void RoomFeed::look(Instant now) {
   report.has_sound = watch_.sound_at() > now - kTrackLasts;
   if (report.late_s > 1) reception_.queues_.erase(entry_->first);
   report.late_s = static_cast<std::uint32_t>(watch_.lateness() / 1s);
+  if (report.late_s == 0) report.on_time_ms = std::max(began_ms_, ms_of(reception_.time_at(now)));
   if (report.late_s > 1) reception_.queues_[entry_->first] = {report.late_s, reception_.minute()};
   entry_->second.fed = std::move(fed);
+}
+
+// Either output's may be inside the sender. None of this call's own making counts, since it was on time
+// when it began.
+void RoomFeed::presume_unseen_queues() {
+  for (const RoomQueue& queue : room_->queues) {
+    if (queue.on_time_ms < began_ms_) watch_.presume(queue.late_s * 1s);
+  }
 }
 
 // Copies that have missed anything are never taken up again, or a decoder would go on from what it last had.

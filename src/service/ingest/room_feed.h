@@ -20,6 +20,7 @@ class RoomFeed final : public CallFeed {
 
  private:
   void look(Instant now);
+  void presume_unseen_queues();
   void turn_to(const std::vector<LectureId>& lectures);
   void aim(LectureId lecture, CallCopies& copies);
 
@@ -27,6 +28,7 @@ class RoomFeed final : public CallFeed {
   const CalledName called_;
   const Address caller_;
   const Duration latency_;
+  const std::uint64_t began_ms_;  // since 1970
   std::multimap<RoomId, Reception::CallOfARoom>::iterator entry_;
   std::shared_ptr<const Reception::ServedRoom> room_;
   TsWatch watch_;

@@ -25,6 +25,16 @@ std::optional<std::int64_t> stamp_of(ByteView pes) {
 
 }  // namespace
 
+void TsWatch::presume(Duration lateness) {
+  if (origins_.empty()) {
+    lateness_ = std::max(lateness_, lateness);
+  } else if (const Duration more = origins_.front().origin - (first_.origin - lateness);
+             more > 0s && first_.seen_at >= stamped_at_ - kMemory) {
+    origins_.push_front({first_.seen_at, first_.origin - lateness});
+    lateness_ += more;
+  }
+}
+
 void TsWatch::put(Instant now, ByteView bytes) {
   rest_.insert(rest_.end(), bytes.begin(), bytes.end());
   auto next = std::ranges::find(rest_, kTsSync);
@@ -65,7 +75,10 @@ void TsWatch::note_stamp(Instant now, std::int64_t ticks) {
   newest_ticks_ = ticks;
   stamped_at_ = now;
   const Instant origin = now - newest_stamp_;
-  if (origins_.empty()) origins_.push_back({now, origin - lateness_});
+  if (origins_.empty()) {
+    first_ = {now, origin};
+    origins_.push_back({now, origin - lateness_});
+  }
   while (!origins_.empty() && origins_.back().origin >= origin) origins_.pop_back();
   while (!origins_.empty() && origins_.front().seen_at < now - kMemory) origins_.pop_front();
   if (origins_.empty() || origins_.back().seen_at <= now - kOriginStep) origins_.push_back({now, origin});

@@ -14,9 +14,8 @@ class TsWatch {
   // A queue that has stood for longer cannot be told from a clock that is slow, or that once stood still.
   static constexpr Duration kMemory = 10min;
 
-  // Its first stamp is taken to be so late.
-  explicit TsWatch(Duration lateness = {}) : lateness_(lateness) {}
-
+  // Its first stamp was at least so late. That may be learned afterwards.
+  void presume(Duration lateness);
   // The bytes need not begin or end with a packet.
   void put(Instant now, ByteView bytes);
 
@@ -48,6 +47,7 @@ class TsWatch {
   std::int64_t newest_ticks_ = 0;
   Duration newest_stamp_{};  // the same, with no wrap and no leap
   Instant stamped_at_;
+  Origin first_;
   std::deque<Origin> origins_;  // which rise
   Duration lateness_{};
 };

@@ -90,6 +90,19 @@ TEST(CampusTime, IsNotSetBackByReportsThatHaveWaited) {
   EXPECT_EQ(time_at(18s, 18s - 1h), kTrue + 18s - 1h) << "clocks that stay behind count";
 }
 
+TEST(CampusTime, DoesNotLagWhileEveryReportIsALittleLate) {
+  const Instant start{1h};
+  HostRoll roll(start, "own");
+  for (Duration since = 0s; since < 1min; since += kHostReportPeriod) {
+    const auto sent = kTrue + since - std::min<Duration>(since / 10, 1500ms);
+    for (const std::uint32_t number : {1U, 2U}) {
+      roll.hear(start + since, {.offer = {.id = {HostKind::kRelay, number}, .machine = "own"},
+                                .clock_ms = static_cast<std::uint64_t>(sent.time_since_epoch() / 1ms)});
+    }
+    ASSERT_EQ(campus_clock(kTrue + since, roll.hosts(start + since, {}), "own"), kTrue + since);
+  }
+}
+
 TEST(CampusTime, CountsAClockAgainOnceItIsPutRight) {
   const Instant now{1h};
   HostRoll roll(now, "own");

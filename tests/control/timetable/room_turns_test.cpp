@@ -33,6 +33,12 @@ TEST_F(RoomTurns, EndOnTheDotAndBeginInTimeForAKey) {
   }
 }
 
+TEST_F(RoomTurns, EndByTheLaterOfTwoClocks) {
+  sending.clock_lag = 1s;
+  EXPECT_THAT(fed(-1s - 1us), ElementsAre(kEarly, kLate));
+  EXPECT_THAT(fed(-1s), ElementsAre(kLate));
+}
+
 TEST_F(RoomTurns, GiveNobodyWhatALateSenderMadeBeforeTheHour) {
   sending = {.latency = 4s, .late = 30s};
   EXPECT_THAT(fed(4s), IsEmpty());

@@ -23,5 +23,18 @@ TEST(ARoom, StandsInForAPresenterWhoHasLeftButNotForOneWhoHasPaused) {
   }
 }
 
+TEST(APause, FollowsTheHighestCountButForOneThatItsEncoderHasHeard) {
+  PresenterPause told;
+  PresenterPause heard;
+  heard.hear(true);
+  told.take_turns(heard.turns());
+  told.take_turns(0);
+  EXPECT_TRUE(told.is_on());
+  told.hear(false);
+  EXPECT_FALSE(told.is_on());
+  heard.take_turns(told.turns());
+  EXPECT_TRUE(heard.is_on());
+}
+
 }  // namespace
 }  // namespace holdfast

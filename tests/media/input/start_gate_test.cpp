@@ -20,6 +20,12 @@ TEST_F(StartGateTest, GoesByWhenASenderMayHaveMadeIt) {
   EXPECT_FALSE(gate.passes_sound(kStart + 61min, Made{kStart + 59min, kStart + 1h}));
 }
 
+TEST_F(StartGateTest, HoldsBackARoomHoweverLateItIs) {
+  gate.note_sender(/*is_page=*/false, /*is_room=*/true);
+  EXPECT_FALSE(gate.passes_sound(kStart + 1min, Made{kStart - 1ms, kStart + 1min}));
+  EXPECT_TRUE(gate.passes_sound(kStart + 1min, Made{kStart, kStart + 1min}));
+}
+
 TEST_F(StartGateTest, GivesAStillPictureOnceItIsKnownToHaveStayed) {
   EXPECT_FALSE(gate.passes_picture(kStart - 1min, {}, {}));
   EXPECT_FALSE(gate.confirm(kStart - 1ms));

@@ -57,6 +57,20 @@ TEST_F(WatchedSender, IsLateForAsLongAsItsQueueWhateverItsClockIsSetTo) {
   EXPECT_EQ(late_s(), 0);
 }
 
+TEST_F(WatchedSender, TakesAQueueThatItIsToldOfLaterOnlyOnce) {
+  watch.presume(5s);
+  send(10s, kFrame / 2);
+  EXPECT_NEAR(late_s(), 10, 0.2);
+  for (const Duration told : {20s, 20s, 8s}) {
+    watch.presume(told);
+    send(1s);
+    EXPECT_NEAR(late_s(), 25, 0.2);
+  }
+  send(TsWatch::kMemory);
+  watch.presume(20s);
+  EXPECT_EQ(late_s(), 0);
+}
+
 TEST_F(WatchedSender, IsNotLateAfterAWrapOfItsStampsOrAfterHoursOfASlowClock) {
   stamp = Duration{1s} * (std::int64_t{1} << 33) / 90'000 - 5s;
   send(10s);
