@@ -45,7 +45,19 @@ A UID counts only together with its course, since two departments' files may bot
 | A refused change of room left the class with whoever came there. | Only calendars left rooms first, and an open lecture cannot. | Both kinds of file do, and an open lecture is booked anew. |
 | A new control host kept cancelled lectures. | We had argued that the table of origins needs no copy. | It is copied. |
 
+## Following a feed
+
+| option | verdict |
+|---|---|
+| A timer runs the command. | It was the first way. Nobody saw it fail. |
+| `lecture add --follow` stores the feed in the catalogue. | Not built. Its address is a password, and the catalogue is copied to every host. |
+| **A list in control's own file.** | Chosen. The host that steers posts each feed to the API, as the command does, so every guard of a change holds. |
+
+A text that has not changed is booked only once an hour, since a large one keeps other changes waiting. A failed fetch is tried again in 30 s. With several control hosts, only the one that steers shows the warning.
+
+Of 67 variants of a CSV file with rooms and 12 of a calendar, as spreadsheets and editors save them, none was misread. 18 were refused with their cause.
+
 ## Next
 
-- Control could fetch feeds itself, and show one that fails in `status`. Today a timer runs the command.
+- A feed's `ETag` could spare its download.
 - `RANGE=THISANDFUTURE`, and a list of a term's holidays.

@@ -93,3 +93,17 @@ At first the order took whatever call was up. A browser test then showed the las
 The price is one more command. And a fleet with no control still cannot part two classes by itself, if nobody ends the first and the second follows within the timeout. So it is now for one course, and `init` writes a campus unless it is told otherwise.
 
 A presenter's place is kept through a break again, since a lecture's end now voids the places. They still go by address, but only to choose among callers with one key.
+
+## A shorter break
+
+Five minutes is long enough for a change of classes, so the default showed the next presenter to the last class. [No rule can part the two](#who-ends-it). Only the window can shrink.
+
+| option | verdict |
+|---|---|
+| Hold every new call until an order. | Not built. It closes the leak, and a presenter whose Wi-Fi blinks is dark until an operator comes. |
+| End the lecture when its sender says goodbye. | Not built. A closed lid says none, and a restart of OBS says one. |
+| A timeout of 30 s for any absence. | Not built. A power cut would end the lecture, and a standby that was cut off for 30 s would show nothing when it is needed. |
+| **30 s for a break that the leader sees whole, while it speaks for the fleet.** | Chosen. Any other absence keeps its 5 minutes, and a stated `ends_after_s` holds for both. |
+
+The price is that a laptop's reboot ends the lecture. Students with a course's link press a button, and the recording has two parts.
+A next presenter is still shown to the last class within those 30 s, within 5 minutes if the encoders were off, or if the source never stops.

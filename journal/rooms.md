@@ -33,6 +33,32 @@ Each picture of the tests shows its room and its number, and the tone changes at
 | An ingest host restarts while a room's sender is 14 s behind. | 1.6 s from before the hour. The new call was taken to be on time. | A host keeps each room's lateness for a minute, also on its disk, and a new call starts from that. |
 | A presenter pauses on the page, and the laptop sleeps. | Its own class got the room's picture and microphone, 3 s later. | The encoders show no room after a pause, until someone presents with the lecture's key. |
 
+## Leaks of the second version
+
+With 40 rooms, the benchmark once counted one crossing. It added pictures, sounds and captions together, sent for all rooms from one thread, and its files were lost. So that run cannot be traced. Reading gave two causes that fit a count of one.
+
+| cause | how it showed | cure |
+|---|---|---|
+| **The campus's time lagged.** It is the median of the hosts' clocks as their reports tell them, so it is as late as those. Every host with a quicker way to control is pulled back to it. A lecture's start has 2.5 s to spare, and its end has none. | With relays' reports 0.7 s late, the early class got the next one's pictures up to 0.4 s. | An ingest host ends a lecture by the later of that time and its own clock, if they agree within 5 s. Control takes a report that is under 2 s behind its host's earlier ones for a late one, however long that lasts. |
+| The benchmark posted its captions one by one, from 3 s before the hour. One that it sent 2.5 s after the hour was rightly taken, and counted. | Reasoned only. | They go out together, and count only if they were answered before the hour. |
+
+The first two tries to show the lag failed. With every host slow, each one's own round trip allowed its own clock. With the agents slow, their gates still closed on time.
+The price of the first cure is that an ingest host whose clock is up to 5 s fast ends its copy as much too soon. That of the second is that a clock which is set back by under 2 s is followed only at about 1 ms a second.
+
+| case | what a class got | cure |
+|---|---|---|
+| A sender that is 14 s late turns to its other output. | 10 s of the last class. | The bulletin lists each output's queue, with when it was last on time. A call that began since then starts from that queue. |
+| A sender stalls for over 12.5 s around the hour. | Reasoned, and tested at the gate alone: what the ingest host passes before it sees a late stamp. | The gate doubts a room with no limit. |
+| A presenter pauses and leaves, and both encoders are replaced. | The room, at once. | Encoders count the turns of pause and go. Agents and the bulletin keep the highest count, which needs no clock. |
+
+| how to share a queue | verdict |
+|---|---|
+| Every call goes by the room's longest. | Not built. One bad link would hold back the good output too. |
+| List the time of the sender's stamp 0, which holds with control down. | Not built. A sender that starts its stamps anew looks late, and RTMP's outputs have stamps of their own. |
+| Round the listed queue up, for fewer bulletins. | Dropped on paper. Each new call would add the margin again. It is listed anew only when it grows or halves. |
+
+A new call that has in truth dropped its queue makes the next lecture late by as much, for up to 10 minutes. A queue stays unknown if it grows while control is down, and the sender then calls a host that has not seen it.
+
 ## Smaller choices
 
 - **The key** follows from the secrets and from when it was last changed. A random one would outlast a change of secrets, but whoever had those could have read it too. Rooms are never deleted, and copies merge to the newest key, so no restore brings an old one back.
