@@ -158,9 +158,10 @@ Roster roster_of(sys_seconds now, const ControlSettings& settings, const CampusV
     roster.fault = "Its database's standby is behind, so no change is confirmed. Mend or stop that server.";
   if (!view.database_fault.empty())
     roster.fault = "Its database fails, so no lecture opens or ends: " + view.database_fault;
-  for (const auto& [index, fault] : view.feed_faults)
+  for (const auto& [index, fault] : view.feed_faults) {
     roster.warnings.push_back("Calendar " + std::to_string(index + 1) + " is not booked whole: " + fault +
                               '.');
+  }
   for (const std::string& address : settings.server.control) {
     roster.hosts.push_back({.role = Role::kControl,
                             .id = static_cast<std::uint32_t>(roster.hosts.size() + 1),

@@ -38,7 +38,8 @@ std::string FeedFollower::book(const std::string& text) {
   for (const AdminPort& host : hosts_) {
     Call call = host.call(path, token_, text);
     call.timeout = kLongestBooking;
-    if ((reply = fetch(call)) && reply->status != 503) break;
+    reply = fetch(call);
+    if (reply && reply->status != 503) break;
   }
   if (!reply) throw std::runtime_error("control.address does not answer: " + reply.error());
   if (reply->status / 100 != 2) throw std::runtime_error(first_line_of(*reply));
