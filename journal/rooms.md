@@ -35,11 +35,12 @@ Each picture of the tests shows its room and its number, and the tone changes at
 
 ## Leaks of the second version
 
-With 40 rooms, the benchmark once counted one crossing. It added pictures, sounds and captions together, sent for all rooms from one thread, and its files were lost. So that run cannot be traced. Reading gave two causes that fit a count of one.
+With 40 rooms, the benchmark once counted one crossing. It added pictures, sounds and captions together, sent for all rooms from one thread, and its files were lost. So that run cannot be traced. Three causes fit a count of one.
 
 | cause | how it showed | cure |
 |---|---|---|
 | **The campus's time lagged.** It is the median of the hosts' clocks as their reports tell them, so it is as late as those. Every host with a quicker way to control is pulled back to it. A lecture's start has 2.5 s to spare, and its end has none. | With relays' reports 0.7 s late, the early class got the next one's pictures up to 0.4 s. | An ingest host ends a lecture by the later of that time and its own clock, if they agree within 5 s. Control takes a report that is under 2 s behind its host's earlier ones for a late one, however long that lasts. |
+| **A relay looked at the time only now and then,** and took a caption for the early lecture until it next did. | Captions that were posted on the hour: 1 of 8 was taken. | Each post is judged by the instant of the end, which also allows for the lag. |
 | The benchmark posted its captions one by one, from 3 s before the hour. One that it sent 2.5 s after the hour was rightly taken, and counted. | Reasoned only. | They go out together, and count only if they were answered before the hour. |
 
 The first two tries to show the lag failed. With every host slow, each one's own round trip allowed its own clock. With the agents slow, their gates still closed on time.

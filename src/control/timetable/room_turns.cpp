@@ -10,8 +10,13 @@ constexpr Duration kShortestLead = 15s;
 constexpr Duration kLongestLead = 5min;
 // The run-up covers so much.
 constexpr Duration kHarmlessLateness = 1s;
+constexpr Duration kLongestLag = 5s;
 
 }  // namespace
+
+Duration clock_lag(std::chrono::sys_time<Duration> campus, std::chrono::sys_time<Duration> own) {
+  return own > campus && own - campus <= kLongestLag ? own - campus : Duration{};
+}
 
 std::vector<LectureId> lectures_to_feed(std::chrono::sys_time<Duration> now,
                                         std::span<const BookedLecture> lectures, const RoomSending& sending) {

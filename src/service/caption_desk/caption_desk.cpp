@@ -106,7 +106,7 @@ CaptionDesk::Answer CaptionDesk::judge(Instant now, const HttpRequest& request) 
   const auto is_stuck = [&](const auto& each) {
     return !each.second.came_back && !each.second.is_overtaken && now - each.second.at > kLongestWait;
   };
-  if (hour_ == Hour::kAfterItsEnd) return {409, "Its lecture has ended, so this is left out."};
+  if (now >= end_.load()) return {409, "Its lecture has ended, so this is left out."};
   if (hour_ == Hour::kBeforeItsStart) return {409, "The lecture has not begun, so this is left out."};
   if (hour_ == Hour::kBetweenLectures)
     return {409, "The last lecture has ended and the next has not begun, so this is left out."};

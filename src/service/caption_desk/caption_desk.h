@@ -25,7 +25,7 @@ class CaptionDesk {
     std::uint64_t awaited = 0;
   };
   // A relay that hears no encoder cannot tell whether the next lecture has begun.
-  enum class Hour : std::uint8_t { kInLecture, kBetweenLectures, kInDoubt, kBeforeItsStart, kAfterItsEnd };
+  enum class Hour : std::uint8_t { kInLecture, kBetweenLectures, kInDoubt, kBeforeItsStart };
   using IsOvertaken = std::function<bool(std::uint64_t line, Duration age)>;
 
   // `wake` is called when there are lines to take.
@@ -34,6 +34,8 @@ class CaptionDesk {
   // What is said between two lectures of a hall is meant for neither class.
   void set_hour(Hour hour) { hour_ = hour; }
   [[nodiscard]] Hour hour() const { return hour_; }
+  // Each post is judged by this itself, since the next class may be speaking before anyone sets the hour.
+  void set_end(Instant end) { end_ = end; }
 
   Answer answer(Instant now, const HttpRequest& request);
   Answer answer_again(Instant now, std::uint64_t awaited);
@@ -57,6 +59,7 @@ class CaptionDesk {
   [[nodiscard]] std::optional<Answer> check_credential(const HttpRequest& request) const;
 
   std::atomic<Hour> hour_ = Hour::kInLecture;
+  std::atomic<Instant> end_ = kNever;
   mutable std::mutex mutex_;
   std::function<void()> wake_;
   std::string token_;

@@ -68,12 +68,6 @@ sys_seconds Reception::time() const {
   return std::chrono::floor<std::chrono::seconds>(time_at(monotonic_now()));
 }
 
-Duration Reception::clock_lag() const {
-  const auto own = std::chrono::floor<Duration>(std::chrono::system_clock::now());
-  const Duration lag = own - time_at(monotonic_now());
-  return lag > 0s && lag <= kClocksAgreeWithin ? lag : Duration{};
-}
-
 std::shared_ptr<const Bulletin> Reception::bulletin() const {
   const std::scoped_lock lock(mutex_);
   return bulletin_;

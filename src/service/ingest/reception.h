@@ -48,9 +48,6 @@ class Reception {
     return origin_.load() + now.time_since_epoch();
   }
   [[nodiscard]] sys_seconds time() const;
-  // By how much this host's own clock is ahead of that, unless it is plainly wrong. The campus's time is as
-  // late as the reports that it is taken from.
-  [[nodiscard]] Duration clock_lag() const;
   [[nodiscard]] std::shared_ptr<const Bulletin> bulletin() const;
   [[nodiscard]] std::string secret_of(LectureId lecture) const;
   // What its caller must show. It is empty for a room that the campus does not have.

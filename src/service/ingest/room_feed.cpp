@@ -46,10 +46,11 @@ std::optional<Reception::Refusal> RoomFeed::pass_on(ByteView bytes) {
   watch_.put(now, bytes);
   if (!refusal_ && now >= next_look_at_) look(now);
   if (refusal_) return refusal_;
+  const auto own_clock = std::chrono::floor<Duration>(std::chrono::system_clock::now());
+  const Duration lag = clock_lag(reception_.time_at(now), own_clock);
   // For each message, so that none that comes after a lecture's end goes to it.
-  turn_to(lectures_to_feed(
-      reception_.time_at(now), room_->lectures,
-      {latency_, room_->delay + watch_.lateness(), watch_.key_interval(now), reception_.clock_lag()}));
+  turn_to(lectures_to_feed(reception_.time_at(now), room_->lectures,
+                           {latency_, room_->delay + watch_.lateness(), watch_.key_interval(now), lag}));
   if (bytes.empty()) return std::nullopt;
   has_begun_ = true;
   for (const auto& [lecture, copies] : copies_) copies->put(bytes);

@@ -269,8 +269,7 @@ HttpResponse RequestRouter::caption_response(const CaptionDesk::Answer& answer) 
   nlohmann::ordered_json body{{"error", error}};
   if (error.empty()) body = {{"id", id}, {"contacts", contacts_.get()}};
   // So that no line from before a lecture's start can name it.
-  const bool has_begun =
-      desk_.hour() == CaptionDesk::Hour::kInLecture || desk_.hour() == CaptionDesk::Hour::kAfterItsEnd;
+  const bool has_begun = desk_.hour() == CaptionDesk::Hour::kInLecture;
   if (status != 401 && status != 403)
     body["lecture"] = format_lecture_id(LectureId{raw(lecture()) - (has_begun ? 0 : 1)});
   HttpResponse response = json_response(status, body);

@@ -39,7 +39,7 @@ class ServedStream {
   // On a campus, in place of what the config says of encoders and relays.
   void follow(const OpenLecture& lecture, const Bulletin& bulletin);
   // On a campus, by the timetable.
-  void set_hour(CaptionDesk::Hour hour) { router_->desk().set_hour(hour); }
+  CaptionDesk& caption_desk() { return router_->desk(); }
   // A reserve relay then carries the lecture, until it has had no viewer for a while.
   void on_viewer_opened(Instant now);
   void on_attached(Relay& relay);

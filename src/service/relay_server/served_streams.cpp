@@ -12,16 +12,7 @@
 #include "transport/net/places.h"
 
 namespace holdfast::inline service {
-namespace {
 
-// A captioner in a room hears the lectures before and after too.
-CaptionDesk::Hour hour_of(const BookedLecture& booking, sys_seconds now) {
-  const bool has_room = !booking.room.empty();
-  if (now < booking.shown_from() + (has_room ? kRunUpOfARoom : 0s)) return CaptionDesk::Hour::kBeforeItsStart;
-  return has_room && now >= booking.until ? CaptionDesk::Hour::kAfterItsEnd : CaptionDesk::Hour::kInLecture;
-}
-
-}  // namespace
 ServedStreams::ServedStreams(const RelaySettings& settings, const ServedStream::Server& server)
     : settings_(settings), server_(server) {
   revocations_.take(settings.access);
@@ -118,10 +109,20 @@ void ServedStreams::follow_bulletin() {
   connect_lines();
 }
 
+// A captioner in a room hears the lectures before and after too.
 void ServedStreams::note_starts() {
-  const sys_seconds now = control_->best_time(monotonic_now());
+  const Instant now = monotonic_now();
+  const auto own = std::chrono::floor<Duration>(std::chrono::system_clock::now());
+  const auto time = control_->campus_time(now).value_or(own);
   for (const auto& [id, lecture] : control_->bulletin().lectures) {
-    if (ServedStream* stream = find(id)) stream->set_hour(hour_of(lecture.booking, now));
+    ServedStream* stream = find(id);
+    if (stream == nullptr) continue;
+    const BookedLecture& booking = lecture.booking;
+    const bool has_room = !booking.room.empty();
+    const bool has_begun = time >= booking.shown_from() + (has_room ? kRunUpOfARoom : 0s);
+    CaptionDesk& desk = stream->caption_desk();
+    desk.set_hour(has_begun ? CaptionDesk::Hour::kInLecture : CaptionDesk::Hour::kBeforeItsStart);
+    desk.set_end(has_room ? now + (booking.until - time) - clock_lag(time, own) : kNever);
   }
 }
 

@@ -34,7 +34,9 @@ TEST_F(RoomTurns, EndOnTheDotAndBeginInTimeForAKey) {
 }
 
 TEST_F(RoomTurns, EndByTheLaterOfTwoClocks) {
-  sending.clock_lag = 1s;
+  EXPECT_EQ(clock_lag(kTen, kTen - 1s), 0s);
+  EXPECT_EQ(clock_lag(kTen, kTen + 1min), 0s);
+  sending.clock_lag = clock_lag(kTen, kTen + 1s);
   EXPECT_THAT(fed(-1s - 1us), ElementsAre(kEarly, kLate));
   EXPECT_THAT(fed(-1s), ElementsAre(kLate));
 }

@@ -171,5 +171,12 @@ TEST(CaptionDesk, ARelayWhoseLinesDoNotComeBackSaysSo) {
   EXPECT_EQ(desk.answer(kStart + 11s, post("b")).status, 202);
 }
 
+TEST(ARoomsCaptions, EndOnTheDot) {
+  CaptionDesk desk({}, [] {});
+  desk.set_end(kStart);
+  EXPECT_THAT(desk.answer(kStart - 1us, post("Of this class.")).error, "");
+  EXPECT_THAT(desk.answer(kStart, post("Of the next.")).error, HasSubstr("has ended"));
+}
+
 }  // namespace
 }  // namespace holdfast
