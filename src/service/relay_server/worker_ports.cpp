@@ -7,10 +7,7 @@
 namespace holdfast::inline service {
 namespace {
 
-// With fewer connections, waking is a large part of a thread's work. Answers then wait longer, which weak
-// links hardly show, and with none only the other servers wait.
-constexpr std::size_t kManyConnections = 500;
-constexpr Duration kRoundOfFew = 8ms;
+// With no connection only the other servers wait. Any viewer's gaps would show a longer round.
 constexpr Duration kRoundOfNone = 16ms;
 
 bool is_websocket(ConnectionId connection) {
@@ -70,9 +67,8 @@ void WorkerPorts::expel(ConnectionId connection) {
 Instant WorkerPorts::flush(Instant now) {
   commons_.http->flush(index_);
   // Threads wait for each other's messages.
-  const bool is_light =
-      commons_.dispatcher->awake() == 1 && index_ == 0 && entrants_.size() < kManyConnections;
-  loop_.stretch_rounds(!is_light ? Duration{} : entrants_.empty() ? kRoundOfNone : kRoundOfFew);
+  const bool is_idle = entrants_.empty() && index_ == 0 && commons_.dispatcher->awake() == 1;
+  loop_.stretch_rounds(is_idle ? kRoundOfNone : Duration{});
   return endpoint_.flush(now);
 }
 
