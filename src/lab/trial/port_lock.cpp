@@ -11,9 +11,10 @@
 namespace holdfast::inline lab {
 namespace {
 
-// Above every port that browsers refuse.
-constexpr std::uint16_t kFirstPort = 12000;
-constexpr std::uint16_t kLastPort = 32767;
+// Above every port that browsers refuse, and below those that hosts give out unasked, which a lock cannot
+// keep for a server that has yet to start.
+constexpr std::uint16_t kFirstPort = 10100;
+constexpr std::uint16_t kLastPort = 16383;
 constexpr int kTries = 1000;
 
 int open_socket(int family, int type) {
