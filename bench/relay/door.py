@@ -32,6 +32,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--program", type=Path, default=ROOT / "build/holdfast")
     parser.add_argument("--cores", type=int, default=4, help="of the relay")
     parser.add_argument("--threads", type=int, default=3)
+    parser.add_argument("--max-mbps", type=float, default=3.2, help="the stream's cap, which seats are counted for")
     parser.add_argument("--watching", type=int, default=2000)
     parser.add_argument("--joins", type=int, default=1000, help="a second")
     parser.add_argument("--seconds", type=int, default=2, help="in which the crowd comes")
@@ -41,7 +42,7 @@ def parse_arguments() -> argparse.Namespace:
 
 def scenario_of(options: argparse.Namespace) -> dict[str, Any]:
     scenario: dict[str, Any] = json.loads((ROOT / "scenarios/one-relay.json").read_text())
-    scenario["stream"].update(slides())
+    scenario["stream"].update(slides(), max_mbps=options.max_mbps)
     scenario["sites"][0].update(max_viewers=20_000, egress_mbps=25_000, threads=options.threads)
     planned = sum(cohort["count"] for cohort in scenario["cohorts"])
     waves = [("", options.watching, 1, SEATED_S),
