@@ -27,16 +27,33 @@ from control_rig import READER, SECRET, WithPostgresql, derive  # noqa: E402
 from course_rig import CourseTest  # noqa: E402
 from timetable import cpu_s, show  # noqa: E402
 
-CALLERS, CALL_SPACING_S, POSTS_IN_A_CALL, STORED = 40, 0.2, 5000, 1
+CALLERS, CALL_SPACING_S, PATIENCE_S, REST_S, POSTS_IN_A_CALL, STORED = 40, 0.2, 3, 0.5, 5000, 1
 AS_A_HOST = READER | {"X-Holdfast-Command": derive(SECRET, "host reports")}
 # A student, a topic, a choice and a text.
 Post = tuple[str, int, int, str]
 
 
+def call(line: http.client.HTTPConnection, body: str) -> Any:
+    """Gives the receipts, or None."""
+    try:
+        line.request("POST", "/posts", body, AS_A_HOST)
+        response = line.getresponse()
+        text = response.read()
+    except OSError:
+        line.close()
+        return None
+    return json.loads(text)["receipts"] if response.status == 200 else None
+
+
+def queued_s(process: int) -> float:
+    """How long its threads have waited for a core."""
+    return sum(int(each.read_text().split()[1]) for each in Path(f"/proc/{process}/task").glob("*/schedstat")) / 1e9
+
+
 class Sqlite(CourseTest):  # type: ignore[misc]
     def relay(self, start: float, posts: deque[tuple[float, Post]]) -> list[float]:
         """Gives each post's wait for its receipt."""
-        line = http.client.HTTPConnection("127.0.0.1", self.apis[0])
+        line = http.client.HTTPConnection("127.0.0.1", self.apis[0], timeout=PATIENCE_S)
         lecture, waits = int(self.lecture, 16), []
         held: list[tuple[float, Post]] = []
         while posts or held:
@@ -44,14 +61,13 @@ class Sqlite(CourseTest):  # type: ignore[misc]
             while posts and start + posts[0][0] <= called and len(held) < POSTS_IN_A_CALL:
                 held.append(posts.popleft())
             rows = [[lecture, student, [1, 2, 3], topic, choice, 0, text] for _, (student, topic, choice, text) in held]
-            line.request("POST", "/posts", json.dumps({"revisions": [[lecture, 0]], "posts": rows}), AS_A_HOST)
-            response = line.getresponse()
-            body = response.read()
-            if response.status == 200:
-                self.assertEqual([receipt[2:] for receipt in json.loads(body)["receipts"]],
-                                 [[STORED, post[2]] for _, post in held])
-                waits += [time.monotonic() - start - at for at, _ in held]
-                held = []
+            receipts = call(line, json.dumps({"revisions": [[lecture, 0]], "posts": rows}))
+            if receipts is None:
+                time.sleep(REST_S)
+                continue
+            self.assertEqual([receipt[2:] for receipt in receipts], [[STORED, post[2]] for _, post in held])
+            waits += [time.monotonic() - start - at for at, _ in held]
+            held = []
             time.sleep(max(called + CALL_SPACING_S - time.monotonic(), 0))
         line.close()
         return waits
@@ -71,7 +87,8 @@ class Sqlite(CourseTest):  # type: ignore[misc]
                 looks.append(time.monotonic() - asked)
         instructor = threading.Thread(target=look)
         instructor.start()
-        start, before = time.monotonic(), cpu_s(self.controls[0].pid)
+        control = self.controls[0].pid
+        start, before, queued = time.monotonic(), cpu_s(control), queued_s(control)
         try:
             with ThreadPoolExecutor(CALLERS) as pool:
                 waits = sorted(wait for each in pool.map(self.relay, [start] * CALLERS, queues) for wait in each)
@@ -80,7 +97,8 @@ class Sqlite(CourseTest):  # type: ignore[misc]
             ended.set()
             instructor.join()
         print(f"{len(posts)} {name} over {over_s} s: stored in {took:.1f} s; median {waits[len(waits) // 2]:.2f} s,"
-              f" 99% {waits[len(waits) * 99 // 100]:.2f} s; control's CPU {cpu_s(self.controls[0].pid) - before:.1f} s;"
+              f" 99% {waits[len(waits) * 99 // 100]:.2f} s; control's CPU {cpu_s(control) - before:.1f} s,"
+              f" and {queued_s(control) - queued:.1f} s of waiting for a core;"
               f" the instructor's slowest look {max(looks, default=0):.2f} s", flush=True)
 
     def table(self, name: str) -> list[dict[str, Any]]:

@@ -3,7 +3,7 @@
 
 usage: poll.py [--students 20000] [--relays 5] [--threads 3] [--fps 30] [--postgresql]
 
-The students have personal links, and the mix of lossy and far links of scenarios/lecture-small.json. Each answers at a
+The picture is small, so that one machine can hold the class. The students have personal links, and the mix of lossy and far links of scenarios/lecture-small.json. Each answers at a
 random moment within 8 s of being shown a poll. Nothing fails in the first poll. In the second, a relay is killed
 after 3 s, and control after 5 s, for 3 s. Each phase is also played with no poll, to tell whose the freezes are.
 It exits 1 unless every student's answer is confirmed and counted exactly once, and 99% of the first poll's within 2 s.
@@ -14,6 +14,7 @@ import csv
 import io
 import json
 import os
+import re
 import signal
 import sys
 import time
@@ -23,8 +24,8 @@ from pathlib import Path
 from typing import Any
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[2] / "tests/operations"))
-from control_rig import FIRST_PORT, READER, ControlTest, WithPostgresql, own_loopback  # noqa: E402
-from rig import HOLDFAST, SOURCE, free_port, get, until  # noqa: E402
+from control_rig import FIRST_PORT, ControlTest, WithPostgresql, own_loopback  # noqa: E402
+from rig import HOLDFAST, SOURCE, free_port, until  # noqa: E402
 from timetable import cpu_s  # noqa: E402
 
 PHASE_S, ANSWER_WITHIN_S, JOINS_A_SECOND = 20, 8, 400
@@ -52,7 +53,8 @@ class Sqlite(ControlTest):  # type: ignore[misc]
         self.addCleanup(os.killpg, agent.pid, signal.SIGKILL)
         self.serve("ingest", "--config", self.hosts_config, "--id", 1, "--listen", f"127.0.0.1:{free_port()}")
         self.until_hosts(OPTIONS.relays + 2)
-        self.lecture, self.link = self.book("algebra", 0, 3600, "--class-size", OPTIONS.students)
+        self.lecture, self.link = self.book("algebra", 0, 3600, "--class-size", OPTIONS.students,
+                                            "--max-mbps", 0.3)
         self.forum = f"/lectures/{self.lecture}/forum"
         for number in self.relays:
             self.until_door(self.link, "open", number)
@@ -66,9 +68,7 @@ class Sqlite(ControlTest):  # type: ignore[misc]
         return self.serve_relay(number, "--threads", OPTIONS.threads, "--max-viewers", seats, "--egress-mbps", 100_000)
 
     def watching(self) -> int:
-        answers = (get(port, "/status", READER) for port in self.admin_port.values())
-        owns = [json.loads(text)["own"] for status, text in answers if status == 200]
-        return sum(each["members"] + each["guests"] for each in owns)
+        return int(re.findall(r"(\d+) watching", self.swarm.log.read_text())[-1])
 
     def bring_the_class(self) -> None:
         self.names = [f"s{number}" for number in range(OPTIONS.students)]
@@ -94,7 +94,7 @@ class Sqlite(ControlTest):  # type: ignore[misc]
         time.sleep(JOINS_S + 10)
 
     def play(self, has_poll: bool, victim: int | None) -> dict[str, Any]:
-        phase: dict[str, Any] = {"seated": self.watching(), "from": time.time() - self.began, "victim": victim}
+        phase: dict[str, Any] = {"watching": self.watching(), "from": time.time() - self.began, "victim": victim}
         servers = [self.control, *self.relays.values()]
         before = [cpu_s(each.pid) for each in servers]
         if has_poll:
@@ -119,7 +119,7 @@ class Sqlite(ControlTest):  # type: ignore[misc]
         froze = {each["viewer"] for each in events
                  if each["event"] == "froze" and phase["from"] <= each["at_s"] < phase["from"] + PHASE_S}
         print(f"{'a poll' if 'poll' in phase else 'no poll'}, {'no fault' if phase['victim'] is None else 'the kills'}:"
-              f" {phase['seated']} seated, {len(froze)} froze")
+              f" {phase['watching']} watching, {len(froze)} froze")
         if "cpu" in phase:
             print(f"  CPU in {PHASE_S} s: control {phase['cpu'][0]:.1f} s, relays {sum(phase['cpu'][1:]):.1f} s")
         if "poll" not in phase:

@@ -8,7 +8,8 @@ namespace holdfast::inline service {
 namespace {
 
 constexpr Duration kSheetPeriod = 250ms;
-// A relay waits 3 s.
+// A relay waits 3 s. Under overload, some calls are turned away so that the rest are answered in that time.
+constexpr Duration kLongestWaitForATurn = 1500ms;
 constexpr Duration kLongestWaitForACopy = 2500ms;
 constexpr std::size_t kMostWaitingBytes = std::size_t{64} << 20;
 // A relay reads 8 MiB, and calls again for the rest.
@@ -63,8 +64,11 @@ std::vector<ForumDesk::Caller> ForumDesk::next_callers() {
     waiting_.pop_front();
     waiting_bytes_ -= next.body.size();
     lock.unlock();
+    if (next.is_abandoned() || monotonic_now() > next.came_at + kLongestWaitForATurn) {
+      next.response.set_value(plain(503, "its database is behind with the posts"));
+      continue;
+    }
     try {
-      if (next.is_abandoned()) throw std::invalid_argument("its caller has given up");
       ForumCall call = read_forum_call(next.body);
       posts += call.posts.size() + 1;
       callers.push_back({std::move(next), std::move(call), {}});
