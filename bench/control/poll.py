@@ -1,11 +1,12 @@
 #!/usr/bin/env python3
 """A class on real processes answers two polls, and is judged by the students' own record.
 
-usage: poll.py [--students 20000] [--relays 5] [--threads 3] [--fps 30] [--postgresql]
+usage: poll.py [--students 20000] [--relays 5] [--threads 4] [--fps 15] [--postgresql]
 
-The picture is small, so that one machine can hold the class. The students have personal links, and the mix of lossy and far links of scenarios/lecture-small.json. Each answers at a
-random moment within 8 s of being shown a poll. Nothing fails in the first poll. In the second, a relay is killed
-after 3 s, and control after 5 s, for 3 s. Each phase is also played with no poll, to tell whose the freezes are.
+The picture is small, so that one machine can hold the class. The students have personal tickets, and the mix of lossy
+and far links of scenarios/lecture-small.json. Each answers at a random moment within 8 s of being shown a poll. Nothing
+fails in the first poll. In the second, a relay is killed after 3 s, and control after 5 s, for 3 s. Each phase is also
+played with no poll, to tell whose the freezes are.
 It exits 1 unless every student's answer is confirmed and counted exactly once, and 99% of the first poll's within 2 s.
 """
 
@@ -29,8 +30,9 @@ from rig import HOLDFAST, SOURCE, free_port, until  # noqa: E402
 from timetable import cpu_s  # noqa: E402
 
 PHASE_S, ANSWER_WITHIN_S, JOINS_A_SECOND = 20, 8, 400
+STUDENTS_IN_A_SWARM = 5000  # by its open files
 parser = argparse.ArgumentParser()
-for flag, default in (("--students", 20_000), ("--relays", 5), ("--threads", 3), ("--fps", 30)):
+for flag, default in (("--students", 20_000), ("--relays", 5), ("--threads", 4), ("--fps", 15)):
     parser.add_argument(flag, type=int, default=default)
 parser.add_argument("--postgresql", action="store_true")
 OPTIONS = parser.parse_args()
@@ -68,7 +70,12 @@ class Sqlite(ControlTest):  # type: ignore[misc]
         return self.serve_relay(number, "--threads", OPTIONS.threads, "--max-viewers", seats, "--egress-mbps", 100_000)
 
     def watching(self) -> int:
-        return int(re.findall(r"(\d+) watching", self.swarm.log.read_text())[-1])
+        return sum(int(re.findall(r"(\d+) watching", each.log.read_text())[-1]) for each in self.swarms)
+
+    def late_ms(self, since_s: float) -> int:
+        """For how long the swarms ran late in that phase, which makes freezes of their own."""
+        found = (re.findall(r"(\d+) of \d+ s:.*LATE for (\d+)", each.log.read_text()) for each in self.swarms)
+        return sum(int(ms) for each in found for at, ms in each if since_s < int(at) < since_s + PHASE_S + 5)
 
     def bring_the_class(self) -> None:
         self.names = [f"s{number}" for number in range(OPTIONS.students)]
@@ -86,12 +93,16 @@ class Sqlite(ControlTest):  # type: ignore[misc]
                                   "joins": [{"from_s": 0, "to_s": JOINS_S, "count": count}]}
                                  for link, count in counts.items()])
         (self.folder / "class.json").write_text(json.dumps(scenario))
-        self.swarm = self.start(HOLDFAST, "swarm", self.folder / "class.json", "--ticket", self.link, "--relay",
-                                ",".join(map(self.place, self.relays)), "--student-tickets", self.folder / "tickets",
-                                "--answers", self.folder / "answers", "--answer-within", ANSWER_WITHIN_S,
-                                "--viewer-time", "modelled")
-        self.began = json.loads(self.swarm.stdout.readline())["start_us"] / 1e6
-        time.sleep(JOINS_S + 10)
+        self.began = time.time() + 10
+        shares = -(-OPTIONS.students // STUDENTS_IN_A_SWARM)
+        threads = max(len(os.sched_getaffinity(0)) * 3 // 4 // shares, 2)
+        self.swarms = [
+            self.start(HOLDFAST, "swarm", self.folder / "class.json", "--ticket", self.link, "--relay",
+                       ",".join(map(self.place, self.relays)), "--student-tickets", self.folder / "tickets",
+                       "--answers", self.folder / f"{share}.answers", "--answer-within", ANSWER_WITHIN_S,
+                       "--viewer-time", "modelled", "--share", f"{share}/{shares}", "--start-at", self.began,
+                       "--threads", threads) for share in range(1, shares + 1)]
+        time.sleep(10 + JOINS_S + 10)
 
     def play(self, has_poll: bool, victim: int | None) -> dict[str, Any]:
         phase: dict[str, Any] = {"watching": self.watching(), "from": time.time() - self.began, "victim": victim}
@@ -119,7 +130,7 @@ class Sqlite(ControlTest):  # type: ignore[misc]
         froze = {each["viewer"] for each in events
                  if each["event"] == "froze" and phase["from"] <= each["at_s"] < phase["from"] + PHASE_S}
         print(f"{'a poll' if 'poll' in phase else 'no poll'}, {'no fault' if phase['victim'] is None else 'the kills'}:"
-              f" {phase['watching']} watching, {len(froze)} froze")
+              f" {phase['watching']} watching, {len(froze)} froze, swarms late for {self.late_ms(phase['from'])} ms")
         if "cpu" in phase:
             print(f"  CPU in {PHASE_S} s: control {phase['cpu'][0]:.1f} s, relays {sum(phase['cpu'][1:]):.1f} s")
         if "poll" not in phase:
@@ -151,9 +162,12 @@ class Sqlite(ControlTest):  # type: ignore[misc]
         self.serve_campus()
         self.bring_the_class()
         phases = [self.play(False, None), self.play(True, None), self.play(True, 1), self.play(False, 2)]
-        self.swarm.terminate()
-        print(self.swarm.communicate()[0], *self.swarm.log.read_text().splitlines()[-4:], sep="\n")
-        events = [json.loads(line) for line in (self.folder / "answers").read_text().splitlines()]
+        for swarm in self.swarms:
+            swarm.terminate()
+        for swarm in self.swarms:
+            swarm.wait()
+            print(*(line for line in swarm.log.read_text().splitlines() if " present, " not in line), sep="\n")
+        events = [json.loads(line) for each in self.folder.glob("*.answers") for line in each.read_text().splitlines()]
         for phase in phases:
             self.judge(phase, events)
 
