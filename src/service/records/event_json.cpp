@@ -120,6 +120,7 @@ void append_event_json(const Event& event, fmt::memory_buffer& out) {
   number(kCount, "count", event.count);
   if (event.kind == EventKind::kDisplayed && event.count > 0) number(kFrame, "left_out", event.count);
   if (event.kind == EventKind::kCaptured && event.view > 0) number(kFrame, "change", event.view);
+  if (event.kind == EventKind::kCaptured && event.report > 0) number(kFrame, "guess", event.report);
   if (event.kind == EventKind::kMade && event.view > 0) number(kFrame, "price", event.view);
   if (event.kind == EventKind::kLed && event.report > 0) {
     number(kTerm, "max_kbps", event.report);

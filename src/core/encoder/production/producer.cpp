@@ -291,6 +291,7 @@ void Producer::change_term(Instant now, Term known) {
 
 void Producer::note_capture(Instant now, const Capture& capture) {
   recorder_.record({.kind = EventKind::kCaptured,
+                    .report = capture.change_bytes,
                     .view = capture.modelled_change,
                     .epoch = cache_.epoch(),
                     .frame = capture.id,
