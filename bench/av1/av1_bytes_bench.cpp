@@ -27,7 +27,7 @@ class Replay {
   Replay(double max_mbps, Duration playout) : coder_(max_mbps, playout) {}
 
   void add(const SharedPicture& input, const Picture& original) {
-    const auto [picture, change_bytes] = take_step(before_, input);
+    const auto [picture, change_bytes, motion] = take_step(before_, input);
     const Instant now{kCapturePeriod * std::ssize(sizes_)};
     const Capture capture{.id = FrameId{sizes_.size() + 1},
                           .change_bytes = change_bytes,

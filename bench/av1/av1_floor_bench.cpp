@@ -38,7 +38,7 @@ void replay(Clip& clip, Clip& originals, Rate rate, const std::set<int>& saved) 
   SharedPicture shown;
   std::puts("capture spine room bytes width decibels ms cpu_ms decode_ms join_bytes");
   for (int number = 0; const SharedPicture input = clip.next(); ++number) {
-    const auto [picture, change_bytes] = take_step(before, input);
+    const auto [picture, change_bytes, motion] = take_step(before, input);
     const Instant now{kCapturePeriod * number};
     EncodeRequest request = planning.next({.id = FrameId{static_cast<std::uint64_t>(number) + 1},
                                            .change_bytes = change_bytes,

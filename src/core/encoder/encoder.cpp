@@ -93,6 +93,7 @@ class Encoder::Core {
       stand_by(now);
     }
     if (standby_) poll_standby(now);
+    may_rest(now) ? source_.rest(std::max(standby_->shown_until(), now - kCapturesKept)) : source_.wake();
     fence_.set_run(now, run());
     if (now >= next_hello_at_) say_hello(now);
     peer_.poll(now, [&] { return children_.relay_addresses(); });
@@ -232,6 +233,12 @@ class Encoder::Core {
   [[nodiscard]] Succession succession(Instant now) const {
     if (peer_.is_just_succeeded(now)) return Succession::kRivals;
     return tenure_.has_just_taken_slot(now) ? Succession::kOwn : Succession::kNeither;
+  }
+
+  // One that is to take a slot over, or whose rival's slot has just changed hands, may lead at any moment.
+  [[nodiscard]] bool may_rest(Instant now) const {
+    return standby_ && !standby_->is_called_for() && tenure_.holds(now) &&
+           succession(now) == Succession::kNeither;
   }
 
   void poll_standby(Instant now) {

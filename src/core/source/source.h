@@ -102,6 +102,12 @@ class Source {
   virtual void keep_step(Instant /*said_at*/, Duration /*played*/) {}
   // Another run captured that picture of a live sender at that time. A standby drops any delay beyond that.
   virtual void note_shown(Instant /*at*/, const SenderStamp& /*stamp*/, bool /*is_standby*/) {}
+  // Another encoder leads, and the class has had its captures up to that time. So the source need make none
+  // until wake(), and then makes those from the last such time on.
+  virtual void rest(Instant /*shown_until*/) {}
+  virtual void wake() {}
+  // It shares its host with other lectures, and they leave next to nothing.
+  [[nodiscard]] virtual bool is_short_of_cores() const { return false; }
   // Whether their sender is known to have stamped its own before one that was shown.
   [[nodiscard]] virtual bool is_before(const SenderStamp& /*own*/, const SenderStamp& /*shown*/) const {
     return false;

@@ -18,6 +18,9 @@ constexpr std::size_t kMaxUntakenAudio = 50;
 // frame has hung before twice the time of the last, so two slow encoders do not hand it to and fro for ever.
 constexpr Duration kMaxFrameTime = 1s;
 constexpr Duration kMaxKeyTime = 3s;
+// It leaves a thread a third of another's share. With less, it would seem to hang whenever the host is full.
+constexpr int kNicenessOfLargeWork = 5;
+constexpr double kLeastSpareCores = 0.1;
 
 Encoded to_encoded(FrameId id, bool is_join_key, std::optional<Bytes> payload) {
   if (!payload) return {.id = id, .is_join_key = is_join_key, .is_wrong = true};
@@ -53,6 +56,10 @@ void Av1Source::play(AudioPacket packet, std::optional<Made> made) {
   wake_();
 }
 
+std::optional<std::stop_token> Av1Source::leave() const {
+  return state_ == SourceState::kLive ? rest_.leave() : std::nullopt;
+}
+
 void Av1Source::disconnect() {
   capturer_.disconnect();
   SourceState live = SourceState::kLive;
@@ -71,6 +78,27 @@ void Av1Source::end_for_now() {
 void Av1Source::take_back_end() {
   SourceState ended = SourceState::kEnded;
   if (state_.compare_exchange_strong(ended, SourceState::kDisconnected)) wake_();
+}
+
+void Av1Source::share_cores() {
+  join_key_thread_.be_nicer(kNicenessOfLargeWork);
+  motion_thread_.be_nicer(kNicenessOfLargeWork);
+  spare_cores_.emplace();
+}
+
+// The core calls one of these two at each turn.
+void Av1Source::rest(Instant shown_until) {
+  if (spare_cores_) spare_share_ = spare_cores_->share(monotonic_now());
+  rest_.allow(shown_until);
+}
+
+void Av1Source::wake() {
+  if (spare_cores_) spare_share_ = spare_cores_->share(monotonic_now());
+  rest_.end();
+}
+
+bool Av1Source::is_short_of_cores() const {
+  return spare_share_ < kLeastSpareCores;
 }
 
 void Av1Source::hold_still() {
@@ -160,7 +188,10 @@ void Av1Source::encode(Instant now, const EncodeRequest& request) {
     const SharedPicture picture =
         taken.picture->size() == size ? taken.picture : fit_picture(*taken.picture, size);
     if (is_first) frames_.forget_page();
-    std::optional<Bytes> payload = frames_.encode(now, picture, request, taken.capture.change_bytes);
+    std::optional<Bytes> payload;
+    const auto code = [&] { payload = frames_.encode(now, picture, request, taken.capture.change_bytes); };
+    frames_.gearbox().on_picture(now, taken.motion == Motion::kFilm, spare_share_);
+    taken.motion != Motion::kLittle && !is_key(request.kind) ? motion_thread_.call(code) : code();
     last_encode_time_ = monotonic_now() - now;
     if (!is_key(request.kind)) frames_.on_time_taken(now, last_encode_time_);
     const bool is_made = payload && !payload->empty();

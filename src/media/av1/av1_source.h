@@ -16,7 +16,9 @@
 #include "media/av1/join_key_coder.h"
 #include "media/av1/recording_prints.h"
 #include "media/av1/recording_step.h"
+#include "media/av1/rest.h"
 #include "media/av1/sender_stamps.h"
+#include "transport/net/spare_cores.h"
 
 namespace holdfast::inline media {
 
@@ -31,6 +33,13 @@ class Av1Source : public Source {
   void play(AudioPacket packet, std::optional<Made> made = {});
   // As Capturer::confirm().
   void confirm_picture(Instant at) { capturer_.confirm(at); }
+  // If its input may now leave pictures undecoded, what tells when that ends.
+  [[nodiscard]] std::optional<std::stop_token> leave() const;
+  // Until the next picture is shown.
+  void stop_capturing() { capturer_.rest(); }
+  [[nodiscard]] Instant shown_until() const { return rest_.shown_until(); }
+  // As Capturer::show_past().
+  void show_past(Capturer::Past past) { capturer_.show_past(std::move(past)); }
   // The last picture goes on being captured, so that viewers stay attached until the input is back.
   void disconnect();
   void end();
@@ -45,6 +54,11 @@ class Av1Source : public Source {
   [[nodiscard]] bool may_await_presenter() const { return may_await_presenter_; }
   // A join key that replays a page is half the size, but its bytes hold earlier pictures. Call it first.
   void keep_the_past_out_of_keys() { may_replay_pages_ = false; }
+  // Other lectures' encoders have the same cores, so its large work gives way to their small work. Call it
+  // first.
+  void share_cores();
+  // The share of the host's cores that is then idle, and otherwise 1.
+  [[nodiscard]] double spare_cores() const { return spare_share_; }
   // No picture will follow the one shown.
   void hold_still();
   // A recording shows no picture while this says that it is off.
@@ -71,6 +85,9 @@ class Av1Source : public Source {
   void note_shown(Instant at, const SenderStamp& stamp, bool is_standby) override {
     stamps_.note_shown(at, stamp, is_standby);
   }
+  void rest(Instant shown_until) override;
+  void wake() override;
+  [[nodiscard]] bool is_short_of_cores() const override;
   [[nodiscard]] bool is_before(const SenderStamp& own, const SenderStamp& shown) const override;
   [[nodiscard]] RecordingMark recording() const override;
   bool refuse_if_other_than(const RecordingMark& leaders) override;
@@ -111,6 +128,7 @@ class Av1Source : public Source {
   std::atomic<Instant> next_part_at_ = kNever;
   std::atomic<Duration> last_encode_time_{};
   std::atomic<PictureSize> coded_size_;
+  std::atomic<double> spare_share_ = 1;
   std::atomic<bool> may_await_presenter_ = true;
   std::atomic<bool> is_still_image_ = false;
   std::atomic<bool> is_paused_ = false;
@@ -119,6 +137,7 @@ class Av1Source : public Source {
   RecordingStep step_;
   RecordingPrints prints_;
   SenderStamps stamps_;
+  Rest rest_;
   mutable std::mutex mutex_;
   std::deque<Finished> finished_;  // a frame and a join key at most
   std::deque<AudioPacket> audio_;
@@ -138,11 +157,13 @@ class Av1Source : public Source {
   Spine spine_;
   Dates spine_dates_;
   Age followed_age_;
+  std::optional<SpareCores> spare_cores_;
 
   FrameCoder frames_;
   JoinKeyCoder join_keys_;
   Capturer capturer_;
   Follower follower_;
+  JobThread motion_thread_;  // which the next calls
   JobThread frame_thread_;
   JobThread join_key_thread_;
 };

@@ -13,6 +13,7 @@ constexpr int kPixels = kSide * kSide / 2;  // every other row is read
 constexpr int kMostDifference = kPixels * 255;
 constexpr std::size_t kPricedBlocks = 96;
 constexpr std::size_t kVotingBlocks = 16;
+constexpr std::size_t kFirstVoters = 2;
 // About as far as libaom's real-time search follows a scroll.
 constexpr int kScrollReach = 512;
 constexpr int kDriftReach = 4;
@@ -26,6 +27,9 @@ constexpr int kPhotoRatio = 3;
 // In blocks: a few words.
 constexpr std::size_t kSmallChange = 40;
 constexpr int kStrokeContrast = 96;
+// Of the picture.
+constexpr double kLargeShare = 0.08;
+constexpr double kFilmShare = 0.3;
 
 struct Block {
   int x = 0;
@@ -76,14 +80,22 @@ Shift best_scroll(const Picture& before, const Picture& after, Block block) {
   return best;
 }
 
-// Blocks with detail vote, and a quarter of them must agree.
-Shift find_scroll(const Picture& before, const Picture& after, std::vector<Block> blocks) {
+// Blocks with detail vote, and a quarter of them must agree. In a film each takes long to, so a few go first.
+Shift find_scroll(const Picture& before, const Picture& after, std::vector<Block> blocks, bool is_film) {
   std::erase_if(blocks, [&](Block block) { return detail(after, block) <= kNoise; });
   std::vector<Shift> votes;
-  for (const Block block : sample(blocks, kVotingBlocks)) votes.push_back(best_scroll(before, after, block));
   const auto support = [&](Shift shift) {
     return static_cast<std::size_t>(std::ranges::count(votes, shift));
   };
+  const auto vote = [&](std::size_t voters) {
+    votes.clear();
+    for (const Block block : sample(blocks, voters)) votes.push_back(best_scroll(before, after, block));
+  };
+  if (is_film) {
+    vote(kFirstVoters);
+    if (votes.empty() || support(votes[0]) < votes.size()) return {};
+  }
+  vote(kVotingBlocks);
   const auto winner = std::ranges::max_element(votes, {}, support);
   return winner != votes.end() && support(*winner) >= kVotingBlocks / 4 ? *winner : Shift{};
 }
@@ -150,21 +162,24 @@ Change guess_change(const Picture& before, const Picture& after) {
   if (changed.empty()) return change;
 
   const std::vector<Block> priced = sample(changed, kPricedBlocks);
-  const Shift scroll = find_scroll(before, after, priced);
+  std::vector<Look> looks;
+  for (const Block block : priced) looks.push_back(look_of(after, block));
+  const auto drawn = std::ranges::count(looks, Look::kDrawn);
+  const bool has_little_text = std::ranges::count(looks, Look::kPhoto) > kPhotoRatio * drawn;
+  const double share = static_cast<double>(changed.size()) * kSide * kSide / after.width(0) / after.height(0);
+  if (share > kLargeShare)
+    change.motion = has_little_text && share > kFilmShare ? Motion::kFilm : Motion::kMuch;
+  const Shift scroll = find_scroll(before, after, priced, change.motion == Motion::kFilm);
   change.scroll = scroll;
   double bytes = 0;
-  std::vector<Look> looks;
   for (const Block block : priced) {
     const int left = std::max(0, residue(before, after, block, scroll) - kNoise);
     bytes += kBytesPerMovedBlock + (kBytesPerDifference * left);
-    looks.push_back(look_of(after, block));
   }
   const double scale = static_cast<double>(changed.size()) / static_cast<double>(priced.size());
   change.bytes = static_cast<std::uint32_t>(bytes * scale);
-  const auto drawn = std::ranges::count(looks, Look::kDrawn);
   // Text that scrolls in is not sharpened until the scroll stops, so it needs the palette at once.
-  change.is_photo = !is_small && std::ranges::count(looks, Look::kPhoto) > kPhotoRatio * drawn &&
-                    (drawn == 0 || scroll == Shift{});
+  change.is_photo = !is_small && has_little_text && (drawn == 0 || scroll == Shift{});
   return change;
 }
 

@@ -32,6 +32,7 @@ class FrameCoder {
   // The frame just made took so long. A lecture that is short of cores gives up sharpness and size before
   // frames.
   void on_time_taken(Instant now, Duration took) { gearbox_.on_frame(now, took); }
+  [[nodiscard]] Gearbox& gearbox() { return gearbox_; }
   [[nodiscard]] bool was_hurried() const { return was_hurried_; }
   // When the frame just made may leave, given that it is ready now.
   Instant release(Instant now) { return is_in_window_ ? now : fitter_.postpone_last(now); }

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cstdint>
+#include <utility>
 
 #include "core/base/time.h"
 
@@ -22,6 +23,14 @@ class Gearbox {
 
   [[nodiscard]] Gear gear() const { return gear_; }
 
+  // For each picture. A film that fills the screen takes three cores in the full gear, and to find out that a
+  // busy host lacks them would cost all its lectures frames.
+  void on_picture(Instant now, bool is_film, double spare_cores) {
+    if (std::exchange(is_film_, is_film) || !is_film || spare_cores >= kSpareForFull) return;
+    const Gear fitting = spare_cores < kSpareForLight ? Gear::kSmall : Gear::kLight;
+    if (fitting > gear_) shift(now, fitting);
+  }
+
   // For each frame but a key.
   void on_frame(Instant now, Duration took) {
     if (++frames_in_gear_ <= kFramesToSettle) return;
@@ -40,6 +49,9 @@ class Gearbox {
  private:
   // Those find the film, and set libaom up for its size.
   static constexpr std::uint64_t kFramesToSettle = 3;
+  // Shares of the host's cores.
+  static constexpr double kSpareForFull = 0.5;
+  static constexpr double kSpareForLight = 0.3;
   static constexpr Duration kMostForOneFrame = 60ms;
   static constexpr Duration kMostDebt = 170ms;
   static constexpr Duration kFirstWait = 5s;
@@ -61,6 +73,7 @@ class Gearbox {
   Instant shifted_at_ = kLongAgo;
   std::uint64_t frames_in_gear_ = kFramesToSettle;
   bool has_risen_ = false;
+  bool is_film_ = false;
 };
 
 }  // namespace holdfast::inline media

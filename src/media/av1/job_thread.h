@@ -1,8 +1,11 @@
 #pragma once
 
+#include <sys/resource.h>
+
 #include <condition_variable>
 #include <deque>
 #include <functional>
+#include <future>
 #include <mutex>
 #include <thread>
 #include <utility>
@@ -16,6 +19,19 @@ class JobThread {
     const std::scoped_lock lock(mutex_);
     jobs_.push_back(std::move(job));
     posted_.notify_one();
+  }
+
+  // Returns when the job is done.
+  void call(const std::function<void()>& job) {
+    std::packaged_task<void()> task(job);
+    std::future<void> done = task.get_future();
+    post([task = std::make_shared<decltype(task)>(std::move(task))] { (*task)(); });
+    done.get();
+  }
+
+  // From then on it gives way to other threads, and so do those that its jobs start. That cannot be undone.
+  void be_nicer(int by) {
+    post([by] { setpriority(PRIO_PROCESS, 0, getpriority(PRIO_PROCESS, 0) + by); });
   }
 
  private:

@@ -81,9 +81,16 @@ void Picture::stamp(int y) {
   stamps_[y / kBandRows] = ++issued;
 }
 
-void Picture::catch_up_with(const Picture& other) {
+void Picture::catch_up_with(const Picture& other, std::span<const Area> holes) {
   for (int top = 0; top < size_.height; top += kBandRows) {
-    if (!shares_band(other, top)) paste(other.part(band(top)), 0, top);
+    const auto take = [&](int left, int right) {
+      if (left < right && !shares_band(other, top))
+        paste(other.part({left, top, {right - left, band(top).size.height}}), left, top);
+    };
+    int left = 0;
+    for (; !holes.empty() && holes.front().top == top; holes = holes.subspan(1))
+      take(std::exchange(left, holes.front().right()), holes.front().left);
+    take(left, size_.width);
   }
   stamps_ = other.stamps_;
 }

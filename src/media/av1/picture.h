@@ -5,6 +5,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <memory>
+#include <span>
 #include <vector>
 
 #include "core/base/bytes.h"
@@ -96,8 +97,9 @@ class Picture {
     return this == &other || (!stamps_.empty() && !other.stamps_.empty() &&
                               stamps_[y / kBandRows] == other.stamps_[y / kBandRows]);
   }
-  // Takes the pixels and the stamps of a picture of its size.
-  void catch_up_with(const Picture& other);
+  // Takes the pixels and the stamps of a picture of its size, but leaves the pixels of `holes`. Each of those
+  // is as high as its band, and they are in reading order.
+  void catch_up_with(const Picture& other, std::span<const Area> holes = {});
 
   bool operator==(const Picture& other) const { return size_ == other.size_ && bytes_ == other.bytes_; }
 

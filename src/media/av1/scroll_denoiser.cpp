@@ -133,7 +133,8 @@ Step take_step(const SharedPicture& before, const SharedPicture& input) {
   if (!before || before->size() != input->size()) return {input};
   const Change change = guess_change(*before, *input);
   const bool is_scrolling_text = change.scroll != Shift{} && !change.is_photo;
-  return {is_scrolling_text ? denoise_scroll(*before, *input, change.scroll) : input, change.bytes};
+  return {is_scrolling_text ? denoise_scroll(*before, *input, change.scroll) : input, change.bytes,
+          change.motion};
 }
 
 }  // namespace holdfast::inline media

@@ -13,6 +13,7 @@ SharedPicture denoise_scroll(const Picture& before, const Picture& after, Shift 
 struct Step {
   SharedPicture picture;
   std::uint32_t change_bytes = 0;
+  Motion motion{};
 };
 
 // The picture to code for `input`, and a guess at its cost. `before` is that of the last step, or null.

@@ -46,6 +46,7 @@ class InputSource final : public Av1Source {
         shown_for_(options.shown_for),
         is_one_of_a_pair_(options.is_one_of_a_pair) {
     if (options.may_go_off_the_record) keep_the_past_out_of_keys();
+    if (options.shares_cores) share_cores();
   }
 
   Outcome feed(const std::string& url, const std::string& passphrase, WantedTracks wanted) {

@@ -26,6 +26,7 @@ struct InputOptions {
   Duration shown_for{};           // how long the drawn desktop has been running already
   bool is_one_of_a_pair = false;  // of encoders, which must play a live input at the same time
   bool may_go_off_the_record = false;
+  bool shares_cores = false;                                             // with other lectures' encoders
   std::function<std::pair<Instant, Instant>(bool is_page)> shown_hours;  // as for StartGate
   std::shared_ptr<PresenterPause> presenter_pause;                       // if others know of it too
   unsigned threads = 0;  // for each codec of the process; with 0, one for each core, from 4 to 8

@@ -13,6 +13,7 @@ namespace {
 
 // A lossy link is sent a packet several times, so this is lean: clear for speech, fair for music.
 constexpr int kBitsPerSecond = 32000;
+constexpr int kSparedEffort = 2;
 constexpr Duration kMaxDrift = 30ms;
 // Timestamps are rounded, so a smaller drift may be none.
 constexpr Duration kLeastDrift = 3ms;
@@ -64,6 +65,11 @@ OpusPacker::OpusPacker()
     : encoder_(opus_encoder_create(kSampleRate, 1, OPUS_APPLICATION_AUDIO, nullptr), opus_encoder_destroy) {
   invariant(encoder_ != nullptr, "Opus starts");
   opus_encoder_ctl(encoder_.get(), OPUS_SET_BITRATE(kBitsPerSecond));
+  opus_encoder_ctl(encoder_.get(), OPUS_GET_COMPLEXITY(&usual_effort_));
+}
+
+void OpusPacker::spare_effort(bool is_spared) {
+  opus_encoder_ctl(encoder_.get(), OPUS_SET_COMPLEXITY(is_spared ? kSparedEffort : usual_effort_));
 }
 
 std::vector<AudioPacket> OpusPacker::pack(const AVFrame& frame, Instant at) {

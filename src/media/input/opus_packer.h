@@ -22,6 +22,8 @@ class OpusPacker {
  public:
   OpusPacker();
 
+  // For sound that will hardly be heard. It then takes under half the time.
+  void spare_effort(bool is_spared);
   // `at` is the time of the first sample. The frame may have any rate, format and channels.
   std::vector<AudioPacket> pack(const AVFrame& frame, Instant at);
   std::vector<AudioPacket> pack(std::span<const float> samples, Instant at);
@@ -34,6 +36,7 @@ class OpusPacker {
   std::unique_ptr<OpusEncoder, void (*)(OpusEncoder*)> encoder_;
   std::tuple<int, int, int> layout_{};
   Owned<SwrContext> resampler_;  // to stereo
+  int usual_effort_ = 0;
   MonoMixer mixer_;
   std::vector<float> waiting_;  // less than a packet
   Instant waiting_at_ = kLongAgo;

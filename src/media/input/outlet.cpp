@@ -11,9 +11,10 @@ OutputSwitch::Turn OutputSwitch::offer(Instant now, std::size_t output, const Sh
   const std::scoped_lock lock(mutex_);
   Turn& own = pictures_.at(output);
   if (picture) own = {.picture = picture, .made = made, .stamp = stamp};
+  if (picture) has_rested_.at(output) = false;
   const bool is_sounder = damaged_until_.at(output) <= now && now < damaged_until_.at(on_air_);
   const bool is_needed = is_sounder || !pictures_.at(on_air_).picture || now >= given_at_ + kLongestSilence;
-  if (output != on_air_ && !(own.picture && is_needed)) return {};
+  if (output != on_air_ && !(own.picture && !has_rested_.at(output) && is_needed)) return {};
   given_at_ = now;
   const bool is_turn = std::exchange(on_air_, output) != output;
   Turn turn = (picture || is_turn) && follows(now, own.stamp, last_picture_) ? own : Turn{};
@@ -51,6 +52,12 @@ bool OutputSwitch::is_on_air(std::size_t output) {
   return output == on_air_;
 }
 
+bool OutputSwitch::may_rest(std::size_t output) {
+  const std::scoped_lock lock(mutex_);
+  if (output != on_air_ || called_at_.at(1 - output) != kNever) return false;
+  return has_rested_.at(output) = true;
+}
+
 Outlet Outlet::for_backup() const {
   Outlet other = *this;
   other.output_ = 1;
@@ -64,6 +71,19 @@ void Outlet::show(const SharedPicture& picture, Instant at, std::optional<Made> 
   if (is_shut_out() || !gate_->passes_picture(at, made, {picture, stamp})) return disconnect();
   if (switch_->offer(monotonic_now(), output_, picture, made, stamp).is_on_air)
     source_.show(picture, at, made, stamp);
+}
+
+std::optional<std::stop_token> Outlet::take_leave() {
+  std::optional<std::stop_token> leave = source_.leave();
+  if (!leave || is_shut_out() || gate_->is_holding(monotonic_now()) || !switch_->may_rest(output_))
+    return std::nullopt;
+  source_.stop_capturing();
+  return leave;
+}
+
+void Outlet::show_past(const Capturer::Past& past) {
+  if (!is_shut_out() && gate_->passes_picture(past.at, past.made, {past.picture, past.stamp}) && is_on_air())
+    source_.show_past(past);
 }
 
 void Outlet::play(AudioPacket packet, std::optional<Made> made) {

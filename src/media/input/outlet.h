@@ -39,6 +39,8 @@ class OutputSwitch {
   Instant note_call(std::size_t output, Instant at);
   void note_damage(Instant now, std::size_t output);
   bool is_on_air(std::size_t output);
+  // Whether the other output has no caller. If so, no turn brings this one's last picture back.
+  bool may_rest(std::size_t output);
 
  private:
   // The newest picture, or sound, that went on the air.
@@ -56,6 +58,7 @@ class OutputSwitch {
   std::size_t on_air_ = 0;
   Instant given_at_ = kLongAgo;
   std::array<Turn, 2> pictures_;
+  std::array<bool, 2> has_rested_{};  // since that picture
   Aired last_picture_;
   Aired last_sound_;
   std::array<Instant, 2> called_at_{kNever, kNever};
@@ -74,6 +77,12 @@ class Outlet {
 
   void show(const SharedPicture& picture, Instant at, std::optional<Made> made = {},
             const SenderStamp& stamp = {});
+  // Only while every picture would go straight on the air.
+  std::optional<std::stop_token> take_leave();
+  [[nodiscard]] Instant shown_until() const { return source_.shown_until(); }
+  [[nodiscard]] double spare_cores() const { return source_.spare_cores(); }
+  [[nodiscard]] bool is_standing_by() const { return source_.leave().has_value(); }
+  void show_past(const Capturer::Past& past);
   void play(AudioPacket packet, std::optional<Made> made = {});
   void confirm_picture(Instant at);
   void set_paused(bool is_paused);

@@ -276,6 +276,7 @@ void Playback::notice_silence(Duration waited) {
   is_silent_ = true;
   // A page's call has one sender, whatever its stamps do.
   if (!demuxer_->is_page()) joints_at_silence_ = joints();
+  if (pictures_.track) pictures_.track->note_silence();
   output_.disconnect();
 }
 

@@ -96,11 +96,11 @@ std::vector<Area> StillHolder::find_fresh(const PictureView& input) {
   return fresh;
 }
 
-std::shared_ptr<Picture> StillHolder::copy_held() {
+std::shared_ptr<Picture> StillHolder::copy_held(std::span<const Area> holes) {
   std::unique_ptr<Picture> copy = returned_->exchange(nullptr);
   if (!copy || copy->size() != held_->size())
     copy = std::make_unique<Picture>(held_->size(), Picture::Unfilled{});
-  copy->catch_up_with(*held_);
+  copy->catch_up_with(*held_, holes);
   return {copy.release(),
           [returned = returned_](Picture* done) { returned->exchange(std::unique_ptr<Picture>(done)); }};
 }
@@ -110,7 +110,7 @@ SharedPicture StillHolder::take(const PictureView& input) {
   if (!held_ || held_->size() != input.size) held_ = std::make_shared<Picture>(input.size);
   const std::vector<Area> fresh = find_fresh(input);
   if (fresh.empty()) return held_;
-  const std::shared_ptr<Picture> next = copy_held();
+  const std::shared_ptr<Picture> next = copy_held(fresh);
   for (const Area& run : fresh) {
     paste_within_range(input.part(run), run.left, run.top, *next);
     next->stamp(run.top);

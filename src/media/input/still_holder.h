@@ -32,7 +32,7 @@ class StillHolder {
 
   // Runs of blocks, each in one band.
   std::vector<Area> find_fresh(const PictureView& input);
-  std::shared_ptr<Picture> copy_held();
+  std::shared_ptr<Picture> copy_held(std::span<const Area> holes);
 
   std::shared_ptr<Returned> returned_ = std::make_shared<Returned>();
   SharedPicture held_;

@@ -1,9 +1,11 @@
 #include "media/input/track.h"
 
 #include <algorithm>
+#include <random>
 #include <utility>
 
 #include "media/av1/codec_threads.h"
+#include "media/input/fresh_start.h"
 #include "transport/net/clock.h"
 #include "transport/net/wait.h"
 
@@ -25,6 +27,16 @@ constexpr Duration kMaxHurry = 100ms;
 // Long enough for a new encoder's first key, and no use if the pictures begin long after the sound.
 constexpr Duration kMaxStartWait = 5s;
 constexpr unsigned kMostDecoderThreads = 4;
+// A new leader's frame of an older picture would come too late to be shown.
+constexpr Duration kOldestUseful = 400ms;
+// A decoder that has not caught up by then is only slow.
+constexpr Duration kLongestCatchUp = 2s;
+
+// Each standby of a host has its own, so that they do not all stop and start decoding together.
+double draw_least_spare() {
+  std::random_device entropy;
+  return std::uniform_real_distribution(0.1, 0.25)(entropy);
+}
 
 }  // namespace
 
@@ -57,6 +69,7 @@ Track::Track(AVMediaType type, InputKind kind, Timeline& timeline, Outlet& outpu
       timeline_(timeline),
       output_(output),
       line_(line),
+      arrears_(draw_least_spare()),
       thread_([this](const std::stop_token& stop) { run(stop); }) {}
 
 std::size_t Track::Queued::bytes() const {
@@ -66,12 +79,24 @@ std::size_t Track::Queued::bytes() const {
 void Track::push(const std::stop_token& stop, Owned<AVPacket> packet, std::unique_ptr<Decoder> decoder,
                  bool is_new_sender) {
   ++packets_;
-  enqueue(stop, {std::move(packet), monotonic_now(), std::move(decoder), is_new_sender});
+  if (decoder) codec_ = decoder->codec->codec_id;
+  const bool is_fresh = is_video_ &&
+                        (packet->flags & (AV_PKT_FLAG_KEY | AV_PKT_FLAG_CORRUPT)) == AV_PKT_FLAG_KEY &&
+                        is_fresh_start(codec_, {packet->data, static_cast<std::size_t>(packet->size)});
+  enqueue(stop, {std::move(packet), monotonic_now(), std::move(decoder), is_new_sender, is_fresh});
+}
+
+void Track::note_silence() {
+  const std::scoped_lock lock(mutex_);
+  silent_at_ = monotonic_now();
 }
 
 void Track::show_again() {
   const std::scoped_lock lock(mutex_);
-  if (shown_) output_.show(shown_, monotonic_now(), shown_made_, shown_by_sender_);
+  silent_at_ = kLongAgo;
+  has_news_ = true;
+  changed_.notify_all();
+  if (shown_ && !is_behind_) output_.show(shown_, monotonic_now(), shown_made_, shown_by_sender_);
 }
 
 void Track::confirm_still(Duration stamp) {
@@ -103,7 +128,9 @@ void Track::enqueue(const std::stop_token& stop, Queued queued) {
   if (!has_room()) timeline_.on_blocked();
   if (!changed_.wait(lock, stop, [this] { return has_room(); })) return;
   queued_bytes_ += queued.bytes();
+  if (queued.is_fresh_start) arrears_.on_fresh_start(queued.read);
   queue_.push_back(std::move(queued));
+  has_news_ = true;
   changed_.notify_all();
 }
 
@@ -114,25 +141,86 @@ void Track::finish(const std::stop_token& stop) {
   thread_.join();
 }
 
+// Returns once a packet must be decoded, or it may rest no longer.
+void Track::rest(const std::stop_token& stop, std::unique_lock<std::mutex>& lock) {
+  const auto begins_anew = [](const Queued& each) { return each.decoder || each.is_new_sender; };
+  // It begins with a picture in hand, which is the right one for as long as no other comes.
+  while (kind_ == InputKind::kNetwork && has_shown_ && (held_ || is_behind_) && !stop.stop_requested() &&
+         std::ranges::none_of(queue_, begins_anew)) {
+    const std::optional<std::stop_token> leave = output_.take_leave();
+    if (!leave) break;
+    is_resting_ = is_behind_ = true;
+    has_news_ = false;
+    const Instant now = monotonic_now();
+    // No run begins with the picture that a lost source left.
+    if (!queue_.empty() && !queue_.back().packet) return drop_first(std::ssize(queue_) - 1);
+    arrears_.on_spare_cores(output_.spare_cores());
+    const Instant needed_from = output_.shown_until();
+    if (arrears_.must_decode_first(now, drop_needless(needed_from), needed_from)) return;
+
+    lock.unlock();
+    {
+      const std::stop_callback on_end(*leave, [this] {
+        const std::scoped_lock callers(mutex_);
+        has_news_ = true;
+        changed_.notify_all();
+      });
+      std::unique_lock own(mutex_);
+      changed_.wait(own, stop, [this] { return has_news_; });
+    }
+    lock.lock();
+  }
+  if (std::exchange(is_resting_, false)) rested_until_ = monotonic_now();
+  if (is_behind_ && std::ranges::none_of(queue_, begins_anew))
+    drop_needless(std::max(output_.shown_until(), monotonic_now() - kOldestUseful));
+}
+
+// Gives the packets that are left.
+std::vector<Arrears::Packet> Track::drop_needless(Instant needed_from) {
+  std::vector<Arrears::Packet> packets;
+  for (const Queued& each : queue_) {
+    if (!each.packet) break;
+    const bool is_stamped = each.packet->pts != AV_NOPTS_VALUE;
+    packets.push_back(
+        {is_stamped ? timeline_.picture_due(Duration{each.packet->pts}, each.read, each.read) : each.read,
+         each.bytes(), each.is_fresh_start});
+  }
+  const auto count = static_cast<std::ptrdiff_t>(Arrears::needless(packets, needed_from));
+  if (count > 0) drop_first(count);
+  packets.erase(packets.begin(), packets.begin() + count);
+  return packets;
+}
+
+void Track::drop_first(std::ptrdiff_t count) {
+  for (; count > 0; --count, queue_.pop_front()) queued_bytes_ -= queue_.front().bytes();
+  drop_held_pictures();
+  changed_.notify_all();
+}
+
+std::optional<Track::Queued> Track::take_packet(const std::stop_token& stop) {
+  std::unique_lock lock(mutex_);
+  rest(stop, lock);
+  if (queue_.empty()) {
+    lock.unlock();
+    if (!timeline_.is_long_past(held_stamp_, monotonic_now())) show_held_picture(stop);
+    lock.lock();
+  }
+  is_idle_ = true;
+  if (!changed_.wait(lock, stop, [this] { return !queue_.empty(); }) || stop.stop_requested())
+    return std::nullopt;
+  is_idle_ = false;
+  queued_bytes_ -= queue_.front().bytes();
+  Queued queued = std::move(queue_.front());
+  if (queued.is_new_sender) shown_ = nullptr;
+  queue_.pop_front();
+  changed_.notify_all();
+  return queued;
+}
+
 void Track::run(const std::stop_token& stop) {
   bool skipping = false;
-  while (!stop.stop_requested()) {
-    std::unique_lock lock(mutex_);
-    if (queue_.empty()) {
-      lock.unlock();
-      if (!timeline_.is_long_past(held_stamp_, monotonic_now())) show_held_picture(stop);
-      lock.lock();
-    }
-    is_idle_ = true;
-    if (!changed_.wait(lock, stop, [this] { return !queue_.empty(); })) return;
-    is_idle_ = false;
-    queued_bytes_ -= queue_.front().bytes();
-    auto [packet, read, decoder, is_new_sender] = std::move(queue_.front());
-    if (is_new_sender) shown_ = nullptr;
-    queue_.pop_front();
-    changed_.notify_all();
-    lock.unlock();
-
+  while (std::optional<Queued> queued = take_packet(stop)) {
+    auto& [packet, read, decoder, is_new_sender, is_fresh] = *queued;
     if (is_new_sender && decoder_) drop_held_pictures();
     if (decoder) {
       if (decoder_) decode(stop, nullptr, read);
@@ -153,8 +241,8 @@ bool Track::is_too_late(const AVPacket& packet, Instant read) {
   const bool is_stamped = packet.dts != AV_NOPTS_VALUE;
   if (kind_ != InputKind::kRecording) {
     const Instant awaited = is_stamped ? timeline_.awaited_since(Duration{packet.dts}) : read;
-    return is_video_ && kind_ == InputKind::kNetwork && now - std::max(read, awaited) > kMaxBacklog &&
-           has_queued_key();
+    return is_video_ && kind_ == InputKind::kNetwork && !is_resting_ &&
+           now - std::max({read, awaited, rested_until_}) > kMaxBacklog && has_queued_key();
   }
   timeline_.keep_step(output_.step().leaders_start(now));
   if (!is_stamped || !timeline_.is_long_past(Duration{packet.dts}, now)) return false;
@@ -169,7 +257,13 @@ void Track::drop_held_pictures() {
 }
 
 void Track::decode(const std::stop_token& stop, const AVPacket* packet, Instant read) {
+  const AVCodecContext& codec = *decoder_->codec;
+  const Instant began = monotonic_now();
   if (avcodec_send_packet(decoder_->codec.get(), packet) < 0) has_failed_ = true;
+  if (is_video_ && packet != nullptr) {
+    const std::scoped_lock lock(mutex_);
+    arrears_.on_decoded(codec.width * codec.height, packet->size, monotonic_now() - began);
+  }
   while (true) {
     Owned<AVFrame> frame(av_frame_alloc());
     const int result = avcodec_receive_frame(decoder_->codec.get(), frame.get());
@@ -206,7 +300,10 @@ void Track::cue(const std::stop_token& stop, const AVFrame& first) {
 // Converting pictures that no capture would take could slow the whole input down, and break up its sound.
 void Track::hold_picture(const std::stop_token& stop, Owned<AVFrame> frame, Instant at) {
   const Instant now = monotonic_now();
-  const bool outdated = at <= shown_at_ + kSameCapture || (at <= now && now < shown_really_ + kMaxHurry);
+  const Instant late_until = is_behind_ ? now - kOldestUseful : now;
+  const bool outdated = is_resting_ || (is_behind_ && at <= output_.shown_until()) ||
+                        at <= shown_at_ + kSameCapture ||
+                        (at <= late_until && now < shown_really_ + kMaxHurry);
   std::optional<Instant> start;
   if (kind_ == InputKind::kRecording) start = timeline_.started_at();
   if (!outdated) show_held_picture(stop, at);
@@ -256,11 +353,20 @@ void Track::show_held_picture(const std::stop_token& stop, Instant next_at) {
   shown_ = picture;
   shown_made_ = output_.sender_clock().made(now, held_stamp_, held_read_);
   shown_by_sender_ = output_.stamps().find(line_, held_stamp_);
-  output_.show(picture, held_at_, shown_made_, shown_by_sender_);
+  pass_on(picture, now, next_at);
   shown_at_ = held_at_;
   shown_stamp_ = held_stamp_;
   shown_really_ = now;
   has_shown_ = true;
+}
+
+void Track::pass_on(const SharedPicture& picture, Instant now, Instant next_at) {
+  if (!is_behind_) return output_.show(picture, held_at_, shown_made_, shown_by_sender_);
+  is_behind_ = next_at <= now && now < rested_until_ + kLongestCatchUp;
+  if (held_read_ < silent_at_) return;
+  const bool is_past = is_behind_ || held_at_ < now - kCapturePeriod;
+  if (is_past) output_.show_past({picture, held_at_, shown_made_, shown_by_sender_});
+  if (!is_behind_) output_.show(picture, is_past ? now : held_at_, shown_made_, shown_by_sender_);
 }
 
 // A recording's pause may be taken back meanwhile, and all the sound that was slept through would be dropped.
@@ -279,6 +385,7 @@ void Track::play(const std::stop_token& stop, const AVFrame& frame, Instant read
   // It was read once its last sample was there. But sound that is much older when it is passed on is not
   // sent.
   if (kind_ == InputKind::kDevice) at -= std::min(length, kAudioPacketTime);
+  packer_.spare_effort(output_.is_standing_by());
   for (AudioPacket& packet : packer_.pack(frame, at)) {
     if (!sleep_until(stop, packet.at)) return;
     const Duration into = std::max(packet.at - at, 0us);

@@ -8,7 +8,9 @@
 #include <string>
 #include <thread>
 #include <tl/expected.hpp>
+#include <vector>
 
+#include "media/input/arrears.h"
 #include "media/input/ffmpeg.h"
 #include "media/input/opus_packer.h"
 #include "media/input/outlet.h"
@@ -19,6 +21,8 @@
 namespace holdfast::inline media {
 
 // Decodes an input's pictures, or its sound, on a thread of its own, and passes each frame on when it is due.
+// A standby's track of live pictures rests: it leaves packets in its queue, and shows nothing. Once it is
+// woken it is behind, until it has shown the pictures that the class has not had.
 class Track {
  public:
   // What turns one stream's packets into frames.
@@ -43,6 +47,8 @@ class Track {
   // At a new sender's first packet, the pictures that the decoder holds back are dropped.
   void push(const std::stop_token& stop, Owned<AVPacket> packet, std::unique_ptr<Decoder> decoder,
             bool is_new_sender = false);
+  // The source is about to be disconnected, and no picture that has been read may make it live again.
+  void note_silence();
   // Makes the source live again, even if the screen is still.
   void show_again();
   // The sender made no picture after those that were pushed, up to that stamp.
@@ -56,6 +62,7 @@ class Track {
     Instant read;
     std::unique_ptr<Decoder> decoder;
     bool is_new_sender = false;
+    bool is_fresh_start = false;
 
     [[nodiscard]] std::size_t bytes() const;
   };
@@ -64,6 +71,12 @@ class Track {
   [[nodiscard]] bool has_room() const;
   bool has_queued_key();
   void run(const std::stop_token& stop);
+  std::optional<Queued> take_packet(const std::stop_token& stop);
+  // These four need the lock.
+  void rest(const std::stop_token& stop, std::unique_lock<std::mutex>& lock);
+  std::vector<Arrears::Packet> drop_needless(Instant needed_from);
+  void drop_first(std::ptrdiff_t count);
+  void pass_on(const SharedPicture& picture, Instant now, Instant next_at);
   bool is_too_late(const AVPacket& packet, Instant read);
   void drop_held_pictures();
   void decode(const std::stop_token& stop, const AVPacket* packet, Instant read);
@@ -82,7 +95,9 @@ class Track {
   Outlet& output_;
   const std::uint16_t line_;
 
-  std::uint64_t packets_ = 0;  // the pushing thread's
+  // The pushing thread's.
+  std::uint64_t packets_ = 0;
+  AVCodecID codec_ = AV_CODEC_ID_NONE;
 
   std::mutex mutex_;
   std::condition_variable_any changed_;
@@ -92,6 +107,10 @@ class Track {
   std::optional<Made> shown_made_;
   SenderStamp shown_by_sender_;
   bool is_idle_ = false;
+  bool has_news_ = false;   // for one that rests
+  bool is_behind_ = false;  // or it rests
+  Instant silent_at_ = kLongAgo;
+  Arrears arrears_;
 
   // The decoding thread's.
   std::unique_ptr<Decoder> decoder_;
@@ -104,6 +123,8 @@ class Track {
   Instant shown_at_ = kLongAgo;          // when the last one was due
   std::optional<Duration> shown_stamp_;  // unless those after it were dropped
   Instant shown_really_ = kLongAgo;
+  bool is_resting_ = false;
+  Instant rested_until_ = kLongAgo;
   std::atomic<bool> has_shown_ = false;
   std::atomic<bool> has_failed_ = false;
   PictureConverter converter_;

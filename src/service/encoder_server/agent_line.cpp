@@ -53,6 +53,7 @@ EncoderSettings settings_for(const Duty& duty) {
   settings.threads = duty.threads;
   settings.ends_after_s = 0;  // control ends the lecture
   settings.may_go_off_the_record = true;
+  settings.shares_cores = true;
   settings.generation = own.generation;
   if (lecture.replaced[duty.slot] != Address{})
     settings.replaces = format_address(lecture.replaced[duty.slot]);

@@ -35,6 +35,7 @@ std::unique_ptr<Source> open_source(const EncoderSettings& settings, EventLoop& 
        .shown_for = shown_for(settings),
        .is_one_of_a_pair = settings.encoders.size() > 1,
        .may_go_off_the_record = settings.may_go_off_the_record,
+       .shares_cores = settings.shares_cores,
        .shown_hours = settings.shown_hours,
        .presenter_pause = settings.presenter_pause,
        .threads = settings.threads,

@@ -37,6 +37,7 @@ struct EncoderSettings {
   double longest_break_s = 0;
   // On a campus, recording can be turned on and off with no word to the encoder.
   bool may_go_off_the_record = false;
+  bool shares_cores = false;
   std::function<std::pair<Instant, Instant>(bool is_page)> shown_hours;  // on a campus; see StartGate
   std::shared_ptr<PresenterPause> presenter_pause;                       // on a campus
   std::uint32_t generation = 0;

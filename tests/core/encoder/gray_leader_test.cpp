@@ -50,6 +50,26 @@ TEST_P(SlowLeader, GivesWayWithinThreeSeconds) {
 
 INSTANTIATE_TEST_SUITE_P(ExtraMilliseconds, SlowLeader, testing::Values(30, 60, 200, 500));
 
+TEST_F(GrayLeader, KeepsItsPlaceWhileTheStandbysHostIsFull) {
+  fleet.fill_host(1, true);
+  fleet.slow_encoder(0, 60ms);
+  fleet.run(10s);
+  EXPECT_EQ(takeovers(), 0);
+  EXPECT_TRUE(fleet.rests(1));
+  fleet.fill_host(1, false);
+  fleet.run(3s);
+  EXPECT_TRUE(leads(1));
+  EXPECT_FALSE(fleet.rests(1));
+  EXPECT_TRUE(fleet.rests(0));
+}
+
+TEST_F(GrayLeader, ThatStopsGivesWayEvenToAFullHost) {
+  fleet.fill_host(1, true);
+  fleet.pause_encoder(5s);
+  EXPECT_GE(fps_over(2s), 29.5) << "the captures that it never sent are coded";
+  EXPECT_TRUE(leads(1));
+}
+
 TEST_F(GrayLeader, WhoseFramesAreLostGivesWay) {
   lose_most_pieces([](const Packet& packet) { return packet.from == 0; });
   fleet.run(3s);

@@ -38,6 +38,8 @@ class AdjustableSource final : public Source {
   void slow_down_join_keys(Duration each) { extra_key_time_ = each; }
   void hold_still(bool is_still) { is_still_ = is_still; }
   void end(bool has_ended) { has_ended_ = has_ended; }
+  void fill_host(bool is_full) { is_host_full_ = is_full; }
+  [[nodiscard]] bool rests() const { return rests_; }
   void join_call(Instant now) { live_since_ = now; }
   void delay_sender(Duration lag) { senders_lag_ = lag; }
   void date(std::function<Made(Instant)> made) { made_ = std::move(made); }
@@ -54,7 +56,14 @@ class AdjustableSource final : public Source {
   [[nodiscard]] bool is_before(const SenderStamp& own, const SenderStamp& shown) const override {
     return own && shown && own.time < shown.time;
   }
+  void rest(Instant shown_until) override {
+    rests_ = true;
+    while (inner_.take_capture(shown_until)) continue;
+  }
+  void wake() override { rests_ = false; }
+  [[nodiscard]] bool is_short_of_cores() const override { return is_host_full_; }
   std::optional<Capture> take_capture(Instant now) override {
+    if (rests_) return std::nullopt;
     while (has_ended_ && inner_.take_capture(now)) continue;
     std::optional<Capture> capture = inner_.take_capture(now);
     if (!capture) return capture;
@@ -121,6 +130,8 @@ class AdjustableSource final : public Source {
   Instant key_at_;
   bool resized_ = false;
   int to_spoil_ = 0;
+  bool rests_ = false;
+  bool is_host_full_ = false;
   bool is_still_ = false;
   bool has_ended_ = false;
   Duration extra_time_{};
@@ -392,6 +403,14 @@ void MiniFleet::slow_encoder(std::size_t index, Duration each) {
 
 void MiniFleet::show_still_image(std::size_t index, bool is_still) {
   encoders_.at(index)->source.hold_still(is_still);
+}
+
+void MiniFleet::fill_host(std::size_t index, bool is_full) {
+  encoders_.at(index)->source.fill_host(is_full);
+}
+
+bool MiniFleet::rests(std::size_t index) const {
+  return encoders_.at(index)->source.rests();
 }
 
 void MiniFleet::end_source(std::size_t index, bool has_ended) {

@@ -81,6 +81,9 @@ class MiniFleet final : private Recorder {
   void slow_encoder(std::size_t index, Duration each);
   void slow_join_keys(Duration each, std::size_t index = 0);
   void show_still_image(std::size_t index, bool is_still);
+  // Other lectures leave it no cores.
+  void fill_host(std::size_t index, bool is_full);
+  [[nodiscard]] bool rests(std::size_t index) const;
   // Its source makes no more captures.
   void end_source(std::size_t index = 0, bool has_ended = true);
   // Its source begins now, in a call that is a minute old. A real one is live a moment before it captures.

@@ -52,6 +52,19 @@ TEST(Gearbox, ShiftsOnlyAsFarAsItMustAndLosesFewCapturesByTrying) {
   EXPECT_EQ(host.gearbox.gear(), Gear::kFull);
 }
 
+TEST(Gearbox, BeginsAFilmInTheGearThatTheHostHasCoresFor) {
+  for (const auto& [spare, gear] : {std::pair{0.6, Gear::kFull}, {0.4, Gear::kLight}, {0.1, Gear::kSmall}}) {
+    Host host;
+    host.gearbox.on_picture(host.now, /*is_film=*/false, spare);
+    EXPECT_EQ(host.gearbox.gear(), Gear::kFull);
+    host.gearbox.on_picture(host.now, /*is_film=*/true, spare);
+    host.gearbox.on_picture(host.now, /*is_film=*/true, 0);
+    EXPECT_EQ(host.gearbox.gear(), gear) << "what it takes itself is no reason to shift";
+    host.run(11s, {10ms, 10ms, 10ms});
+    EXPECT_EQ(host.gearbox.gear(), Gear::kFull);
+  }
+}
+
 // A lecture that is not dense, whose frames are said to take a given time.
 class ShortOfCores : public testing::Test {
  protected:

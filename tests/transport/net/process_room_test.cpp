@@ -7,6 +7,8 @@
 #include <fstream>
 #include <thread>
 
+#include "transport/net/spare_cores.h"
+
 namespace holdfast {
 namespace {
 
@@ -40,6 +42,30 @@ TEST_F(RoomOfAProcess, IsTheTightestOnTheWayToItsOwnGroup) {
   EXPECT_EQ(room().memory_bytes, 9000U);
   write("sys/fs/cgroup/system.slice/relay.service/memory.high", "8000");
   EXPECT_EQ(room().memory_bytes, 8000U);
+}
+
+TEST_F(RoomOfAProcess, HasSpareWhatNeitherItsOwnCoresNorItsQuotaHaveUsed) {
+  cpu_set_t own{};
+  ASSERT_EQ(sched_getaffinity(0, sizeof own, &own), 0);
+  const auto count = [&](int busy, int idle, int groups_us) {
+    std::string lines = "cpu  0 0 0 0";
+    for (int cpu = 0; cpu < CPU_SETSIZE; ++cpu) {
+      lines += "\ncpu" + std::to_string(cpu) + " 0 " + std::to_string(busy) + " 0 " +
+               std::to_string(CPU_ISSET(cpu, &own) != 0 ? idle : 0) + " 0 0 0 0 0 0";
+    }
+    write("proc/stat", lines + "\nintr 5");
+    write("sys/fs/cgroup/cpu.stat", "usage_usec " + std::to_string(groups_us));
+  };
+  write("proc/self/cgroup", "0::/");
+  write("sys/fs/cgroup/cpu.max", "50000 100000");
+  SpareCores spare(root);
+  count(0, 0, 0);
+  EXPECT_EQ(spare.share(Instant{}), 1);
+  count(25, 75, 0);
+  EXPECT_EQ(spare.share(Instant{1s}), 0.75);
+  count(50, 150, 375'000);
+  EXPECT_EQ(spare.share(Instant{1100ms}), 0.75);
+  EXPECT_EQ(spare.share(Instant{2s}), 0.25);
 }
 
 TEST_F(RoomOfAProcess, IsFoundInACgroupOfVersionOne) {

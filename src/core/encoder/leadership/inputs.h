@@ -29,6 +29,7 @@ class Inputs {
   // they may be from a pause.
   [[nodiscard]] bool is_settling(Instant now) const;
   [[nodiscard]] Instant heard_until() const { return source_.heard_until(); }
+  [[nodiscard]] bool is_short_of_cores() const { return source_.is_short_of_cores(); }
   // As it tells the relays while it leads.
   [[nodiscard]] wire::Merit merit(Instant now) const;
   [[nodiscard]] wire::Merit merit_if_leading(Instant now) const {

@@ -75,7 +75,6 @@ void SpineFetcher::choose_run() {
 void SpineFetcher::look(Instant now) {
   std::erase_if(failed_at_, [&](const auto& each) { return !roster_.hears(each.first); });
   choose_run();
-  const Child* furthest = nullptr;
   for (const Child* child : roster_.present()) {
     const wire::Progress& its = *child->progress();
     sight_.relays += its.relays;
@@ -86,7 +85,7 @@ void SpineFetcher::look(Instant now) {
     if (its.newest_captured > sight_.newest.newest_captured) {
       sight_.newest.newest_captured = its.newest_captured;
       sight_.newest.newest_stamp = its.newest_stamp;
-      furthest = child;
+      sight_.shown_until = newest_captured_at(*child);
     }
     if (its.newest_spine > sight_.newest.newest_spine) {
       sight_.newest.newest_spine = its.newest_spine;
@@ -102,7 +101,7 @@ void SpineFetcher::look(Instant now) {
       sight_.donor = child;
   }
   if (sight_.newest.newest_stamp)
-    source_.note_shown(newest_captured_at(*furthest), sight_.newest.newest_stamp, /*is_standby=*/true);
+    source_.note_shown(sight_.shown_until, sight_.newest.newest_stamp, /*is_standby=*/true);
 }
 
 FrameId SpineFetcher::start_at(const Child& child) const {

@@ -51,6 +51,8 @@ class SpineFetcher {
   [[nodiscard]] Instant deadline() const { return feed_ ? feed_->deadline() : kNever; }
 
   [[nodiscard]] bool knows_of_picture() const { return sight_.newest.newest_spine != FrameId{}; }
+  // When the newest frame that any relay has was captured.
+  [[nodiscard]] Instant shown_until() const { return sight_.shown_until; }
   [[nodiscard]] bool is_up_to_date() const;
   // It is not ready while each new spine frame is fetched and decoded, which is no news to an operator.
   [[nodiscard]] bool was_ready_lately(Instant now) const { return now - ready_at_ < kCutOffAfter; }
@@ -62,6 +64,7 @@ class SpineFetcher {
     std::uint64_t ahead = 0;  // of this encoder's picture
     std::uint32_t recent_audience = 0;
     wire::Progress newest;  // of the run that was heard last
+    Instant shown_until = kLongAgo;
     Term highest_term{};
     const Child* donor = nullptr;  // the best to fetch from
     FrameId fed_from{};            // start_at() the relay that feeds it

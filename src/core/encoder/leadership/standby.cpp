@@ -38,6 +38,8 @@ std::optional<Inheritance> Standby::poll(Instant now, const Inputs& inputs, bool
   candidate_.has_peer = has_peer(config_);
   fetcher_.look(now);
   take_survey(now, inputs.merit_if_leading(now));
+  // It would make no more frames than the leader does, and the change would cost both hosts more.
+  if (inputs.is_short_of_cores()) survey_.underfed = 0;
   candidate_.holds_slot = holds_slot;
   candidate_.is_source_idle = is_source_idle;
   candidate_.must_give_way = inputs.must_give_way();

@@ -25,6 +25,9 @@ class Standby {
   [[nodiscard]] Instant deadline() const;
 
   [[nodiscard]] bool hears_of_leader() const { return survey_.witnesses > 0 && leaderless_since_ == kNever; }
+  // Most of the relays that it hears need a leader.
+  [[nodiscard]] bool is_called_for() const { return leaderless_since_ != kNever; }
+  [[nodiscard]] Instant shown_until() const { return fetcher_.shown_until(); }
   [[nodiscard]] bool was_ready_lately(Instant now) const { return fetcher_.was_ready_lately(now); }
   [[nodiscard]] bool hears_enough_to_be_elected() const {
     return survey_.heard > 0 && is_most_of(survey_.fleet, survey_.heard, candidate_);
