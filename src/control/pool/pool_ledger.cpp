@@ -1,6 +1,12 @@
 #include "control/pool/pool_ledger.h"
 
 namespace holdfast::inline control {
+namespace {
+
+// In that of a standby. A host has one more for each leader that it offers.
+constexpr std::uint32_t kLeadersMemory = 2;
+
+}  // namespace
 
 bool PoolLedger::Account::is_in_service() const {
   return !host->is_lost && !host->drains() && host->report.fault.empty();
@@ -23,6 +29,7 @@ PoolLedger::Peak PoolLedger::Account::peak(Hours hours) const {
       if (!entry.hours.has(start)) continue;
       const bool leads = entry.leader == host->report.offer.id.number;
       then.shares += leads ? kLeaderShares : kStandbyShares;
+      then.memory += leads ? kLeadersMemory : 1;
       if (leads) {
         most.leaders = std::max(most.leaders, ++then.leaders);
         continue;
@@ -32,6 +39,7 @@ PoolLedger::Peak PoolLedger::Account::peak(Hours hours) const {
       most.promoted = std::max(most.promoted, together);
     }
     most.shares = std::max(most.shares, then.shares);
+    most.memory = std::max(most.memory, then.memory);
   }
   return most;
 }
@@ -41,8 +49,9 @@ double PoolLedger::Account::fullness(std::uint32_t shares, std::uint32_t promote
          std::max(0.5, static_cast<double>(host->report.offer.encoders) * kLeaderShares);
 }
 
-bool PoolLedger::Account::can_run(std::uint32_t shares) const {
-  return is_in_service() && fullness(shares, 0) <= 1 && ports.size() < places();
+bool PoolLedger::Account::can_run(std::uint32_t shares, std::uint32_t memory) const {
+  return is_in_service() && fullness(shares, 0) <= 1 && ports.size() < places() &&
+         memory <= (kLeadersMemory + 1) * std::uint64_t{host->report.offer.encoders};
 }
 
 PoolLedger::PoolLedger(std::span<const PoolHost> hosts) {
@@ -87,7 +96,7 @@ std::uint32_t PoolLedger::best_for_leader(Hours hours) const {
   std::vector<Choice> choices;
   for (const auto& [agent, account] : accounts_) {
     const Peak peak = account.peak(hours);
-    if (!account.can_run(peak.shares + kLeaderShares)) continue;
+    if (!account.can_run(peak.shares + kLeaderShares, peak.memory + kLeadersMemory)) continue;
     const double fullness = account.fullness(peak.shares + kLeaderShares, peak.promoted);
     choices.push_back(
         {std::max(fullness, 1.0), account.fullness((peak.leaders + 1) * kLeaderShares, 0), fullness, agent});
@@ -110,7 +119,7 @@ std::uint32_t PoolLedger::best_for_standby(Hours hours, std::uint32_t leader) co
   std::vector<Choice> choices;
   for (const auto& [agent, account] : accounts_) {
     Peak peak = account.peak(hours);
-    if (agent == leader || !account.can_run(peak.shares + kStandbyShares)) continue;
+    if (agent == leader || !account.can_run(peak.shares + kStandbyShares, peak.memory + 1)) continue;
     const std::uint32_t together = peak.standbys[leader] + 1;
     const double fullness = account.fullness(peak.shares + kStandbyShares, std::max(together, peak.promoted));
     const bool shares_site = account.host->report.offer.site == find(leader)->report.offer.site;

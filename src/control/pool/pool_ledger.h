@@ -7,9 +7,9 @@
 
 namespace holdfast::inline control {
 
-// A standby only decodes, which costs a third of what leading does.
+// Of a host's cores. On a full host a standby rests, and takes a tenth of one.
 inline constexpr std::uint32_t kStandbyShares = 1;
-inline constexpr std::uint32_t kLeaderShares = 3;
+inline constexpr std::uint32_t kLeaderShares = 12;
 
 struct Hours {
   sys_seconds from;
@@ -48,6 +48,7 @@ class PoolLedger {
   struct Peak {
     std::uint32_t shares = 0;
     std::uint32_t leaders = 0;
+    std::uint32_t memory = 0;                         // in that of a standby
     std::map<std::uint32_t, std::uint32_t> standbys;  // by their leaders' agent
     std::uint32_t promoted = 0;                       // the most of those
   };
@@ -58,7 +59,7 @@ class PoolLedger {
     [[nodiscard]] Peak peak(Hours hours) const;
     // At 1 it is full.
     [[nodiscard]] double fullness(std::uint32_t shares, std::uint32_t promoted) const;
-    [[nodiscard]] bool can_run(std::uint32_t shares) const;
+    [[nodiscard]] bool can_run(std::uint32_t shares, std::uint32_t memory) const;
 
     const PoolHost* host = nullptr;
     std::map<LectureId, Entry> entries;

@@ -184,11 +184,12 @@ std::size_t lectures_that_fit(std::span<const PoolHost> hosts) {
   }
   if (leaders.empty()) return 0;
   std::ranges::sort(leaders, std::greater{});
-  const std::size_t on_two_hosts = leaders[leaders.size() > 1 ? 1 : 0];
+  if (leaders.size() == 1) return leaders.front();
+  const std::size_t on_two_hosts = leaders[1];
   constexpr std::size_t kPairShares = kLeaderShares + kStandbyShares;
   const std::size_t shares = kLeaderShares * std::reduce(leaders.begin(), leaders.end());
-  // Encoders come whole, so in a large pool each host's part of the reserve is rounded up.
-  const std::size_t reserve = std::max(kLeaderShares * leaders.front(), kPairShares * leaders.size());
+  // Leaders come whole, so most hosts are left with room for only a part of one.
+  const std::size_t reserve = (kLeaderShares * (leaders.front() + leaders.size() - 1)) - (kLeaderShares / 2);
   return std::max(on_two_hosts, (shares - std::min(reserve, shares)) / kPairShares);
 }
 

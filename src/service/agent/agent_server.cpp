@@ -13,10 +13,12 @@
 namespace holdfast::inline service {
 namespace {
 
-// Slides at 1440p take under one, and scrolling takes several for as long as it lasts.
-constexpr std::uint32_t kCoresOfALeader = 2;
-// One has been seen to take 740 MB, and under 30 threads. Standbys and those that wait take theirs too.
-constexpr std::size_t kBytesOfALeader = 900'000'000;
+// With these, a film at 1440p keeps 20 frames a second in its lowest gear, and slides beside a camera
+// keep 29. bench/pool/full_host.py shows it.
+constexpr double kCoresOfALeader = 1.18;
+// One has been seen to take 740 MB, a standby 330, and each about 30 threads. There are fewer pairs than
+// leaders.
+constexpr std::size_t kBytesOfALeader = 1'000'000'000;
 constexpr std::size_t kTasksOfALeader = 64;
 // A control host that has just started too may listen for 5 s before it tells the time.
 constexpr Duration kLongestWaitForTheTime = 7s;

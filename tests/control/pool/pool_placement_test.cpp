@@ -69,10 +69,15 @@ class Pool {
 
   void expect_room(bool with_reserve) {
     for (const PoolHost& each : hosts) {
-      std::uint32_t thirds = 0;
-      for (const EncoderReport& encoder : each.report.encoders) thirds += encoder.leads ? 3 : 1;
+      std::uint32_t twelfths = 0;
+      std::uint32_t thirds_of_memory = 0;
+      for (const EncoderReport& encoder : each.report.encoders) {
+        twelfths += encoder.leads ? 12 : 1;
+        thirds_of_memory += encoder.leads ? 2 : 1;
+      }
+      ASSERT_TRUE(!with_reserve || thirds_of_memory <= 3 * each.report.offer.encoders);
       for (const PoolHost& lost : hosts)
-        ASSERT_LE(thirds + (with_reserve ? 2 * promoted(each, lost) : 0), 3 * each.report.offer.encoders);
+        ASSERT_LE(twelfths + (with_reserve ? 11 * promoted(each, lost) : 0), 12 * each.report.offer.encoders);
     }
   }
 
@@ -131,8 +136,8 @@ TEST(PoolPlacement, CountsWhatOutlastsTheLossOfAnyHost) {
   EXPECT_EQ(lectures_that_fit(Pool({8}).hosts), 8U);
   EXPECT_EQ(lectures_that_fit(Pool({8, 8}).hosts), 8U);
   EXPECT_EQ(lectures_that_fit(Pool({8, 2}).hosts), 2U);
-  EXPECT_EQ(lectures_that_fit(Pool({8, 8, 8}).hosts), 12U);
-  EXPECT_EQ(lectures_that_fit(Pool(std::vector<std::uint32_t>(10, 16)).hosts), 108U);
+  EXPECT_EQ(lectures_that_fit(Pool({8, 8, 8}).hosts), 13U);
+  EXPECT_EQ(lectures_that_fit(Pool(std::vector<std::uint32_t>(10, 16)).hosts), 125U);
   EXPECT_EQ(lectures_that_fit(Pool({1000, 1000}).hosts), 25U) << "for want of ports";
 }
 
@@ -271,11 +276,11 @@ TEST(PoolDrain, OfOneOfTwoHostsWaitsUntilTheOtherCanTakeOver) {
 }
 
 TEST(PoolPlacement, KeepsItsPromisesAsLecturesComeAndGoOnUnevenHosts) {
-  for (std::uint64_t seed = 1; seed <= 100; ++seed) {
+  for (std::uint64_t seed = 1; seed <= 150; ++seed) {
     SCOPED_TRACE(seed);
     Random random(seed);
     std::vector<std::uint32_t> sizes(3 + random.below(8));
-    for (std::uint32_t& size : sizes) size = 4U << random.below(3);
+    for (std::uint32_t& size : sizes) size = seed <= 100 ? 4U << random.below(3) : 3 + random.below(23);
     Pool pool(sizes);
     const std::size_t that_fit = lectures_that_fit(pool.hosts);
     for (int hour = 0; hour < 8; ++hour) {
