@@ -61,7 +61,24 @@ TEST(Gearbox, BeginsAFilmInTheGearThatTheHostHasCoresFor) {
     host.gearbox.on_picture(host.now, /*is_film=*/true, 0);
     EXPECT_EQ(host.gearbox.gear(), gear) << "what it takes itself is no reason to shift";
     host.run(11s, {10ms, 10ms, 10ms});
+    EXPECT_EQ(host.gearbox.gear(), gear);
+    host.gearbox.on_picture(host.now, /*is_film=*/true, 0.2);
+    host.run(11s, {10ms, 10ms, 10ms});
     EXPECT_EQ(host.gearbox.gear(), Gear::kFull);
+  }
+}
+
+TEST(Gearbox, AFilmKeepsTwentyFramesInEachSecondIfTheLowestGearCan) {
+  for (Duration full = 30ms; full <= 260ms; full += 5ms) {
+    Host host;
+    host.gearbox.on_picture(host.now, /*is_film=*/true, 1);
+    double lost = 0;
+    for (int second = 0; second < 120; ++second) {
+      const double in_this = host.run(1s, {full, full * 3 / 10, full / 8});
+      ASSERT_LE(in_this, 10) << full / 1ms << " ms for a frame, in second " << second;
+      lost += in_this;
+    }
+    EXPECT_LE(lost, 120) << full / 1ms << " ms for a frame";
   }
 }
 
