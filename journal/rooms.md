@@ -71,6 +71,16 @@ A new call that has in truth dropped its queue makes the next lecture late by as
 
 `bench/rooms/change.py` kills an ingest host and control 0.2 s before the hour. With 8 rooms on 3 cores of a busy machine, nothing crossed among 7,173 pictures, and each waiting student had a frame 3.11 to 3.19 s after the hour. With 12, which filled those cores, nothing crossed among 11,688, and that took up to 3.71 s. 2.5 s of it is the run-up.
 
+These are single runs after the second version's cures, on 3 cores that other work shared. No picture, sound or caption crossed in any.
+
+| rooms | pictures | live: median | live: latest |
+|---|---|---|---|
+| 8, of which 3 late and not timed | 9,134 | 3.41 s | 3.62 s |
+| 10 | 10,746 | 3.83 s | 4.05 s |
+| 12, which starved: one early recording ends 40 s short | 8,452 | 4.78 s | 5.52 s |
+
+The encoders take three quarters of the servers' CPU, since a room has four at the hour. 100 rooms would need about 25 idle cores.
+
 ## Next
 
 - A lecture that follows one of its own stream opens only at the other's end, so it needs control and waits for a key.
