@@ -50,9 +50,12 @@ std::optional<std::uint64_t> checksum_of_finished(const fs::path& copy) {
   return playlist.has_ended ? checksum_of(copy, names) : std::nullopt;
 }
 
+Descriptor open_to_read(const fs::path& path) {
+  return Descriptor(check_system(::open(path.c_str(), O_RDONLY | O_CLOEXEC), path));
+}
+
 void sync(const fs::path& path) {
-  const Descriptor opened(check_system(::open(path.c_str(), O_RDONLY | O_CLOEXEC), path));
-  check_system(::fsync(opened.get()), path);
+  check_system(::fsync(open_to_read(path).get()), path);
 }
 
 }  // namespace
@@ -130,6 +133,9 @@ std::optional<std::uint64_t> checksum_of(const fs::path& copy, const std::vector
 }
 
 void sync_copy(const fs::path& copy) {
+  // With all writes begun, the first wait serves for most files.
+  for (const fs::directory_entry& each : fs::directory_iterator(copy))
+    ::sync_file_range(open_to_read(each.path()).get(), 0, 0, SYNC_FILE_RANGE_WRITE);
   for (const fs::directory_entry& each : fs::directory_iterator(copy)) sync(each.path());
   sync(copy);
 }

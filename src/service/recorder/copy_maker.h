@@ -21,7 +21,8 @@ class CopyMaker {
   bool poll(Instant now, bool may_start, std::uint32_t self = 0, TwinPorts twins = {});
   // It works on a lecture that has ended, and so takes all the CPU or disk that it can get.
   [[nodiscard]] bool is_busy() const {
-    return recording_->note().has_ended && (courier_ || next_ || bridger_);
+    const RecordingNote note = recording_->note();
+    return note.has_ended && ((courier_ && note.needs_copy()) || next_ || bridger_);
   }
   [[nodiscard]] bool has_share() const {
     return has_share_ && (served_ || next_) && !recording_->note().has_ended;

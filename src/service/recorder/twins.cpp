@@ -11,6 +11,8 @@ namespace {
 
 constexpr Duration kSweepPeriod = 10min;
 constexpr Duration kSweepingInAVisit = 2s;
+// To check one takes longer than to fetch it.
+constexpr std::size_t kArchivesAtOnce = 3;
 constexpr Duration kOldAfter = 10min;
 constexpr std::uint64_t kRoomForLectures = 200'000'000;
 // Only a deletion by dates covers it.
@@ -68,6 +70,7 @@ Twins::Report Twins::visit_all(const std::function<RecorderNews()>& news) {
       visit(twin, is_retired, news);
       twin.has_failed = false;
     } catch (const std::exception& error) {
+      fetches_.clear();
       if (!std::exchange(twin.has_failed, true)) {
         log_event(LogLevel::kWarn, "archives not compared",
                   {{"recorder", other.id}, {"cause", error.what()}});
@@ -75,7 +78,8 @@ Twins::Report Twins::visit_all(const std::function<RecorderNews()>& news) {
     }
   }
   Report report{std::exchange(filled_, 0), second_copies_.review(monotonic_now(), is_retired, holdings)};
-  report.has_more_to_fetch = std::exchange(has_fetched_files_, false);
+  report.has_more_to_fetch =
+      std::exchange(has_fetched_files_, false) || (!has_asked_for_orders_ && !known.knows_nobody);
   report.has_asked_for_orders = has_asked_for_orders_ = !known.knows_nobody;
   // A folder that it could not read may be a recording's only one.
   if (is_retired && known.taped.empty() && report.lone_recordings == 0 && library_->fault().empty())
@@ -95,13 +99,27 @@ void Twins::visit(Twin& twin, bool is_retired, const std::function<RecorderNews(
   };
   std::erase_if(twin.holdings.covered,
                 [&](const auto& each) { return !twin.holdings.ended.contains(each.first); });
+  const auto compare_with = [&](const RecordingNote& theirs) {
+    // Only for one that has not ended here does it matter whether it is being taken.
+    compare(twin, theirs, !library_->note_of(theirs.lecture).has_ended && news().tapes(theirs.lecture));
+  };
+  const auto await_fetches = [&](std::size_t most_left) {
+    while (fetches_.size() > most_left) {
+      auto fetch = std::move(fetches_.front());
+      fetches_.pop_front();
+      attempt([&] {
+        fetch.second.get();
+        has_fetched_files_ = true;
+        if (library_->note_of(fetch.first.lecture).digest == fetch.first.digest) compare_with(fetch.first);
+      });
+    }
+  };
   const auto take = [&](const RecordingNote& theirs, bool is_lively = false) {
     take_note(twin.holdings, theirs, is_lively);
-    attempt([&] {
-      // Only for one that has not ended here does it matter whether it is being taken.
-      const bool is_taped = !library_->note_of(theirs.lecture).has_ended && news().tapes(theirs.lecture);
-      compare(twin, theirs, is_taped);
-    });
+    const std::size_t fetches = fetches_.size();
+    attempt([&] { compare_with(theirs); });
+    if (fetches_.size() > fetches) fetches_.back().first = theirs;  // as it was told
+    await_fetches(kArchivesAtOnce - 1);
     // A disk that takes no more is a reason to retire a recorder.
     attempt([&] { check_cover(twin, theirs, is_retired); });
   };
@@ -113,8 +131,10 @@ void Twins::visit(Twin& twin, bool is_retired, const std::function<RecorderNews(
     failure = std::current_exception();  // release 0.7.0 tells neither
   }
   for (const RecordingNote& theirs : recent) take(theirs, /*is_lively=*/true);
+  await_fetches(0);
   // Students wait for its first round.
   if (has_asked_for_orders_) sweep(twin, take);
+  await_fetches(0);
   if (failure) std::rethrow_exception(failure);
 }
 
@@ -264,6 +284,19 @@ std::string Twins::learn_pauses(const Twin& twin, const RecordingNote& theirs, R
   return summary;
 }
 
+void Twins::begin_fetching_files(const Twin& twin, const RecordingNote& theirs) {
+  const auto fetch = [port = twin.port, recording = library_->open(theirs), id = theirs.lecture] {
+    HttpClient client;
+    const auto draft = recording->begin_copy(recording->repairs());
+    port.fetch_files(client, id, 0, draft->folder);
+    sync_copy(draft->folder);
+    recording->take_archive(draft->folder);
+    log_event(LogLevel::kInfo, "archive fetched",
+              {{"lecture", format_lecture_id(id)}, {"bytes", recording->note().bytes}});
+  };
+  fetches_.emplace_back(theirs, std::async(std::launch::async, fetch));
+}
+
 bool Twins::fetch_entries(Twin& twin, const RecordingNote& theirs, Recording& recording) {
   const std::string id = format_lecture_id(theirs.lecture);
   const bool takes_files =
@@ -275,17 +308,13 @@ bool Twins::fetch_entries(Twin& twin, const RecordingNote& theirs, Recording& re
   if (!knows_all_of(theirs.pauses, own.pauses) || !std::ranges::includes(theirs.erased, own.erased))
     return true;
   // What another recorder has already must not take the room of what only this one can keep.
-  const std::uint64_t lacking = theirs.bytes - std::min(theirs.bytes, own.bytes);
+  std::uint64_t lacking = theirs.bytes - std::min(theirs.bytes, own.bytes);
+  for (const auto& [note, fetch] : fetches_) lacking += note.bytes;
   if (is_taping_ && std::filesystem::space(library_->folder()).available < lacking + kRoomForLectures)
     return true;
   if (takes_files) {
-    const auto draft = recording.begin_copy(recording.repairs());
-    twin.port.fetch_files(client_, theirs.lecture, 0, draft->folder);
-    sync_copy(draft->folder);
-    recording.take_archive(draft->folder);
-    has_fetched_files_ = true;
-    log_event(LogLevel::kInfo, "archive fetched", {{"lecture", id}, {"bytes", theirs.bytes}});
-    return recording.note().digest != theirs.digest;
+    begin_fetching_files(twin, theirs);
+    return true;
   }
   std::size_t filled = 0;
   for (std::string& request : recording.requests(summary)) {

@@ -1,5 +1,8 @@
 #pragma once
 
+#include <deque>
+#include <future>
+
 #include "service/recorder/librarian.h"
 #include "service/recorder/second_copies.h"
 
@@ -50,6 +53,7 @@ class Twins {
   void fetch_copy(const Twin& twin, const RecordingNote& theirs, Recording& recording);
   void check_cover(Twin& twin, const RecordingNote& theirs, bool is_retired);
   bool holds_all(const Twin& twin, Recording& recording);
+  void begin_fetching_files(const Twin& twin, const RecordingNote& theirs);
   // True if there may be more to get. Asking makes it lively there, so the next visit meets it again.
   bool fetch_entries(Twin& twin, const RecordingNote& theirs, Recording& recording);
 
@@ -59,7 +63,8 @@ class Twins {
   HttpClient client_;
   std::map<std::string, Twin> twins_;  // by address
   bool is_taping_ = false;
-  bool has_fetched_files_ = false;  // in this round
+  std::deque<std::pair<RecordingNote, std::future<void>>> fetches_;  // of whole archives, within one visit
+  bool has_fetched_files_ = false;                                   // in this round
   bool has_asked_for_orders_ = false;
   std::size_t filled_ = 0;
   std::uint64_t losses_ = 0;
