@@ -34,7 +34,7 @@ A slip could be cured only by deleting the lecture, and a restored backup undid 
 
 ## Figures
 
-These are single runs of `bench/recorder/library.py` on loopback, on three cores of a machine whose other 29 were overloaded. Both recorders and the load shared those three. The lecture is 92 s of `make_lecture.py --seed 1`, at 2560x1440.
+[Later figures](recorder-costs.md) replace these. They are single runs of `bench/recorder/library.py` on loopback, on three cores of a machine whose other 29 were overloaded. Both recorders and the load shared those three. The lecture is 92 s of `make_lecture.py --seed 1`, at 2560x1440.
 
 | | 0.7.0 | now | aim |
 |---|---|---|---|
@@ -76,9 +76,8 @@ It has real I/O and no simulated time, and the twins' and the library's other de
 
 ## What remains
 
-- If the only recorder that answers has a hole of over 10 s, its times differ from those of the copy that the instructor watched, and it places a cut by its own.
+- If the only recorder that answers may have a hole, a cut beyond it is [refused](cuts-that-hold.md#a-cut-beyond-a-hole), and not placed rightly.
 - In a split, the losing side's epoch is never played, and is not erased by a cut.
-- A cut caption stays in the relays' transcript until the lecture ends. Relays would need the orders.
 - After a cut all later segments are coded again, though most are unchanged. A follower fetches a replaced copy whole.
 - A coder that is short of CPU is not relieved while its copy still grows.
 - The lines. What can go is the care for 0.7.0's dated pauses, in the release after 0.8.0, and the rules for a copy that outlives its archive, if segments with their checksums took their place.

@@ -114,4 +114,4 @@ The first and third give up public seconds, and the second keeps private ones, s
 The argument fails for a sender that tells its time of day, as RTCP and a playlist's dates do, if that clock is right. Holdfast does not use those, and stock senders of MPEG-TS and RTMP give none.
 It also fails if the guard is dropped, and the record is simply what the class was shown while the sign was lit. Then all three close by definition, and a late sender's private seconds are kept.
 
-`restart-after-a-pause` is not impossible, and is open. The ingest host has watched the call from its start, so it could tell a new encoder how old its backlog is. It would have to read the sender's stamps, which it now only copies.
+`restart-after-a-pause` was not impossible. The ingest host has watched the call from its start, and [now tells a new encoder](bugs/v06-verger-05-handover-after-a-pause.md) how old its backlog is.

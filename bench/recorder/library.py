@@ -5,13 +5,14 @@ usage: INPUT=lecture.ts KEEP=folder library.py Library.test_record
        KEEP=folder [COPIES=40] [TIMES=10] library.py Library.test_refill
        KEEP=folder VIEWERS=2000 [CACHE=1] library.py Library.test_replay
 
-bench/av1/make_lecture.py makes an input. Replay needs wrk, whose CPU is not counted.
+bench/av1/make_lecture.py makes an input. Replay needs the target replay_viewers, whose CPU is not counted.
+The recorder then has three cores, and the load the others, if there are two more.
+HOLDFAST names the program of another release.
 """
 
 import json
 import os
 import shutil
-import signal
 import sys
 import time
 import unittest
@@ -20,11 +21,12 @@ from pathlib import Path
 sys.path.insert(0, str(Path(__file__).resolve().parents[2] / "tests/operations"))
 from archive_file import HEAD, checksum  # noqa: E402
 from replay_cache_test import NAME, WithTls  # noqa: E402
-from rig import HOLDFAST, until  # noqa: E402
+from rig import HOLDFAST, SOURCE, until  # noqa: E402
 
 KEEP = Path(os.environ["KEEP"])
-SPAN_S = 15
-STEP = 1000
+SPAN_S = 30
+LOADS = 4
+VIEWERS_PROGRAM = SOURCE / "build/replay_viewers"
 
 
 def cpu_of(pid: int) -> float:
@@ -34,9 +36,8 @@ def cpu_of(pid: int) -> float:
     return sum(map(int, fields[11:15])) / os.sysconf("SC_CLK_TCK") + sum(cpu_of(int(each)) for each in children)
 
 
-def sent_on_loopback() -> int:
-    """Run it under tools/own_network.sh, so that nothing else counts."""
-    return int(next(line for line in Path("/proc/net/dev").read_text().splitlines() if "lo:" in line).split()[1])
+def read_by(pid: int) -> int:
+    return int(Path(f"/proc/{pid}/io").read_text().split()[1])
 
 
 def size_of(folder: Path) -> int:
@@ -114,36 +115,34 @@ class Library(WithTls):  # type: ignore[misc]
     def test_replay(self) -> None:
         self.shelve(1, 1)
         self.record_input("test")  # so that the stream is known
+        cores = sorted(os.sched_getaffinity(0))
+        os.sched_setaffinity(0, cores[-3:])
         self.serve_recorder(1, "--config", self.tls, "--egress-mbps", 100000)
         cache = self.serve_cache(workers=3) if "CACHE" in os.environ else None
+        os.sched_setaffinity(0, cores[:-3] if len(cores) > 4 else cores)
         port, link = self.cache_port if cache else self.ports[1][1], self.link_for("ada")
         [lecture] = (each.name for each in self.folder.glob("disk-1/*") if (each / "ended").exists())
         url = until("the copy", lambda: self.found(port, f"{link}&lecture={lecture}").get("url"))
         files = sorted(self.archive(1, lecture).glob("copy-*/*.m4s"), key=lambda path: int(path.stem))
         segments, viewers = len(files) - 1, int(os.environ["VIEWERS"])
         pid = self.recorders[1].pid
-
-        def read() -> int:
-            return int(Path(f"/proc/{pid}/io").read_text().split()[1])
-        loads, start = [], int(time.time()) + viewers // STEP + 2
-        for _ in range(viewers // STEP):
-            loads.append(self.start("wrk", "-t", 1, "-c", STEP, "-d", 600, "--timeout", 10, "-s",
-                                    Path(__file__).with_name("viewers.lua"), f"https://{NAME}:{port}", "--", url,
-                                    segments, start))
-            time.sleep(1)
-        time.sleep(start + 5 - time.time())
-        cpu, on_link = cpu_of(pid), sent_on_loopback()
-        time.sleep(SPAN_S)
-        cpu, on_link = cpu_of(pid) - cpu, sent_on_loopback() - on_link
+        loads = [self.start(VIEWERS_PROGRAM, port, url, files[0].parent, segments, viewers // LOADS, SPAN_S)
+                 for _ in range(LOADS)]
         for load in loads:
-            load.send_signal(signal.SIGINT)
-        results = [[int(word) for word in load.stdout.read().partition("RESULT")[2].split()] for load in loads]
-        _, sent, medians, slowest, errors = zip(*results)
+            self.assertEqual(load.stdout.readline(), "joined\n", load.log.read_text())
+        cpu, read = cpu_of(pid), read_by(pid)
+        time.sleep(SPAN_S - 1)
+        cpu, read = cpu_of(pid) - cpu, read_by(pid) - read
+        is_told = any("too slowly" in host["text"] for host in self.api("/status")["hosts"])
+        results = zip(*(map(int, load.stdout.readline().split()) for load in loads))
+        sent, median, slowest, stalls, early_stalls, errors = (
+            total(each) for total, each in zip((sum, max, max, sum, sum, sum), results))
         wanted = viewers * sum(each.stat().st_size for each in files[:-1]) / segments / 2
-        print(f"{viewers} viewers: {on_link * 8e-9 / SPAN_S:.2f} Gbit/s of {wanted * 8e-9:.2f} wanted, on "
-              f"{cpu / SPAN_S:.2f} of the recorder's cores; waits of {max(medians) / 1e3:.0f} ms, and "
-              f"{max(slowest) / 1e3:.0f} for the slowest 1%; {sum(errors)} errors; the recorder read "
-              f"{read() / sum(sent):.1%} of all bytes")
+        print(f"{viewers} viewers: {sent * 8e-9 / SPAN_S:.2f} Gbit/s of {wanted * 8e-9:.2f} wanted, on "
+              f"{cpu / (SPAN_S - 1):.2f} of the recorder's cores; a segment took {median} ms, and {slowest} for the "
+              f"slowest 1%; {stalls} stalls, and {early_stalls} while they joined; {errors} errors; the recorder read "
+              f"{read / (SPAN_S - 1) * SPAN_S / sent:.1%} of all bytes; status {'tells of' if is_told else 'has no'} "
+              "overload")
 
 
 if __name__ == "__main__":

@@ -12,6 +12,11 @@
 
 **Not built.** A smaller doubt, from the copier's word on how long its bytes had waited. The doubt also covers the burst after a sender's stall, which may be private.
 
-**What is open.** An encoder with nobody to wait behind, as a lone one that restarts, still loses that second (`restart-after-a-pause`). To wait would keep the picture from students.
+**An encoder with nobody to wait behind,** as a lone one that restarts, still lost that second in 0.7.0. Now the copier reads the sender's stamps (`transport/srt/backlog_watch`), and each dial says how late its first bytes can be.
+That covers the burst after a stall too. The number rides in the unused upper half of a field of the stream id, since an encoder of 0.7.0 would take a fifth field for a part of the call's name.
+A copier that has restarted within 30 s, or is of 0.7.0, tells nothing, and the doubt is as before.
 
-**Tests.** `MovedEncoder.LeadsOnlyOnceItCanDate…`. `ARestartedEncodersFirstPicture.IsNotDatedBackIntoAPause` is expected to fail.
+**What remains.** A dial may last 3 s, and the sender may stall meanwhile, so the doubt is 3.5 s and the time until the first key. An encoder that starts within about 6 s of the switch can still cost that second, where it was 30 s.
+A first message in the call could tell the exact age. A page's call is read only after its playback has opened, so that needs a doubt that can be lowered later.
+
+**Tests.** `MovedEncoder.LeadsOnlyOnceItCanDate…`, `ARestartedEncodersFirstPicture` and `Backlog`.

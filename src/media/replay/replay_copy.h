@@ -9,7 +9,7 @@
 
 namespace holdfast::inline media {
 
-// Writes the folder from which a player seeks in a lecture, also while that goes on. docs/archive.md lists
+// Writes the folder from which a player seeks in a lecture, also while that goes on. README.md lists
 // its files.
 class ReplayCopy {
  public:

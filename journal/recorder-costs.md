@@ -1,0 +1,45 @@
+# What a recorder costs
+
+The aims are 0.20 cores for a lecture on both recorders, 5,000 students at 1.5 times the speed on three cores, and a refill of 500 MB/s. [The first figures](segments.md#figures) were 0.27, 2,500 and 391.
+All runs here are on three cores of a machine of 32, at load averages of 100 to 200, with the fleet and the load on the same three. So only runs that shared one core at one time compare well.
+
+## The coder
+
+One archive of 92 s of `make_lecture.py --seed 1`, coded by `holdfast replay`. Each pair ran on one core at once. The encoder had been starved to 16 frames a second, of which 63% only repeat a picture.
+
+| change | CPU, as a share | what it costs | kept |
+|---|---|---|---|
+| Decode no frame that repeats what is shown and what its slot holds. | 0.93 | Nothing. The copy has the same bytes. | yes |
+| No deblocking in x264. | 0.93 | The same PSNR, or 0.3 dB more for text. 4% more bytes in a film and 11% in a scroll, and no more in the whole. | yes |
+| One thread of x264, not two. | 0.93 | A film that fills the screen would fall behind. | no |
+| Code a still picture twice a second, not four times. | 0.91 | Players may take the wait for a hole, and Safari cannot be tried here. | no |
+| Once a second. | 0.86 | the same | no |
+
+I had guessed that repeats were most of dav1d's time, and they were two fifths of it. x264 is now 57%, since it visits each of 14,400 blocks in every picture.
+It can be told which are unchanged, but not through FFmpeg 5.1. Skipped pictures could be written by hand, which means numbering x264's own again.
+
+The recorder's own loop woke every 2 ms, and half of its time was the kernel's. It now wakes every 10 ms.
+
+## Replay
+
+wrk's errors had no known cause, and it needed more CPU than the server. `bench/recorder/replay_viewers.cpp` replaces it. Its students keep a buffer and count stalls, and one in twenty compares every byte with the file.
+Its first version had the same errors. Under load a connection on loopback is not open at once, so a hello was never sent, and the server hung up after 10 s. I have not checked that wrk's were the same.
+
+The server's time is 52% kernel, 18% OpenSSL's copy into its record and 15% AES. One lecture is played, from the page cache. A library that does not fit in memory has not been measured, and a door waits for its disk.
+
+## Refill
+
+One thread fetched and checked each archive, at 78 MB/s. A copy is four times as large and waits for its archive, which is just the 391 MB/s. Now three are fetched at once.
+A finished copy frees its place a turn sooner, the second round no longer waits 2 s, and a folder's writes are all begun before the first is awaited. These were measured only together.
+
+About a fifth of the CPU on each side is page faults in the buffers of 8 MB. Streaming would save that, but the giver's reads would then block the thread that answers for the alerts.
+
+## Lines
+
+`service/recorder` and `core/tape` have 5,550, where the aim is under 4,852. I looked for what takes and segments had replaced, and found only code that still keeps a tested promise:
+
+| part | lines, roughly | why it stays |
+|---|---|---|
+| entries with no seal: vouching, dated pauses, leads between clocks | 300 | A lecture that is open through the upgrade keeps its encoders of 0.7.0, and old recordings keep their pauses. |
+| a copy that outlives its archive | 150 | It may be all that is left of a lecture. |
+| comparing and filling by entries | 350 | A live archive is still a log. Only [sealed segments](segments.md#the-design-that-was-not-built) would replace that. |
