@@ -56,10 +56,6 @@ void Av1Source::play(AudioPacket packet, std::optional<Made> made) {
   wake_();
 }
 
-std::optional<std::stop_token> Av1Source::leave() const {
-  return state_ == SourceState::kLive ? rest_.leave() : std::nullopt;
-}
-
 void Av1Source::disconnect() {
   capturer_.disconnect();
   SourceState live = SourceState::kLive;

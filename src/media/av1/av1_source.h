@@ -33,11 +33,8 @@ class Av1Source : public Source {
   void play(AudioPacket packet, std::optional<Made> made = {});
   // As Capturer::confirm().
   void confirm_picture(Instant at) { capturer_.confirm(at); }
-  // If its input may now leave pictures undecoded, what tells when that ends.
-  [[nodiscard]] std::optional<std::stop_token> leave() const;
   // Until the next picture is shown.
   void stop_capturing() { capturer_.rest(); }
-  [[nodiscard]] Instant shown_until() const { return rest_.shown_until(); }
   // As Capturer::show_past().
   void show_past(Capturer::Past past) { capturer_.show_past(std::move(past)); }
   // The last picture goes on being captured, so that viewers stay attached until the input is back.
@@ -64,6 +61,7 @@ class Av1Source : public Source {
   // A recording shows no picture while this says that it is off.
   RecordingStep& step() { return step_; }
   RecordingPrints& prints() { return prints_; }
+  Rest& inputs_rest() { return rest_; }
   SenderStamps& stamps() { return stamps_; }
   // Blocks until the first frame has been encoded or the leader has told its place, but not past `latest`.
   void wait_until_streaming(const std::stop_token& stop, Instant latest);

@@ -1,7 +1,7 @@
 #pragma once
 
+#include <atomic>
 #include <mutex>
-#include <optional>
 #include <stop_token>
 #include <utility>
 
@@ -14,34 +14,35 @@ namespace holdfast::inline media {
 class Rest {
  public:
   void allow(Instant shown_until) {
-    const std::scoped_lock lock(mutex_);
     shown_until_ = shown_until;
-    if (!spell_) spell_.emplace();
+    is_allowed_ = true;
   }
 
   void end() {
+    if (is_allowed_.exchange(false)) stir();
+  }
+
+  // Has all that rest look again whether they may.
+  void stir() {
     std::unique_lock lock(mutex_);
-    std::optional<std::stop_source> spell = std::exchange(spell_, std::nullopt);
+    std::stop_source last = std::exchange(stirring_, {});
     lock.unlock();
-    if (spell) spell->request_stop();
+    last.request_stop();
   }
 
-  // If it may, what tells when that ends.
-  [[nodiscard]] std::optional<std::stop_token> leave() const {
+  [[nodiscard]] std::stop_token next_stir() const {
     const std::scoped_lock lock(mutex_);
-    return spell_ ? std::optional(spell_->get_token()) : std::nullopt;
+    return stirring_.get_token();
   }
-
+  [[nodiscard]] bool is_allowed() const { return is_allowed_; }
   // The class has had the captures up to then.
-  [[nodiscard]] Instant shown_until() const {
-    const std::scoped_lock lock(mutex_);
-    return shown_until_;
-  }
+  [[nodiscard]] Instant shown_until() const { return shown_until_; }
 
  private:
   mutable std::mutex mutex_;
-  std::optional<std::stop_source> spell_;
-  Instant shown_until_ = kLongAgo;
+  std::stop_source stirring_;
+  std::atomic<bool> is_allowed_ = false;
+  std::atomic<Instant> shown_until_ = kLongAgo;
 };
 
 }  // namespace holdfast::inline media

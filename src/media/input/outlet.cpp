@@ -12,14 +12,19 @@ OutputSwitch::Turn OutputSwitch::offer(Instant now, std::size_t output, const Sh
   Turn& own = pictures_.at(output);
   if (picture) own = {.picture = picture, .made = made, .stamp = stamp};
   if (picture) has_rested_.at(output) = false;
-  const bool is_sounder = damaged_until_.at(output) <= now && now < damaged_until_.at(on_air_);
-  const bool is_needed = is_sounder || !pictures_.at(on_air_).picture || now >= given_at_ + kLongestSilence;
-  if (output != on_air_ && !(own.picture && !has_rested_.at(output) && is_needed)) return {};
+  if (output != on_air_ && !(own.picture && is_needed(now, output))) return {};
   given_at_ = now;
   const bool is_turn = std::exchange(on_air_, output) != output;
-  Turn turn = (picture || is_turn) && follows(now, own.stamp, last_picture_) ? own : Turn{};
+  const bool has_picture = picture || (is_turn && !has_rested_.at(output));
+  Turn turn = has_picture && follows(now, own.stamp, last_picture_) ? own : Turn{};
+  turn.ends_rest = is_turn && has_rested_.at(output);
   turn.is_on_air = picture ? turn.picture != nullptr : follows(now, stamp, last_sound_);
   return turn;
+}
+
+bool OutputSwitch::is_needed(Instant now, std::size_t output) const {
+  const bool is_sounder = damaged_until_.at(output) <= now && now < damaged_until_.at(on_air_);
+  return is_sounder || !pictures_.at(on_air_).picture || now >= given_at_ + kLongestSilence;
 }
 
 bool OutputSwitch::follows(Instant now, const SenderStamp& stamp, Aired& last) const {
@@ -52,9 +57,11 @@ bool OutputSwitch::is_on_air(std::size_t output) {
   return output == on_air_;
 }
 
-bool OutputSwitch::may_rest(std::size_t output) {
+bool OutputSwitch::may_rest(Instant now, std::size_t output, bool is_standby) {
   const std::scoped_lock lock(mutex_);
-  if (output != on_air_ || called_at_.at(1 - output) != kNever) return false;
+  if (!pictures_.at(output).picture || (output == on_air_ ? !is_standby : is_needed(now, output)))
+    return false;
+  if (output == on_air_) given_at_ = now;
   return has_rested_.at(output) = true;
 }
 
@@ -74,10 +81,17 @@ void Outlet::show(const SharedPicture& picture, Instant at, std::optional<Made> 
 }
 
 std::optional<std::stop_token> Outlet::take_leave() {
-  std::optional<std::stop_token> leave = source_.leave();
-  if (!leave || is_shut_out() || gate_->is_holding(monotonic_now()) || !switch_->may_rest(output_))
+  const Instant now = monotonic_now();
+  std::stop_token leave = source_.inputs_rest().next_stir();
+  const bool is_standby = is_standing_by();
+  if (source_.state() != SourceState::kLive || is_shut_out() || gate_->is_holding(now) ||
+      !switch_->may_rest(now, output_, is_standby))
     return std::nullopt;
-  source_.stop_capturing();
+  if (!is_standby) {
+    off_air_at_ = now;
+  } else if (is_on_air()) {
+    source_.stop_capturing();
+  }
   return leave;
 }
 
@@ -90,6 +104,7 @@ void Outlet::play(AudioPacket packet, std::optional<Made> made) {
   if (is_shut_out() || !gate_->passes_sound(packet.at, made)) return;
   const Instant now = monotonic_now();
   const OutputSwitch::Turn turn = switch_->offer(now, output_, nullptr, {}, packet.stamp);
+  if (turn.ends_rest) source_.inputs_rest().stir();
   if (turn.picture) source_.show(turn.picture, now, turn.made, turn.stamp);
   if (turn.is_on_air) source_.play(std::move(packet), made);
 }

@@ -26,6 +26,7 @@ class OutputSwitch {
     SharedPicture picture;   // to be shown now, if any
     std::optional<Made> made;
     SenderStamp stamp;
+    bool ends_rest = false;  // of the output that now has the air
   };
 
   explicit OutputSwitch(const SenderStamps& stamps) : stamps_(stamps) {}
@@ -39,8 +40,9 @@ class OutputSwitch {
   Instant note_call(std::size_t output, Instant at);
   void note_damage(Instant now, std::size_t output);
   bool is_on_air(std::size_t output);
-  // Whether the other output has no caller. If so, no turn brings this one's last picture back.
-  bool may_rest(std::size_t output);
+  // Whether its pictures can wait: it is not needed, or it is on the air of a standby. If so, no turn brings
+  // its last picture back.
+  bool may_rest(Instant now, std::size_t output, bool is_standby);
 
  private:
   // The newest picture, or sound, that went on the air.
@@ -50,6 +52,8 @@ class OutputSwitch {
     Instant at = kLongAgo;
   };
 
+  // For the output that is off the air.
+  [[nodiscard]] bool is_needed(Instant now, std::size_t output) const;
   // For the output on the air. False if it is no later than `last`, which it otherwise becomes.
   bool follows(Instant now, const SenderStamp& stamp, Aired& last) const;
 
@@ -77,11 +81,15 @@ class Outlet {
 
   void show(const SharedPicture& picture, Instant at, std::optional<Made> made = {},
             const SenderStamp& stamp = {});
-  // Only while every picture would go straight on the air.
+  // These two are for the thread that decodes the pictures. If those may wait, since the class has them from
+  // another encoder or output, it gives what tells when to ask again.
   std::optional<std::stop_token> take_leave();
-  [[nodiscard]] Instant shown_until() const { return source_.shown_until(); }
+  // No earlier picture is needed.
+  [[nodiscard]] Instant shown_until() const {
+    return std::max(source_.inputs_rest().shown_until(), off_air_at_);
+  }
   [[nodiscard]] double spare_cores() const { return source_.spare_cores(); }
-  [[nodiscard]] bool is_standing_by() const { return source_.leave().has_value(); }
+  [[nodiscard]] bool is_standing_by() const { return source_.inputs_rest().is_allowed(); }
   void show_past(const Capturer::Past& past);
   void play(AudioPacket packet, std::optional<Made> made = {});
   void confirm_picture(Instant at);
@@ -114,6 +122,7 @@ class Outlet {
   std::shared_ptr<OutputSwitch> switch_ = std::make_shared<OutputSwitch>(source_.stamps());
   std::shared_ptr<SenderClock> sender_clock_ = std::make_shared<SenderClock>();
   std::size_t output_ = 0;
+  Instant off_air_at_ = kLongAgo;  // when it last rested in an encoder that led
   std::shared_ptr<PresenterPause> pause_;
   bool is_room_ = false;
 };

@@ -21,8 +21,9 @@
 namespace holdfast::inline media {
 
 // Decodes an input's pictures, or its sound, on a thread of its own, and passes each frame on when it is due.
-// A standby's track of live pictures rests: it leaves packets in its queue, and shows nothing. Once it is
-// woken it is behind, until it has shown the pictures that the class has not had.
+// A track of live pictures rests in a standby, and while it is off the air: it leaves packets in its queue,
+// and shows nothing. Once it is woken it is behind, until it has shown the pictures that the class has not
+// had.
 class Track {
  public:
   // What turns one stream's packets into frames.

@@ -125,6 +125,28 @@ TEST_P(RestingTrack, ShowsTheNewestPictureOfASenderThatIsBackWithAStillScreen) {
   EXPECT_GE(numbers.front(), kLast - kHeldBack);
 }
 
+TEST_P(RestingTrack, ThatIsOffTheAirTakesItWithItsNewestPicture) {
+  constexpr int kLast = 40;
+  Outlet other = outlet.for_backup();
+  const auto white = std::make_shared<Picture>(PictureSize{128, 64});
+  std::fill_n(white->row(0, 0), 128 * 64, 235);
+  constexpr int kWhite = 72;
+  while (sent <= kLast || numbers.back() != kWhite) {
+    outlet.note_damage();
+    other.show(white, monotonic_now());
+    send_until(std::min(sent, kLast));
+    take_captures();
+  }
+  numbers = {kWhite};
+  other.disconnect();
+  outlet.play({.at = monotonic_now(), .opus = Bytes(20)});
+  const Instant limit = monotonic_now() + 60s;
+  while (numbers.back() == kWhite && monotonic_now() < limit) take_captures();
+  std::erase(numbers, kWhite);
+  ASSERT_FALSE(numbers.empty());
+  EXPECT_GE(numbers.front(), kLast - kHeldBack);
+}
+
 constexpr std::array kNames{"Keys", "Reordered", "GradualRefresh"};
 
 INSTANTIATE_TEST_SUITE_P(Senders, RestingTrack,
