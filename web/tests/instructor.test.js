@@ -79,7 +79,7 @@ async function hideAndCut({ tab, name, campus, lecture, downloads }) {
   await tab.type("#cut-from", "0:03");
   await tab.type("#cut-until", "0:12");
   await tab.press("#cut");
-  await tab.press("#really-cut");
+  await tab.press("#really");
   await tab.untilShown("#recording .words", /0:03 to 0:12 is cut/);
   await tab.press("#hide");
   await tab.untilShown("#recording-state", /Students can play it. Cut: /);

@@ -23,7 +23,7 @@ add_custom_command(OUTPUT ${built}/player.js ${built}/worker.js ${built}/decoder
 set(styles ${web}/static/player.css ${web}/static/presenter.css ${web}/static/instructor.css)
 add_custom_command(OUTPUT ${built}/player.css ${built}/presenter.css ${built}/instructor.css
   COMMAND ${ESBUILD} ${styles} --bundle --minify-whitespace --log-level=warning --outdir=${built}
-  DEPENDS ${styles} ${web}/static/base.css ${web}/static/desk.css
+  DEPENDS ${styles} ${web}/static/base.css ${web}/static/desk.css ${web}/static/forum.css
   VERBATIM)
 
 set(named_by_hash ${built}/player.css ${built}/player.js ${built}/worker.js ${built}/viewer.wasm

@@ -6,7 +6,10 @@ import { BookingCard } from "./booking_card";
 import { forgetOutcomes, isAnyOrderPending } from "./clerk";
 import { Course, isOver, stateWords, timesOf } from "./course";
 import type { Lecture } from "./course";
+import { ForumFeed } from "./forum_feed";
 import { Line } from "./line";
+import { PollsCard } from "./polls_card";
+import { QuestionsCard } from "./questions_card";
 import { RecordingCard } from "./recording_card";
 
 interface Memory {
@@ -15,6 +18,7 @@ interface Memory {
 }
 
 const refreshMs = 3000;
+const forumRefreshMs = 1000;
 
 useFolder(new URL(".", (document.currentScript as HTMLScriptElement).src).href);
 
@@ -23,7 +27,10 @@ const keyInLink = /^#ticket=([\w-]+(?:\.[\w-]+){0,2})/.exec(location.hash)?.[1];
 const memory: Memory = location.hash ? { key: keyInLink } : ((history.state as Memory | null) ?? {});
 const line = new Line(memory.key ?? "");
 const course = new Course(line);
+const feed = new ForumFeed(line);
 const cards = {
+  questions: new QuestionsCard(line, course, feed, draw),
+  polls: new PollsCard(line, course, feed, draw),
   booking: new BookingCard(line, course, draw),
   recording: new RecordingCard(line, course, draw),
 };
@@ -90,6 +97,7 @@ function draw(): void {
   if (!lecture) return;
   if (lecture.lecture !== memory.chosen) remember({ chosen: lecture.lecture });
   lists.forEach((list, index) => list.show(groups[index] ?? []));
+  if (feed.turnTo(lecture.lecture)) void feed.refresh().then(draw);
   for (const card of Object.values(cards)) card.show(lecture);
 }
 
@@ -105,3 +113,4 @@ addEventListener("hashchange", () => location.reload());
 draw();
 void keepAsking(refreshMs, () => course.refresh().finally(() => (hasAsked = true)));
 void keepAsking(refreshMs, () => cards.recording.refresh());
+void keepAsking(forumRefreshMs, () => feed.refresh());

@@ -5,6 +5,7 @@ import type { Recording } from "../replay/catalogue";
 import { clockOf } from "../replay/cues";
 import { Reel } from "../replay/reel";
 import { Clerk, isStored } from "./clerk";
+import { confirmThat } from "./confirm";
 import { isOver } from "./course";
 import type { Course, Lecture } from "./course";
 import { fetchFilm } from "./film";
@@ -62,7 +63,10 @@ export class RecordingCard {
     this.reel.video.ontimeupdate = () => this.skipCuts();
     for (const field of [this.from, this.until])
       element(`${field.id}-here`, HTMLButtonElement).onclick = () => this.takeTime(field);
-    this.listenForCuts();
+    element("cutting", HTMLFormElement).onsubmit = (event) => {
+      event.preventDefault();
+      if (!this.clerk.isBusy) void this.cut();
+    };
   }
 
   async refresh(): Promise<void> {
@@ -157,30 +161,21 @@ export class RecordingCard {
     });
   }
 
-  private listenForCuts(): void {
-    const question = element("question", HTMLDialogElement);
-    element("cutting", HTMLFormElement).onsubmit = (event) => {
-      event.preventDefault();
-      if (this.clerk.isBusy) return;
-      const fields = { from: this.from.value.trim(), until: this.until.value.trim() };
-      const span = `${fields.from} to ${fields.until}`;
-      const target = `/recordings/${this.lecture?.lecture}/cut${this.knowsOfOtherTimes ? "?anyway=1" : ""}`;
-      setText(element("question-name", HTMLElement), `Cut ${span} for good?`);
-      element("really-cut", HTMLElement).onclick = async () => {
-        question.close();
-        const status = await this.clerk.give({
-          target,
-          fields,
-          doing: `cutting ${span}`,
-          done: `${span} is cut.`,
-        });
-        this.knowsOfOtherTimes = status === conflict;
-        if (isStored(status) || status === conflict) this.from.value = this.until.value = "";
-        if (status === conflict) this.play(this.reel.positionS(), true);
-      };
-      question.showModal();
-    };
-    element("keep", HTMLElement).onclick = () => question.close();
+  private async cut(): Promise<void> {
+    const fields = { from: this.from.value.trim(), until: this.until.value.trim() };
+    const span = `${fields.from} to ${fields.until}`;
+    const target = `/recordings/${this.lecture?.lecture}/cut${this.knowsOfOtherTimes ? "?anyway=1" : ""}`;
+    const consequence = "Its picture, sound and captions are erased, and cannot be brought back.";
+    if (!(await confirmThat(`Cut ${span} for good?`, consequence, "Cut"))) return;
+    const status = await this.clerk.give({
+      target,
+      fields,
+      doing: `cutting ${span}`,
+      done: `${span} is cut.`,
+    });
+    this.knowsOfOtherTimes = status === conflict;
+    if (isStored(status) || status === conflict) this.from.value = this.until.value = "";
+    if (status === conflict) this.play(this.reel.positionS(), true);
   }
 
   private async saveFilm(): Promise<void> {

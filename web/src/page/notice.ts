@@ -243,7 +243,15 @@ export class Notice {
     Object.assign(this.player.dataset, { state, tone });
     this.player.classList.toggle("choosing", variant === "choosing");
     const name = recording || stream;
-    const texts = { badge, headline, advice, aside, stream: name, recording, "support-code": supportCode };
+    const texts = {
+      badge,
+      headline,
+      advice,
+      aside,
+      stream: name,
+      recording: name,
+      "support-code": supportCode,
+    };
     for (const [id, text] of Object.entries(texts)) setText(element(id, HTMLElement), text);
     element("support", HTMLElement).hidden =
       supportCode === "" || state === "live" || state === "paused" || state.startsWith("replay");

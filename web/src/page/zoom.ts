@@ -79,8 +79,11 @@ export class Zoom {
   /** Through a change of the window, as when a phone is turned. */
   private keepPlace(): void {
     const { x, y, width, height } = this.picture.getBoundingClientRect();
-    const middle = { x: (innerWidth / 2 - x) / width, y: (innerHeight / 2 - y) / height };
-    const window = `${innerWidth}x${innerHeight}`;
+    const middle = {
+      x: (this.stage.offsetWidth / 2 - x) / width,
+      y: (this.stage.offsetHeight / 2 - y) / height,
+    };
+    const window = `${this.stage.offsetWidth}x${this.stage.offsetHeight}`;
     if (this.isZoomed() && window !== this.place.window) {
       this.pan((this.place.x - middle.x) * width, (this.place.y - middle.y) * height);
       this.place.window = window;
@@ -90,11 +93,14 @@ export class Zoom {
   }
 
   private fit(): number {
-    return Math.min(innerWidth / this.source.width, innerHeight / this.source.height);
+    return Math.min(this.stage.offsetWidth / this.source.width, this.stage.offsetHeight / this.source.height);
   }
 
   /** The part of the lecture that is at `around` stays there. */
-  private set(level: number, around: Point = { x: innerWidth / 2, y: innerHeight / 2 }): void {
+  private set(
+    level: number,
+    around: Point = { x: this.stage.offsetWidth / 2, y: this.stage.offsetHeight / 2 },
+  ): void {
     if (this.source.width === 0) return;
     const middle = () => {
       const { x, y, width, height } = this.picture.getBoundingClientRect();

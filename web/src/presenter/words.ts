@@ -146,7 +146,7 @@ export const receptions = {
 export function endWarning(secondsLeft: number): string {
   const minutes = Math.ceil(secondsLeft / 60);
   const when = minutes > 1 ? `in ${minutes} minutes` : "within a minute";
-  return `The lecture will be cut off ${when}, at its booked end. The operator can extend it until then.`;
+  return `The lecture will be cut off ${when}, at its booked end. Until then you can extend it on the instructor's page.`;
 }
 
 export const warnings = {
