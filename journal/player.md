@@ -217,3 +217,36 @@ two browsers of a kind both displayed had the same pixels.
 - If UDP is suddenly blocked, the player changes to WebSocket after 0.2 s, while it shows the frames that it has in hand. In Chromium, `node bench/browser/gaps.mjs udp chromium` measures a longest gap of 0.1 s. After two breaks of the student's own link within four minutes, it waits 1.4 s instead.
 - An iPhone lets only a video fill its screen. So the button hands the picture and its captions to the system's player, and takes it back when there is a notice to read.
 - In a player of up to 240 pixels' height, a notice shrinks to its headline until it is pointed at or tapped.
+
+## Decoders by device
+
+Holdfast uses unusual features of AV1, so the player tests the browser's decoder before it takes a seat. If that is missing, gets a pixel wrong or later fails twice,
+the player downloads dav1d in WebAssembly (about 200 kB). A browser with no Opus decoder gets libopus likewise. The statistics name the decoder in use.
+
+A slow device is sent only as many frames as it can decode, down to 2.5 a second. One that is slower still skips ahead whenever it is 5 s behind. [One server core](figures-of-0.7.0.md#the-players-own-decoder) runs dav1d at about the full frame rate, with little to spare in a fast scroll.
+
+**No real phone, Apple device, GPU or hardware decoder has been tested, and neither has Windows or macOS.** Their rows say what should happen, going by the APIs that their makers list.
+
+| device | decodes pictures with | decodes sound with | what was tested |
+|---|---|---|---|
+| Chromium 156 on Linux | its own decoder | its own decoder | Everything. |
+| Firefox 153 ESR on Linux | its own decoder | its own decoder | Loss, faults, both transports, and exact pictures with both decoders. |
+| WebKitGTK 2.50 on Linux | its own decoder if GStreamer has one, or else dav1d | either | Exact pictures with both decoders, thin lines, captions and sound, over WebSocket. |
+| Chrome and Edge on Windows, macOS, ChromeOS and Android | its own decoder | its own decoder | Only a phone's layout and gestures, in Chromium's emulation. |
+| Safari 16.4 or later on an M3, an iPhone 15 Pro or newer | the hardware, if it passes the test | libopus before Safari 26 | Only with Chromium imitating faulty decoders and an iPhone's full screen. |
+| Safari 16.4 or later on older Macs, iPhones and iPads | dav1d | libopus before Safari 26 | Only with WebKitGTK standing in, without AV1, AudioDecoder and WebTransport. |
+| a browser with no WebCodecs | dav1d | libopus | WebKitGTK with WebCodecs removed. |
+| Safari before 16.4, or any browser with neither AV1 nor WebAssembly SIMD | nothing, and says "Unsupported" | | Chromium with both removed. |
+
+The player asks the browser to decode in software, which is known to be exact, but Safari ignores that request. HTTPS was tested only with a certificate that Chromium was told to trust.
+
+## What an embedding page may rely on
+
+The player uses no cookies. It remembers its seat in the frame's history, and in `sessionStorage` while the course page reloads. If the browser blocks storage in frames,
+a reload of the course page counts as a new visit. It keeps the volume and the choices of captions and sound only in `localStorage`.
+
+A frame's id in the records and in a saved stream is `BigInt(term) << 32n | BigInt(capture)`. Its field `id` has the low 53 bits of that, which are all of it for a fleet's first 29 hours.
+
+The player uses WebTransport over UDP, and WebSocket while UDP is blocked. If a network throttles UDP by dropping packets, it changes to WebSocket after about 7 s of a poor picture. A throttle that queues packets looks like a full link, and is not left.
+
+A student whose round trip is about 360 ms or more is also sent a key frame every 2 s, which can treble the download.

@@ -3,7 +3,7 @@
 ## The problem
 
 A learning platform's form post got status 405, so an institution had to write signing code of its own. Nothing said who had watched.
-The options below were weighed, and only the chosen ones were built. [Sign-in](../docs/sign-in.md#figures) has the figures.
+The options below were weighed, and only the chosen ones were built. [Sign-in](#figures-of-a-rush) has the figures.
 
 ## Where a launch arrives
 
@@ -45,3 +45,35 @@ No real spreadsheet was tried.
 
 In seven runs on a machine whose load was two to three times its cores, a revoked student saw 0.4 to 1.0 s more, and was told after 1.9 to 2.4 s. Losing a host that the page sent to stopped the screen for 50 to 166 ms.
 The test takes off whatever the other lecture's student lost at the same moment, which was 78 ms at most.
+
+## Rules and limits
+
+A launch is stored before it is answered. But if SQLite takes over 0.1 s, control answers first, and keeps it in `catalogue.sqlite-sign-ins` meanwhile. A power cut just then loses the name until the student's next launch.
+Control fetches `keys_url` every 10 minutes, and when a token has a key that it does not know. It uses no proxy, and keeps the last keys while the platform does not answer.
+
+| limit | |
+|---|---|
+| from the login to its launch | 10 minutes, in the same browser, and once |
+| the platform's clock | a minute off |
+| the posted form | 16 KiB, with 2,048 bytes of hints |
+| a student's or a course's id | 255 bytes |
+| a name or a title | cut to 200 bytes |
+| the platform's keys | 64 KiB |
+| sign-ins that wait at one relay | 4,096, for 10 s |
+
+Only the operator links courses, so no instructor can reach another's stream from the platform's settings. The key that `lecture keys` prints names nobody, and ends only if the lecture is removed and booked again. Sign-ins give that one while the campus has a relay or an ingest host of 0.6.0.
+
+Relays report attendance every 5 s, and as they stop, and keep their reports in `fleet.state_dir`. So a relay's crash costs nothing to a student who goes on watching, and about 5 s to one who had just left. A relay logs `attendance not taken` while control does not take them, and sets a file that it cannot read aside. If attendance is turned off, the rows that exist expire by the last setting.
+
+## Figures of a rush
+
+`bench/control/rush.py` signs 2,000 students in each second for 10 s, over plain HTTP on loopback. It has four relays, 300,000 bookings, and mocks of the platform and the agents. These are the worst of three runs on 16 cores of an AMD EPYC.
+
+| | SQLite | PostgreSQL |
+|---|---|---|
+| from the login to the answer of `/join`: median and 99% | 0.07 and 0.14 s | 0.07 and 0.11 s |
+| the slowest booking and attendance report meanwhile | 0.09 and 0.11 s | 0.09 and 0.07 s |
+| control's CPU for a sign-in | 0.6 ms | 0.4 ms |
+| with control down for 5 s: turned away, and the longest wait | none, 7.5 s | none, 7.6 s |
+
+That outage needs three relays, since each holds 4,096. In one run of `bench/control/students.py` on a busy machine, `revoke` was in force within 1 s beside 99,000 others, and `attendance` of 3,000 students took 0.1 s.

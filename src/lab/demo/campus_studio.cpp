@@ -10,6 +10,7 @@
 #include "lab/demo/demo_server.h"
 #include "lab/demo/studio.h"
 #include "lab/trial/port_lock.h"
+#include "service/access/instructor_key.h"
 #include "service/access/secrets.h"
 #include "service/console/control_client.h"
 #include "transport/net/clock.h"
@@ -25,6 +26,8 @@ constexpr std::uint32_t kAgents = 3;
 // Long enough for the pool to give its encoders to other hosts.
 constexpr Duration kHostDownTime = 10s;
 constexpr Duration kOpeningTime = 30s;
+// Short of the longest, so that its instructor can extend it.
+constexpr std::chrono::hours kBookedFor = kLongestLecture - 2h;
 
 struct Course {
   const char* stream;
@@ -151,15 +154,20 @@ class CampusStudio final : public Studio {
     const json booking{{"stream", course.stream},
                        {"title", course.title},
                        {"from", format_time(from)},
-                       {"until", format_time(from + 24h)},
+                       {"until", format_time(from + kBookedFor)},
                        {"class_size", input.empty() ? 0 : lecture.viewers + 2},
                        {"input", input},
                        {"record", lecture.is_recorded}};
     const std::string id = ids_[course.stream] = client_.post("/lectures", booking.dump()).at("lecture");
     lecture.ticket = client_.post("/tickets", json{{"lecture", id}}.dump()).at("ticket");
+    lecture.personal_ticket = client_.post("/tickets", json{{"lecture", id}, {"for", "you"}}.dump()).at("ticket");
     const json keys = client_.post("/lectures/" + id + "/keys");
     lecture.caption_token = keys.at("caption_token");
     if (input.empty()) lecture.presenter_page = keys.at("presenter_page");
+    const json key{{"stream", course.stream}, {"role", "instructor"}, {"until", booking.at("until")}};
+    lecture.instructor_page = instructor_link("http://" + page_, client_.post("/tickets", key.dump()).at("ticket"));
+    const json poll{{"text", "A packet is lost. Who notices first?"}, {"choices", {"The sender", "A router", "The receiver"}}};
+    client_.post("/lectures/" + id + "/forum/polls", poll.dump());
   }
 
   static void await(std::string_view what, const std::function<bool()>& is_there) {
@@ -178,7 +186,7 @@ class CampusStudio final : public Studio {
   PortLock port_;
   DemoServer control_{"The control service",
                       enlist({.arguments = {"control", "--log-level=warn"},
-                              .environment = {"HOLDFAST_CONTROL_SIGNING_KEYS=" + signing_key_}})};
+                              .environment = {"HOLDFAST_CONTROL_SIGNING_KEYS=" + signing_key_, "HOLDFAST_CONTROL_ATTENDANCE_DAYS=1"}})};
   std::deque<DemoServer> agents_;
   std::deque<DemoServer> others_;
   ControlClient client_{client_settings()};

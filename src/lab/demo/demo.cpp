@@ -28,9 +28,16 @@ void run_demo(const DemoOptions& options, std::ostream& out) {
       << fmt::format("  Watch       {}\n\n", link(main))
       << fmt::format("  Fleet page  http://127.0.0.1:{}/  (add loss, kill a relay or the encoder)\n\n",
                      fleet_page.port());
+  if (!main.instructor_page.empty()) {
+    out << fmt::format("  Teach       {}\n", main.instructor_page)
+        << "              (open its poll, which the simulated class answers, or cut the recording)\n\n"
+        << fmt::format("  Take part   http://{}/#ticket={}\n", stage.page_address(), main.personal_ticket)
+        << "              (as a student with a name, who counts in attendance; press Q to ask)\n\n";
+  }
   for (const DemoLecture& lecture : std::span(stage.lectures()).subspan(1)) {
     out << fmt::format("  {:<11} {}\n\n", "Or " + lecture.stream, link(lecture));
-    if (!lecture.presenter_page.empty()) out << fmt::format("  Present it  {}\n\n", lecture.presenter_page);
+    if (lecture.presenter_page.empty()) continue;
+    out << fmt::format("  Present it  {}\n\n  Teach it    {}\n\n", lecture.presenter_page, lecture.instructor_page);
   }
   if (main.is_recorded) out << "  The first lecture is recorded, so its player can rewind.\n";
   if (!main.caption_token.empty())

@@ -15,6 +15,9 @@ struct DemoLecture {
   std::string ticket;
   std::string caption_token;
   std::string presenter_page;  // if it waits for one
+  // On a campus:
+  std::string instructor_page;
+  std::string personal_ticket;
   bool is_recorded = false;
 };
 

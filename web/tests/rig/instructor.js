@@ -1,4 +1,4 @@
-// The instructor's page, worked by keyboard alone.
+// A page that is worked by keyboard alone.
 import { readdirSync, renameSync, statSync } from "node:fs";
 import { join } from "node:path";
 import { Tab } from "./browser.js";
@@ -11,7 +11,9 @@ export class KeyboardTab extends Tab {
     return this.frame.$$eval(selector, read);
   }
 
-  untilShown(selector, pattern) {
+  /** A page that is out of sight may not look for news. */
+  async untilShown(selector, pattern) {
+    await this.page.bringToFront();
     const read = async () => (await this.texts(selector)).join("\n");
     return until(`${pattern} in ${selector}`, async () => pattern.test(await read()), read);
   }
