@@ -15,6 +15,7 @@ from lti_platform import LTI, ROLES, encoded
 from off_the_record_test import WithOneCourse
 from rig import until
 
+STEPS = ("ask", "download", "order")
 LECTURE_ORDERS = ("extend", "record", "no-record", "forum/polls")
 RECORDING_ORDERS = ("cut", "cut?anyway=1", "hide", "show")
 
@@ -23,7 +24,8 @@ def calls_about(lecture):
     """All that its own instructor may make."""
     return [*(("order", f"/lectures/{lecture}/{word}") for word in LECTURE_ORDERS),
             *(("order", f"/recordings/{lecture}/{word}") for word in RECORDING_ORDERS),
-            *(("ask", f"/lectures/{lecture}/{word}") for word in ("attendance", "forum", "forum/answers.csv"))]
+            ("ask", f"/lectures/{lecture}/forum"),
+            *(("download", f"/lectures/{lecture}/{word}") for word in ("attendance", "forum/answers.csv"))]
 
 
 def claims_of(ticket):
@@ -81,7 +83,7 @@ class GateTest(AsInstructor, CourseTest):
                      f"/recordings/{self.lecture}/hide/../../{other}/hide")
         for key in (self.key("algebra"), self.launch_instructor()[0]):
             self.assertEqual([each["lecture"] for each in self.course(key)["lectures"]], [self.lecture])
-            for step, target in calls_about(other) + [(step, each) for each in operators for step in ("ask", "order")]:
+            for step, target in calls_about(other) + [(step, each) for each in operators for step in STEPS]:
                 with self.subTest(step=step, target=target):
                     self.assertEqual(self.teach(key, step, target, fields)[0], 403)
             self.assertEqual(self.teach(key, "order", f"{own}/extend", fields)[0], 400)

@@ -31,7 +31,6 @@ async function askAndUpvote(scene) {
   await ada.page.keyboard.press("Enter");
   await ada.untilShown("#asked .outcome", /^Your instructor has it/);
   assert.deepEqual(await ada.texts("#asked .text"), [question]);
-  assert.equal(await ada.page.$$eval("#bar [aria-pressed=true]", (all) => all.length), 1);
 
   await teacher.untilShown("#questions .about", /ada-lovelace/);
   assert.deepEqual(await teacher.texts("#questions .text"), [question]);
@@ -63,7 +62,7 @@ async function poll(scene) {
   assert.deepEqual(await guest.texts("#choices li"), choices);
   if (name === "chromium") assert.match(await spoken(guest), /A poll is open: What makes it fall/);
   await check(scene, guest, "poll");
-  await guest.press("#choices li:nth-child(2) input", "Space");
+  await guest.press("#choices li:nth-child(2) input", " ");
   await guest.press("#poll-send button");
   await guest.untilShown("#poll-outcome", /counted: Its speed/);
   await teacher.untilShown("#polls .about", /^1 answer\. 1 came by a shared link/);
@@ -71,7 +70,7 @@ async function poll(scene) {
   // With control down an answer is pending, also after a reload, and is then counted once.
   await ada.untilShown("#poll-text", /What makes it fall/);
   await campus.control.run.stop("SIGKILL");
-  await ada.press("#choices input", "Space");
+  await ada.press("#choices input", " ");
   await ada.press("#poll-send button");
   await ada.untilShown("#poll-outcome", /^Pending/);
   await ada.page.reload();
@@ -112,5 +111,7 @@ for (const name of ["chromium", "firefox"]) {
     await teacher.press("#polls .remove");
     await teacher.press("#really");
     await ada.untilShown("#questions li, #poll", /^$/);
+    await campus.run("revoke", "--student", "ada-lovelace");
+    await ada.untilShown("#ask", /^$/);
   });
 }

@@ -160,13 +160,16 @@ class CampusStudio final : public Studio {
                        {"record", lecture.is_recorded}};
     const std::string id = ids_[course.stream] = client_.post("/lectures", booking.dump()).at("lecture");
     lecture.ticket = client_.post("/tickets", json{{"lecture", id}}.dump()).at("ticket");
-    lecture.personal_ticket = client_.post("/tickets", json{{"lecture", id}, {"for", "you"}}.dump()).at("ticket");
+    lecture.personal_ticket =
+        client_.post("/tickets", json{{"lecture", id}, {"for", "you"}}.dump()).at("ticket");
     const json keys = client_.post("/lectures/" + id + "/keys");
     lecture.caption_token = keys.at("caption_token");
     if (input.empty()) lecture.presenter_page = keys.at("presenter_page");
     const json key{{"stream", course.stream}, {"role", "instructor"}, {"until", booking.at("until")}};
-    lecture.instructor_page = instructor_link("http://" + page_, client_.post("/tickets", key.dump()).at("ticket"));
-    const json poll{{"text", "A packet is lost. Who notices first?"}, {"choices", {"The sender", "A router", "The receiver"}}};
+    lecture.instructor_page =
+        instructor_link("http://" + page_, client_.post("/tickets", key.dump()).at("ticket"));
+    const json poll{{"text", "A packet is lost. Who notices first?"},
+                    {"choices", {"The sender", "A router", "The receiver"}}};
     client_.post("/lectures/" + id + "/forum/polls", poll.dump());
   }
 
@@ -186,7 +189,8 @@ class CampusStudio final : public Studio {
   PortLock port_;
   DemoServer control_{"The control service",
                       enlist({.arguments = {"control", "--log-level=warn"},
-                              .environment = {"HOLDFAST_CONTROL_SIGNING_KEYS=" + signing_key_, "HOLDFAST_CONTROL_ATTENDANCE_DAYS=1"}})};
+                              .environment = {"HOLDFAST_CONTROL_SIGNING_KEYS=" + signing_key_,
+                                              "HOLDFAST_CONTROL_ATTENDANCE_DAYS=1"}})};
   std::deque<DemoServer> agents_;
   std::deque<DemoServer> others_;
   ControlClient client_{client_settings()};

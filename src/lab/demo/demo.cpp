@@ -37,7 +37,8 @@ void run_demo(const DemoOptions& options, std::ostream& out) {
   for (const DemoLecture& lecture : std::span(stage.lectures()).subspan(1)) {
     out << fmt::format("  {:<11} {}\n\n", "Or " + lecture.stream, link(lecture));
     if (lecture.presenter_page.empty()) continue;
-    out << fmt::format("  Present it  {}\n\n  Teach it    {}\n\n", lecture.presenter_page, lecture.instructor_page);
+    out << fmt::format("  Present it  {}\n\n  Teach it    {}\n\n", lecture.presenter_page,
+                       lecture.instructor_page);
   }
   if (main.is_recorded) out << "  The first lecture is recorded, so its player can rewind.\n";
   if (!main.caption_token.empty())

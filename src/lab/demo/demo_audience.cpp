@@ -37,7 +37,8 @@ Scenario write_scenario(std::uint32_t relays, const AudiencePlan& plan) {
 DemoAudience::DemoAudience(const std::vector<std::string>& relays, const std::string& ticket,
                            const AudiencePlan& plan)
     : world_(write_scenario(relays.size(), plan), 1),
-      swarm_(world_, {.fleet = {.relays = relays, .ticket = ticket}, .students = {.answers = "/dev/null"}}, nullptr) {}
+      swarm_(world_, {.fleet = {.relays = relays, .ticket = ticket}, .students = {.answers = "/dev/null"}},
+             nullptr) {}
 
 bool DemoAudience::stall_one(Duration length) {
   for (std::size_t tried = 0; tried < world_.viewers().size(); ++tried) {

@@ -6,6 +6,9 @@
 
 namespace holdfast::inline service {
 
+// A relay holds each answer whole. This is about 300,000 rows of a spreadsheet.
+inline constexpr std::size_t kMaxInstructorAnswerBytes = std::size_t{48} << 20;
+
 // What the instructor's page posts, as a JSON object. Relays pass it on unread.
 struct InstructorCall {
   std::string key;

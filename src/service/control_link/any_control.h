@@ -14,7 +14,7 @@ class AnyControl {
 
   // Blocks. Gives the body, or nothing if no host has done as it was asked.
   std::optional<std::string> post(const std::string& path, const std::string& body,
-                                  Duration patience = Poster::kUsualPatience);
+                                  const PostLimits& limits = {});
   // The body of that call's last refusal which had one.
   [[nodiscard]] const std::string& refusal() const { return refusal_; }
 

@@ -5,7 +5,6 @@
 #include <boost/beast/http.hpp>
 #include <charconv>
 
-#include "control/bulletin/bulletin.h"
 #include "service/access/secrets.h"
 #include "transport/http/derived_certificate.h"
 #include "transport/net/places.h"
@@ -32,7 +31,7 @@ struct Poster::Line {
   void connect() {
     const auto found = asio::ip::tcp::resolver(context).resolve(place.host, std::to_string(place.port));
     beast::tcp_stream& tcp = stream.emplace(context, tls).next_layer();
-    tcp.expires_after(kUsualPatience);
+    tcp.expires_after(PostLimits().patience);
     await([&](auto done) { tcp.async_connect(found, done); });
     tcp.socket().set_option(asio::ip::tcp::no_delay(true));
     if (is_loopback(place)) return;
@@ -44,12 +43,12 @@ struct Poster::Line {
     }
   }
 
-  Answer exchange(auto& over, Duration patience) {
-    beast::get_lowest_layer(over).expires_after(patience);
+  Answer exchange(auto& over, const PostLimits& limits) {
+    beast::get_lowest_layer(over).expires_after(limits.patience);
     await([&](auto done) { http::async_write(over, request, done); });
     beast::flat_buffer buffer;
     http::response_parser<http::string_body> parser;
-    parser.body_limit(kMaxBulletinBytes);
+    parser.body_limit(limits.answer_bytes);
     await([&](auto done) { http::async_read(over, buffer, parser, done); });
     if (!parser.keep_alive()) stream.reset();
     Answer answer{parser.get().result_int(), std::move(parser.get().body())};
@@ -85,13 +84,13 @@ Poster::Poster(const std::string& address, const ServerSettings& settings) : lin
 
 Poster::~Poster() = default;
 
-Poster::Answer Poster::post(const std::string& path, std::string body, Duration patience) try {
+Poster::Answer Poster::post(const std::string& path, std::string body, const PostLimits& limits) try {
   line_->request.target(path);
   line_->request.body() = std::move(body);
   line_->request.prepare_payload();
   if (!line_->stream) line_->connect();
-  return is_loopback(line_->place) ? line_->exchange(line_->stream->next_layer(), patience)
-                                   : line_->exchange(*line_->stream, patience);
+  return is_loopback(line_->place) ? line_->exchange(line_->stream->next_layer(), limits)
+                                   : line_->exchange(*line_->stream, limits);
 } catch (const std::runtime_error&) {
   line_->stream.reset();
   throw;

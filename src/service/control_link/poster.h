@@ -3,10 +3,16 @@
 #include <memory>
 #include <string>
 
+#include "control/bulletin/bulletin.h"
 #include "core/base/time.h"
 #include "service/settings/server_settings.h"
 
 namespace holdfast::inline service {
+
+struct PostLimits {
+  Duration patience = 3s;
+  std::size_t answer_bytes = kMaxBulletinBytes;
+};
 
 // Posts to one control host as a host of its campus, and keeps the connection. It does without libcurl, which
 // would load twenty more libraries into every relay.
@@ -22,15 +28,13 @@ class Poster {
     std::uint64_t forum_news = 0;
   };
 
-  static constexpr Duration kUsualPatience = 3s;
-
   // `address` is HOST:PORT. Beyond loopback the server must have the certificate that follows from the admin
   // token.
   Poster(const std::string& address, const ServerSettings& settings);
   ~Poster();
 
   // Blocks, and throws std::runtime_error with the cause.
-  Answer post(const std::string& path, std::string body, Duration patience = kUsualPatience);
+  Answer post(const std::string& path, std::string body, const PostLimits& limits = {});
 
  private:
   struct Line;

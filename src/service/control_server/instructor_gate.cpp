@@ -93,6 +93,8 @@ HttpResponse without_body(HttpResponse response) {
 HttpResponse for_relay(const HttpResponse& response) {
   if (response.later) return {.later = [later = response.later] { return for_relay(later()); }};
   HttpResponse outer = api_response({{"status", response.status}, {"body", response.body}});
+  if (outer.body.size() > kMaxInstructorAnswerBytes)
+    return for_relay(plain(413, "that is too large for this page; the operator can export it"));
   if (response.status == 503) outer.status = kAskAnotherHost;
   return outer;
 }

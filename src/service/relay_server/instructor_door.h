@@ -5,8 +5,8 @@
 
 namespace holdfast::inline service {
 
-// Passes what instructors' pages post to /teach/ask and /teach/order on to control, which has no public
-// address. Thread-safe.
+// Passes what instructors' pages post to /teach/ask, /teach/download and /teach/order on to control, which
+// has no public address. Thread-safe.
 HttpHandler instructor_door(const ServerSettings& settings);
 
 }  // namespace holdfast::inline service

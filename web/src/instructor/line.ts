@@ -8,7 +8,7 @@ export interface Answer {
 }
 
 // Each is longer than a relay waits for control.
-const patienceMs = { ask: 12_000, order: 50_000 };
+const patienceMs = { ask: 12_000, download: 300_000, order: 50_000 };
 // The page's own relay is among them twice.
 const doorsTried = 4;
 
@@ -24,9 +24,9 @@ export class Line {
     this.doors = ["teach", ...contacts.map((contact) => urlAt(contact, "teach"))];
   }
 
-  async ask(target: string): Promise<Answer> {
+  async ask(target: string, step: "ask" | "download" = "ask"): Promise<Answer> {
     for (let left = Math.min(this.doors.length, doorsTried); ; left -= 1) {
-      const answer = await this.call("ask", { target });
+      const answer = await this.call(step, { target });
       if (answer.status !== 0 || left === 1) return answer;
     }
   }
@@ -36,7 +36,7 @@ export class Line {
     return this.call("order", { target, body: JSON.stringify(fields), name });
   }
 
-  private async call(step: "ask" | "order", call: object): Promise<Answer> {
+  private async call(step: keyof typeof patienceMs, call: object): Promise<Answer> {
     const { door } = this;
     try {
       const response = await fetch(`${door}/${step}`, {

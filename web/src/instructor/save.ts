@@ -15,7 +15,12 @@ export function save(name: string, content: Blob): void {
 
 /** One of control's spreadsheets. */
 export async function saveTable(line: Line, clerk: Clerk, target: string, name: string): Promise<void> {
-  const answer = await line.ask(target);
-  if (answer.status === 200) save(name, new Blob([answer.body], { type: "text/csv" }));
-  else clerk.note("stop", `Not downloaded. ${reasonOf(answer)}`);
+  clerk.note("wait", "Downloading…");
+  const answer = await line.ask(target, "download");
+  if (answer.status !== 200) {
+    clerk.note("stop", `Not downloaded. ${reasonOf(answer)}`);
+    return;
+  }
+  save(name, new Blob([answer.body], { type: "text/csv" }));
+  clerk.note("live", "Downloaded.");
 }

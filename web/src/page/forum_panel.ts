@@ -53,9 +53,10 @@ export class ForumPanel {
     this.box.oninput = this.count.bind(this);
   }
 
-  /** The page has left its lecture for good, so nothing more can be sent. */
-  end(): void {
-    this.isOver = true;
+  /** Nothing can be sent once the lecture has ended, or while the student is revoked. */
+  setOver(isOver: boolean): void {
+    if (isOver === this.isOver) return;
+    this.isOver = isOver;
     this.render();
   }
 
@@ -63,6 +64,7 @@ export class ForumPanel {
     if (!isOpen && this.panel.contains(document.activeElement)) element("stage", HTMLElement).focus();
     this.panel.hidden = !isOpen;
     this.toggle.setAttribute("aria-pressed", String(isOpen));
+    this.toggle.hidden = this.isOver && !isOpen;
   }
 
   private onKey(event: KeyboardEvent): void {
@@ -119,7 +121,7 @@ export class ForumPanel {
     if (news === this.news) return;
     this.news = news;
     setText(element("forum-news", HTMLElement), words && `${words}: ${poll?.text}`);
-    if (words === "" || (poll?.isOpen && isMade(poll.own))) return;
+    if (words === "" || this.isOver || (poll?.isOpen && isMade(poll.own))) return;
     this.setOpen(true);
     if (document.activeElement !== this.box) this.panel.scrollTop = 0;
   }
@@ -148,7 +150,7 @@ export class ForumPanel {
     else
       setText(
         line,
-        this.isOver ? "It was not confirmed before the end." : `Pending. ${explain(post.outcome)}`,
+        this.isOver ? "Not confirmed, and it cannot be sent any more." : `Pending. ${explain(post.outcome)}`,
       );
   }
 

@@ -7,6 +7,7 @@ import { Captions } from "./captions";
 import { Controls } from "./controls";
 import { sleep, spread } from "./dom";
 import { Forum } from "./forum";
+import { ForumPanel } from "./forum_panel";
 import { Joiner } from "./join";
 import type { JoinAnswer } from "./join";
 import { LocalNetwork } from "./local_network";
@@ -64,6 +65,7 @@ export class Player {
     onSwitch: this.onSightChange.bind(this),
   });
   private readonly forum = new Forum((post) => this.worker.tell({ type: "post", post }));
+  private readonly forumPanel = new ForumPanel(this.forum);
   private readonly pause = new Pause();
   private readonly joiner = new Joiner();
   private readonly localNetwork = new LocalNetwork();
@@ -280,7 +282,9 @@ export class Player {
     );
     const name = this.invitation?.title ?? this.invitation?.stream ?? "";
     this.notice.show(situation, name, this.witness.status?.supportCode ?? "");
-    if (["ended", "ticketRevoked"].includes(live.state)) this.screen.clear();
+    const isOver = ["ended", "ticketRevoked"].includes(live.state);
+    if (isOver) this.screen.clear();
+    this.forumPanel.setOver(isOver);
     this.screen.mark(situation.state);
     this.controls.update(
       isPlaying(state) || state === "replay",
