@@ -20,7 +20,14 @@ const clock =
 
 /** The number that each picture of the file shows. */
 function countsIn(film) {
-  const filter = ["-vf", "scale=8:1:flags=area,format=gray", "-fps_mode", "passthrough"];
+  const filter = [
+    "-vf",
+    "scale=8:1:flags=area,format=gray",
+    "-fps_mode",
+    "passthrough",
+    "-enc_time_base",
+    "-1",
+  ];
   const bits = execFileSync("ffmpeg", [
     "-v",
     "error",

@@ -81,6 +81,25 @@ TEST_F(Demo, OnlyItsOwnPageCanPressAButton) {
             403);
 }
 
+TEST_F(Demo, ItsClassAnswersThePollThatItsInstructorOpens) {
+  const std::string link = next_url();
+  const auto call = [&](const std::string& step, const std::string& target) {
+    const json asked{{"key", link.substr(link.find('=') + 1)}, {"target", target}};
+    const auto reply =
+        fetch({.url = link.substr(0, link.find('#')) + '/' + step, .post = true, .body = asked.dump()});
+    const json answer = reply && reply->status == 200 ? json::parse(reply->body) : json::object();
+    return answer.value("status", 0) == 200 ? json::parse(answer.value("body", "")) : json();
+  };
+  json course;
+  json forum;
+  ASSERT_TRUE(eventually([&] { return !(course = call("ask", "/course")).is_null(); }));
+  const std::string path = "/lectures/" + course["lectures"][0].value("lecture", "") + "/forum";
+  ASSERT_TRUE(eventually([&] { return !(forum = call("ask", path)).is_null(); }));
+  const std::string poll = path + "/polls/" + forum["polls"].at(0).value("poll", "");
+  ASSERT_TRUE(eventually([&] { return !call("order", poll + "/open").is_null(); }));
+  EXPECT_TRUE(eventually([&] { return call("ask", path)["polls"][0]["answers"] == 3; }));
+}
+
 TEST_F(Demo, AStalledViewerIsOneGuestAndNobodyIsBlamed) {
   ASSERT_TRUE(eventually([&] { return fleet("members") == 3; }));
   std::this_thread::sleep_for(2s);

@@ -28,11 +28,13 @@ export function isOver({ state }: Lecture): boolean {
   return state === "ended" || state === "ending";
 }
 
-const days = new Intl.DateTimeFormat([], {
+const spans = new Intl.DateTimeFormat([], {
   weekday: "short",
   day: "numeric",
   month: "short",
   year: "numeric",
+  hour: "numeric",
+  minute: "2-digit",
 });
 const hours = new Intl.DateTimeFormat([], { timeStyle: "short" });
 
@@ -41,7 +43,7 @@ export function hourOf(time: string): string {
 }
 
 export function timesOf({ from, until }: Lecture): string {
-  return `${days.format(new Date(from))}, ${hourOf(from)} to ${hourOf(until)}`;
+  return spans.formatRange(new Date(from), new Date(until));
 }
 
 export class Course {
