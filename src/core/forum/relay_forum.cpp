@@ -7,6 +7,8 @@ namespace {
 
 constexpr Duration kCallSpacing = 200ms;
 constexpr Duration kRestAfterFailure = 500ms;
+// A student who is still there sends it again.
+constexpr Duration kLongestHold = 1h;
 // No viewer confirms a sheet. It is sent again soon if its poll has changed, and then for newcomers.
 constexpr Duration kFirstRepeat = 250ms;
 constexpr Duration kLongestRepeat = 2s;
@@ -98,6 +100,7 @@ void RelayForum::take_sheet(Instant now, LectureId id, Sheet sheet) {
 }
 
 void RelayForum::keep_house(Instant now, std::uint64_t news) {
+  for (; !posts_in_call_ && queue_.longest_wait(now) > kLongestHold; queue_.pop()) ++counts_.dropped;
   if (news == 0 && lectures_.empty()) return;
   const std::vector<LectureId> carried = host_.lectures();
   std::erase_if(lectures_, [&](const auto& each) { return std::ranges::count(carried, each.first) == 0; });

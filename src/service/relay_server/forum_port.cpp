@@ -10,6 +10,7 @@ namespace {
 
 // Of IP, UDP and QUIC.
 constexpr double kBytesAroundAMessage = 80;
+constexpr Duration kWaitIsAFault = 10s;
 
 }  // namespace
 
@@ -89,6 +90,11 @@ void ForumPort::call_control(ForumCall call) {
                     });
   }
   caller_->ask();
+}
+
+std::string ForumPort::fault(Instant now) const {
+  if (forum_.queue().longest_wait(now) < kWaitIsAFault) return "";
+  return "Control does not store its students' questions and answers. Upgrade it, or see this relay's log.";
 }
 
 std::vector<Figure> ForumPort::figures(Instant now) const {

@@ -23,6 +23,8 @@ class ForumPort final : private RelayForum::Host {
   void keep_house(Instant now, std::uint64_t news) { forum_.keep_house(now, news); }
   Instant poll(Instant now);
 
+  // For its report. Empty unless posts have long waited for control.
+  [[nodiscard]] std::string fault(Instant now) const;
   [[nodiscard]] std::vector<Figure> figures(Instant now) const;
 
  private:

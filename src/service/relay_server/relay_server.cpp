@@ -357,7 +357,9 @@ void RelayServer::keep_house(Instant now) {
   certificate_.advance(basics_.clock().wall());
   host_->set_reachable(!certificate_.has_lapsed());
   log_.observe(now, status);
-  streams_.keep_house(now, report_of(status), certificate_.has_lapsed());
+  HostReport report = report_of(status);
+  report.fault = forum_->fault(now);
+  streams_.keep_house(now, std::move(report), certificate_.has_lapsed());
   forum_->keep_house(now, streams_.forum_news());
   publish(std::move(status));
 }

@@ -62,6 +62,16 @@ TEST_F(ARelaysForum, ConfirmsNothingBeforeControlHas) {
   EXPECT_THAT(receipts(kAda), ElementsAre(wire::ForumReceipt{kPoll, false, PostOutcome::kStored, 1}));
 }
 
+TEST_F(ARelaysForum, GivesUpAPostThatControlHasNotTakenInAnHour) {
+  say(kAda, "ada", wire::ForumPost{.topic = kPoll});
+  relay.forum.keep_house(now + 59min, 0);
+  EXPECT_EQ(relay.forum.queue().size(), 1);
+  relay.forum.keep_house(now + 61min, 0);
+  EXPECT_EQ(relay.forum.poll(now + 61min), kNever);
+  EXPECT_THAT(relay.calls, IsEmpty());
+  EXPECT_THAT(relay.sent, IsEmpty());
+}
+
 TEST_F(ARelaysForum, CallsFiveTimesASecondWhateverTheClicks) {
   std::size_t answered = 0;
   std::size_t posts = 0;
