@@ -6,13 +6,14 @@ import io
 import json
 import shutil
 import signal
+import socket
 import unittest
 
 from control_rig import READER, SECRET, WRITER, WithPostgresql, derive
 from course_rig import CourseTest
 from person import Person
-from protocol_test import layout, read_number, write
-from rig import HOLDFAST, get, until, write_small_scenario
+from protocol_test import Client, layout, read_number, write
+from rig import HOLDFAST, PATIENCE_S, get, until, write_small_scenario
 
 POST, RECEIPT, SHEET, REQUEST, TEXTS = range(160, 165)
 STORED, CLOSED, TOO_LONG, BAD_TEXT, TOO_FAST, _, _, REVOKED, UNKNOWN = range(1, 10)
@@ -66,9 +67,6 @@ class ForumRig(CourseTest):
         self.forum = f"/lectures/{self.lecture}/forum"
         self.viewers = iter(range(1, 100))
 
-    def serve_relay(self, number, *arguments):
-        return super().serve_relay(number, "--threads", 2, *arguments)
-
     def student(self, relay, ticket, browser=0):
         person = self.person(relay, ticket, next(self.viewers))
         until("a seat", lambda: person.client.sequence)
@@ -91,6 +89,7 @@ class ForumTest(ForumRig):
     def test_a_class_asks_upvotes_and_answers(self):
         self.holdfast("course", "link", "7", "--stream", "algebra")
         ticket = self.ticket_of(self.launch({"sub": "ada", "name": "=Ada"}))
+        until("her name", lambda: self.api("/students?find=ada")["students"])
         ada, phone = self.student(1, ticket), self.student(2, ticket)
         guest, guests_tab = self.student(2, self.link, 5), self.student(1, self.link, 5)
         question, text = "00000000000000a1", '=1+1, "<b>" \'; DROP TABLE stays -- \U0001f600'
@@ -185,6 +184,27 @@ class ForumLimitsTest(ForumRig):
             draft = self.call(f"/lectures/{later}/forum/polls", good, WRITER | {"Idempotency-Key": "1"})[1]
         self.assertEqual(self.api(f"/lectures/{later}/forum")["polls"], [json.loads(draft)])
         self.assertEqual(self.api(self.forum)["polls"], [])
+
+
+class SecondThreadTest(ForumRig):
+    """At such a cap a thread has 16 seats, and so many waiting tabs make the next one wake."""
+
+    def serve_relay(self, number, *arguments):
+        return super().serve_relay(number, "--threads", 2, "--egress-mbps", 1_000_000, *arguments)
+
+    def book(self, *arguments):
+        return super().book(*arguments, "--max-mbps", 1000)
+
+    def test_a_student_on_a_relays_second_thread_is_shown_a_poll_and_answers(self):
+        until("the cap", lambda: self.metric(1, "cpu_seats") == 32)
+        for tab in range(100, 116):
+            idle = self.enterContext(socket.create_connection(("127.0.0.1", self.viewer_port[1]), PATIENCE_S))
+            self.enterContext(Client(idle, f"{self.link}&tab={tab:016x}").incoming)
+        ada, poll = self.student(1, self.link), self.open_poll()
+        until("a second thread", lambda: self.metric(1, "threads_in_use") == 2)
+        ada.until_shown(poll=poll)
+        self.assertIn(b"Which?", until("its text", lambda: ada.heard(TEXTS) or ada.ask_for_text(poll))[0])
+        self.assertEqual(ada.post(poll, 1), (STORED, 1))
 
 
 class ForumCopyTest(ForumRig):
