@@ -15,7 +15,6 @@ namespace holdfast::inline lab {
 
 struct SwarmOptions {
   FleetAccess fleet;
-  StudentOptions students;
   // Of `shares` swarms, on as many hosts, that divide the world's viewers. It counts from 0.
   std::uint32_t share = 0;
   std::uint32_t shares = 1;
@@ -26,6 +25,7 @@ struct SwarmOptions {
   std::vector<std::uint32_t> scattered;
   std::uint32_t scattered_pct = 100;
   std::optional<ViewerTime> viewer_time;  // by default, usual_time()
+  StudentOptions students;
 };
 
 struct SwarmStatus {
