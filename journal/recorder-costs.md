@@ -20,17 +20,31 @@ It can be told which are unchanged, but not through FFmpeg 5.1. Skipped pictures
 
 The recorder's own loop woke every 2 ms, and half of its time was the kernel's. It now wakes every 10 ms.
 
+| `test_record`, each pair at one time | coder's recorder | the other | both |
+|---|---|---|---|
+| before these three changes | 0.234 | 0.028 | 0.263 |
+| with them | 0.182 | 0.020 | 0.202 |
+| 0.7.0 | 0.216 | 0.208 | 0.424 |
+| with them | 0.199 | 0.025 | 0.223 |
+
 ## Replay
 
 wrk's errors had no known cause, and it needed more CPU than the server. `bench/recorder/replay_viewers.cpp` replaces it. Its students keep a buffer and count stalls, and one in twenty compares every byte with the file.
 Its first version had the same errors. Under load a connection on loopback is not open at once, so a hello was never sent, and the server hung up after 10 s. I have not checked that wrk's were the same.
+
+| students, who want 1.9 Mbit/s each | Gbit/s | the recorder's cores | stalls in 30 s | errors | `status` |
+|---|---|---|---|---|---|
+| 2,500, whose one process of load was short of CPU | 5.5, as they caught up | 1.6 | 237 | 0 | green |
+| 5,000 | 4.2 of 9.4 | 1.5, which was all that it got | 24,075 | 0 | overload |
+
+So 5,000 are not shown. They need an idle machine, where the benchmark gives the recorder three cores of its own.
 
 The server's time is 52% kernel, 18% OpenSSL's copy into its record and 15% AES. One lecture is played, from the page cache. A library that does not fit in memory has not been measured, and a door waits for its disk.
 
 ## Refill
 
 One thread fetched and checked each archive, at 78 MB/s. A copy is four times as large and waits for its archive, which is just the 391 MB/s. Now three are fetched at once.
-A finished copy frees its place a turn sooner, the second round no longer waits 2 s, and a folder's writes are all begun before the first is awaited. These were measured only together.
+A finished copy frees its place a turn sooner, the second round no longer waits 2 s, and a folder's writes are all begun before the first is awaited. These were measured only together: 254 MB/s against 149 before, in two runs in turn of 7 GB. The second figure had been 391 on a calmer day.
 
 About a fifth of the CPU on each side is page faults in the buffers of 8 MB. Streaming would save that, but the giver's reads would then block the thread that answers for the alerts.
 

@@ -20,7 +20,7 @@ from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[2] / "tests/operations"))
 from archive_file import HEAD, checksum  # noqa: E402
-from replay_cache_test import NAME, WithTls  # noqa: E402
+from replay_cache_test import WithTls  # noqa: E402
 from rig import HOLDFAST, SOURCE, until  # noqa: E402
 
 KEEP = Path(os.environ["KEEP"])
@@ -134,9 +134,9 @@ class Library(WithTls):  # type: ignore[misc]
         time.sleep(SPAN_S - 1)
         cpu, read = cpu_of(pid) - cpu, read_by(pid) - read
         is_told = any("too slowly" in host["text"] for host in self.api("/status")["hosts"])
-        results = zip(*(map(int, load.stdout.readline().split()) for load in loads))
-        sent, median, slowest, stalls, early_stalls, errors = (
-            total(each) for total, each in zip((sum, max, max, sum, sum, sum), results))
+        sents, medians, slowests, *counts = zip(*(map(int, load.stdout.readline().split()) for load in loads))
+        sent, median, slowest = sum(sents), max(medians), max(slowests)
+        stalls, early_stalls, errors = map(sum, counts)
         wanted = viewers * sum(each.stat().st_size for each in files[:-1]) / segments / 2
         print(f"{viewers} viewers: {sent * 8e-9 / SPAN_S:.2f} Gbit/s of {wanted * 8e-9:.2f} wanted, on "
               f"{cpu / (SPAN_S - 1):.2f} of the recorder's cores; a segment took {median} ms, and {slowest} for the "
