@@ -68,4 +68,4 @@ def between(events: list[Event], since: float, until: float) -> list[Event]:
 
 def lost_sound_ms(played: list[Event]) -> int:
     numbers = {each["report"] for each in played}
-    return int(20 * (max(numbers) - min(numbers) + 1 - len(numbers)))
+    return int(20 * (max(numbers) - min(numbers) + 1 - len(numbers))) if numbers else 0

@@ -21,6 +21,7 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from campus import Campus, between, lost_sound_ms
+from rig import until
 
 LEAST_FOR_ANY, LEAST_FOR_SLIDES = 20, 29
 # Students who come meanwhile need a key, and a lecture that has just begun is still finding its gear.
@@ -32,6 +33,7 @@ class Outcome:
     rate: float
     worst_second: int
     lost_sound_ms: int
+    unsent_sound_ms: int
     takeovers: int
     kbit_s: float
     cores: list[float]  # the standby's, and the leader's
@@ -62,13 +64,16 @@ class FullHost(Campus):
                  for _ in range(int(count or 1))]
         seconds = self.options.seconds
         callers = self.enterContext(ThreadPoolExecutor(8))
-        looped = dict(callers.map(lambda clip: (clip, self.looped(clip, seconds + 60)), set(clips)))
-        lectures = dict(callers.map(self.book, (f"course-{number}" for number in range(len(clips)))))
+        looped = dict(callers.map(lambda clip: (clip, self.looped(clip, seconds + 120)), set(clips)))
+        lectures = dict(callers.map(lambda number: self.book(f"course-{number}", 0, 3600, "--class-size", 2),
+                                    range(len(clips))))
         for lecture, clip in zip(lectures, clips):
             self.play(lecture, looped[clip])
         for lecture, ticket in lectures.items():
             self.until_live(lecture)
             self.attend(lecture, ticket, int(seconds / self.options.join_every), SETTLING_S + seconds)
+        for lecture in lectures:
+            until("its first student's picture", lambda: self.has_picture(lecture))
         time.sleep(SETTLING_S)
 
         pids = {lecture: list(self.processes(lecture)) for lecture in lectures}
@@ -97,6 +102,10 @@ class FullHost(Campus):
         while "leads" not in self.states(lecture).values() and time.monotonic() < deadline:
             time.sleep(0.2)
 
+    def has_picture(self, lecture: str) -> bool:
+        records = self.folder / lecture / "records"
+        return any(records.glob("*")) and bool(self.of_first_student(lecture, "displayed"))
+
     def outcome(self, lecture: str, clip: Path, began: float, used: list[tuple[float, float]]) -> Outcome:
         seconds = self.options.seconds
         shown = between(self.of_first_student(lecture, "displayed"), began, began + seconds)
@@ -111,6 +120,7 @@ class FullHost(Campus):
         made = between(self.of_encoders(lecture, "made"), began, began + seconds)
         return Outcome(len(shown) / seconds, min(by_second[each] for each in range(seconds)),
                        lost_sound_ms(played) if played else 1000 * seconds,
+                       lost_sound_ms(between(self.of_encoders(lecture, "sounded"), began, began + seconds)),
                        len(between(self.of_encoders(lecture, "led"), began, began + seconds)),
                        sum(each["bytes"] for each in made if each["frame_kind"] != "join_key") * 8e-3 / seconds,
                        [cores for cores, _ in used], [megabytes for _, megabytes in used])
@@ -122,7 +132,8 @@ class FullHost(Campus):
         megabytes = [max(each.megabytes[role] for each in outcomes) for role in (-1, 0)]
         print(f"{len(outcomes)} {clip.stem}: {min(rates):.1f} to {max(rates):.1f} fps, "
               f"worst second {min(each.worst_second for each in outcomes)}; "
-              f"{max(each.lost_sound_ms for each in outcomes)} ms of sound lost; "
+              f"{max(each.lost_sound_ms for each in outcomes)} ms of sound lost, "
+              f"{max(each.unsent_sound_ms for each in outcomes)} unsent; "
               f"{sum(each.takeovers for each in outcomes)} takeovers; "
               f"{statistics.mean(each.kbit_s for each in outcomes):.0f} kbit/s; "
               f"cores {cores[0]:.2f} + {cores[1]:.2f}; MB {megabytes[0]:.0f} + {megabytes[1]:.0f}")
