@@ -106,7 +106,7 @@ class Source {
   // until wake(), and then makes those from the last such time on.
   virtual void rest(Instant /*shown_until*/) {}
   virtual void wake() {}
-  // It shares its host with other lectures, and they leave next to nothing.
+  // It shares its host with other lectures, and they leave little of it.
   [[nodiscard]] virtual bool is_short_of_cores() const { return false; }
   // Whether their sender is known to have stamped its own before one that was shown.
   [[nodiscard]] virtual bool is_before(const SenderStamp& /*own*/, const SenderStamp& /*shown*/) const {

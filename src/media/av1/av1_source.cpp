@@ -20,7 +20,8 @@ constexpr Duration kMaxFrameTime = 1s;
 constexpr Duration kMaxKeyTime = 3s;
 // It leaves a thread a third of another's share. With less, it would seem to hang whenever the host is full.
 constexpr int kNicenessOfLargeWork = 5;
-constexpr double kLeastSpareCores = 0.1;
+// With a smaller share idle, a standby may have much to decode before it could take over.
+constexpr double kLeastSpareCores = 0.25;
 
 Encoded to_encoded(FrameId id, bool is_join_key, std::optional<Bytes> payload) {
   if (!payload) return {.id = id, .is_join_key = is_join_key, .is_wrong = true};

@@ -13,7 +13,7 @@ namespace holdfast::inline media {
 class Arrears {
  public:
   // What a takeover may be left to decode.
-  static constexpr Duration kMostOwed = 100ms;
+  static constexpr Duration kMostOwed = 70ms;
   // With keys that are further apart, it would decode nearly all anyway.
   static constexpr Duration kLongestKeySpacing = 3s;
 
