@@ -4,10 +4,12 @@
 
 #include <ranges>
 
-#include "core/relay/admission/capacity.h"
-
 namespace holdfast::inline control {
 namespace {
+
+// The picture pays for a dense lecture's spare seats, so there are only enough for an audience that is
+// lossier than usual.
+constexpr double kSeatsPerDenseStudent = 1.05;
 
 bool leaves_spare(std::uint32_t class_size, std::span<const RelayLimits> relays, double mbps) {
   if (class_size > 0) {

@@ -74,12 +74,22 @@ void Child::on_receipt(Instant now, const wire::Receipt& receipt) {
   if (progress_ &&
       (progress.run != progress_->run || term_of(progress.newest_spine) != term_of(progress_->newest_spine)))
     is_fed_ = false;
+  if (progress_ && progress.run.epoch != progress_->run.epoch) carried_ = {};
+  if (progress.carried != carried_[0].id) {
+    std::shift_right(carried_.begin(), carried_.end(), 1);
+    carried_[0] = {progress.carried, progress.source_now + path().least_round_trip() + kCarriedAhead};
+  }
   progress_ = progress;
   progress_at_ = now;
   sound_.hear(now, progress.sound);
   requests_ = receipt.requests;
   sender_.on_arrivals(now, stamp(now), receipt.arrivals);
   sender_.cancel_if([](const Transfer& transfer) { return transfer.is_delivered(); });
+}
+
+FrameId Child::carried(SourceTime now) const {
+  const auto* const due = std::ranges::find_if(carried_, [&](const Carried& each) { return each.by <= now; });
+  return due == carried_.end() ? FrameId{} : due->id;
 }
 
 bool Child::on_stamps(Instant now, Duration its_stamp, Duration echo) {

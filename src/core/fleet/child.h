@@ -57,6 +57,8 @@ class Child final : private PieceSink {
   [[nodiscard]] const wire::Attach& attach() const { return attach_; }
   [[nodiscard]] const std::optional<wire::Report>& report() const { return report_; }
   [[nodiscard]] const std::optional<wire::Progress>& progress() const { return progress_; }
+  // By its receipts that have come due.
+  [[nodiscard]] FrameId carried(SourceTime now) const;
   [[nodiscard]] Duration age(Instant now) const { return now - granted_at_; }
   [[nodiscard]] Instant echoed_at() const { return echoed_at_; }
   [[nodiscard]] Instant progress_at() const { return progress_at_; }
@@ -97,6 +99,11 @@ class Child final : private PieceSink {
   bool on_stamps(Instant now, Duration stamp, Duration echo);
   [[nodiscard]] Duration stamp(Instant now) const { return now - granted_at_; }
 
+  struct Carried {
+    FrameId id{};
+    SourceTime by{};
+  };
+
   SessionId session_;
   Address address_;
   wire::Attach attach_;
@@ -104,6 +111,7 @@ class Child final : private PieceSink {
   Upward* upward_;  // only to an encoder
   Sender sender_;
   SoundSender sound_{{.patience = kBeaconInterval}};
+  std::array<Carried, 3> carried_{};  // the newest first
   Instant granted_at_;
   Duration its_stamp_{};
   Instant heard_at_;

@@ -346,12 +346,12 @@ Load Children::load(Instant now) const {
 }
 
 // Spares may feed each other in a ring. So one is left to its own parent, unless no leader hears it there.
-FrameId Children::carried() const {
+FrameId Children::carried(SourceTime now) const {
   FrameId least{UINT64_MAX};
   for (const auto& child : children_) {
     const std::optional<wire::Progress>& its = child->progress();
     if (child->is_counted())
-      least = std::min(least, its && its->run.epoch == cache_.epoch() ? its->carried : FrameId{});
+      least = std::min(least, its && its->run.epoch == cache_.epoch() ? child->carried(now) : FrameId{});
     if (child->attach().role == wire::ChildRole::kSpare && its && its->cut_off) return {};
   }
   return least;

@@ -71,7 +71,7 @@ class Children {
 
   [[nodiscard]] Load load(Instant now) const;
   // The newest frame that every relay below is known to have carried. With no relay below, it is past all.
-  [[nodiscard]] FrameId carried() const;
+  [[nodiscard]] FrameId carried(SourceTime now = SourceTime::max()) const;
   // Adds the children's requests to `own`, except those for a key that is already on its way to them.
   [[nodiscard]] wire::Requests requests(Instant now, wire::Requests own) const;
   // The map's rows for all its descendants and `own`, in the order of their ids.

@@ -47,4 +47,8 @@ inline constexpr Duration kEncoderSilence = 6 * kHelloInterval;
 // Another site is near if going through it adds no more than this to a viewer's round trip.
 inline constexpr Duration kNearDetour = 30ms;
 
+// A receipt says what will have been carried so much later, and the encoder waits until then. It may queue
+// about as long behind a full class's frames, which would otherwise make that class's loan smaller.
+inline constexpr Duration kCarriedAhead = 10ms;
+
 }  // namespace holdfast::inline core

@@ -58,10 +58,10 @@ TEST_F(TwoLectures, SoTakingThemSlowsNobodyDown) {
   EXPECT_EQ(ms_to_carry(), 300);
 }
 
-TEST_F(TwoLectures, SeatsThatNoNewcomerMayTakeAreLent) {
-  large.post(kStart, {});
-  small.post(kStart, {250, 250, 500});
-  EXPECT_EQ(ms_to_carry(), 200);
+TEST_F(TwoLectures, AFrameIsCalledCarriedAheadOnlyAtTheGuaranteedRate) {
+  small.on_frame(kStart, frame(1), 400ms);
+  EXPECT_EQ(small.carried(kStart + 97ms, 10ms), FrameId{});
+  EXPECT_EQ(small.carried(kStart + 98ms, 10ms), frame(1).id);
 }
 
 TEST_F(TwoLectures, KeysComeBeforeLoans) {

@@ -160,11 +160,14 @@ TEST(DenseLectures, KeepTheirPictureAsTheirClassesFillWhereAnswersLimitTheLoan) 
   const SimulatedRun of_all = play(json);
   leave_most_seats_empty(json);
   const SimulatedRun of_few = play(json);
-  EXPECT_NEAR(made_bytes(of_few) / made_bytes(of_all), 1, 0.035);
-  const double full = of_all.report.picture_share.value();
-  const double empty = of_few.report.picture_share.value();
-  const KnownIssue issue("smaller-loan-when-full", "difference between empty and full");
-  EXPECT_NEAR(empty, full, 0.02);
+  EXPECT_NEAR(made_bytes(of_few) / made_bytes(of_all), 1, 0.012);
+  const auto share_after_the_keys = [](const SimulatedRun& run) {
+    const auto is_kept = [](const LogOwner& /*owner*/, const StampedEvent& stamped) {
+      return stamped.event.kind != EventKind::kDisplayed || stamped.at > 9s;
+    };
+    return run.judge_changed(is_kept).picture_share.value();
+  };
+  EXPECT_NEAR(share_after_the_keys(of_few), share_after_the_keys(of_all), 0.01);
 }
 
 // Either relay alone has room for its class of 40, and all ask at the first.
@@ -176,24 +179,14 @@ Json lone_lecture_on_two_relays(int viewers) {
   return json;
 }
 
-TEST(ALoneDenseLecture, BorrowsTheRoomThatIsKeptForALostRelay) {
-  Json json = lone_lecture_on_two_relays(40);
-  const SimulatedRun run = play(json);
-  expect_smooth(run);
-  EXPECT_EQ(run.report.viewers.admitted, 40);
-  json["sites"][0]["relays"] = {0, 0};
-  EXPECT_GT(made_bytes(run), 1.4 * made_bytes(play(json)));
-}
-
-TEST(ALoneDenseLecture, KeepsItsPictureAsItFillsAndRefusesThoseWhoWouldChangeIt) {
+TEST(ALoneDenseLecture, SeatsMoreThanItsClassWhileTheLinksHaveRoomAndKeepsItsPicture) {
   const SimulatedRun crowded = play(lone_lecture_on_two_relays(70));
   expect_smooth(crowded);
-  EXPECT_GE(crowded.report.viewers.admitted, 42);
-  EXPECT_LT(crowded.report.viewers.admitted, 55);
-  EXPECT_NEAR(made_bytes(crowded) / made_bytes(play(lone_lecture_on_two_relays(3))), 1, 0.035);
+  EXPECT_EQ(crowded.report.viewers.admitted, 70);
+  EXPECT_NEAR(made_bytes(crowded) / made_bytes(play(lone_lecture_on_two_relays(3))), 1, 0.012);
 }
 
-TEST(ALoneDenseLecture, SeatsTheRestOfItsClassInThatRoomOnceARelayIsLost) {
+TEST(ALoneDenseLecture, SeatsTheRestOfItsClassOnceARelayIsLost) {
   Json json = lone_lecture_on_two_relays(20);
   json.merge_patch(Json::parse(R"({"duration_s": 30, "checks": {"masked": true, "refusals": "none"},
     "stream": {"key_bytes": 25000},
@@ -204,7 +197,7 @@ TEST(ALoneDenseLecture, SeatsTheRestOfItsClassInThatRoomOnceARelayIsLost) {
   EXPECT_EQ(run.report.viewers.admitted, 40);
 }
 
-TEST(ALoneDenseLecture, SeatsItsClassInThatRoomWhenStudentsCannotReachTheOtherRelay) {
+TEST(ALoneDenseLecture, SeatsItsClassWhenStudentsCannotReachTheOtherRelay) {
   Json json = lone_lecture_on_two_relays(40);
   json.merge_patch(Json::parse(R"({"checks": {"refusals": "none"}, "stream": {"key_bytes": 25000},
     "events": [{"at_s": 0.5, "kind": "partition", "who": {"relay_ids": [1]}, "peer": {"role": "its_viewers"},

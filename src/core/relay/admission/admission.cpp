@@ -30,8 +30,6 @@ constexpr double kBytesPerMbit = 1e6 / 8;
 constexpr double kWaveringLossySeats = 0.125;
 // Of a dense lecture's seat, what its frames and sound take at most. The rest is for keys.
 constexpr double kSeatInUse = 0.9;
-// A few viewers whose own links fail take less of the reserve than this leaves.
-constexpr double kReserveInUse = 0.9;
 // Behind others' keys, a joiner's may wait for this long.
 constexpr Duration kLongestKeyLine = 800ms;
 
@@ -72,8 +70,7 @@ std::optional<wire::Refusal> Admission::judge(Instant now, const wire::Hello& he
   const bool is_here_for_it = is_owed && hello.stalled && !hello.borrows;
   const std::uint32_t free = free_seats(seated, is_here_for_it ? Ledger::Rank::kKept : Ledger::Rank::kOwed);
   if (!is_rescued && free <= closed + (is_owed ? 0 : held_seats(seated)) &&
-      !may_try_link(now, hello, is_watcher, seated) && !is_last_resort(now, hello, is_watcher, seated) &&
-      (is_watcher || !is_back_for_reserve(now, hello, seated)))
+      !may_try_link(now, hello, is_watcher, seated) && !is_last_resort(now, hello, is_watcher, seated))
     return hello.by_choice ? wire::Refusal{RefusalReason::kUnavailable} : turn_away(now, hello, is_watcher);
   if (!is_watcher && (must_newcomers_wait(now) || is_rush_ahead_of_gauge(seated)))
     return wire::Refusal{RefusalReason::kUnavailable, kRetryAfter};
@@ -255,23 +252,6 @@ std::uint32_t Admission::booked_by_others(std::size_t seated) const {
                        minus_or_zero(std::max(unbooked, booked_.assured(reviewed_at_, seated)), seated));
 }
 
-// A dense lecture with nobody to borrow from has the room that is there for a lost relay's viewers. So that
-// its picture stays as it fills, no newcomer gets those seats, unless such viewers are taking them just now.
-std::uint32_t Admission::lent_reserve(std::size_t seated) const {
-  if (!rate().is_dense() || account_.others(Ledger::Rank::kBooked).seats > 0) return 0;
-  const bool is_needed = key_room_.is_open(reviewed_at_ - wire::kLease) &&
-                         free_seats(seated) < kReserveInUse * booked_.reserve();
-  return is_needed ? 0 : booked_.reserve();
-}
-
-// One of the class that was sent on has come back, so it cannot reach the seats that are open elsewhere.
-bool Admission::is_back_for_reserve(Instant now, const wire::Hello& hello, std::size_t seated) {
-  if (lent_reserve(seated) == 0 || !booked_.is_anyone_awaited() || free_seats(seated) <= owed_here(seated) ||
-      kept_from_line_.size() >= kMostSentOn)
-    return false;
-  return now >= kept_from_line_.try_emplace(hello.viewer, now).first->second + kRedirectTakes;
-}
-
 Ledger::Claim Admission::seat_claim() const {
   return {.seats = 1,
           .bytes_per_s = std::llround(stream_cap_mbps() * kSeatToCap * kBytesPerMbit),
@@ -311,8 +291,7 @@ void Admission::post_stake(Instant now, std::size_t seated) {
   const double room =
       std::min(slow_link_mbps().value_or(config_.egress_mbps) * kBytesPerMbit, cpu().seats * seat_bytes);
   loans_.post(now, {.held = std::llround(seats * seat_bytes),
-                    .lendable = std::llround(seats * rate().guaranteed_mbps * kSeatToCap * kBytesPerMbit),
-                    .reserve = lent_reserve(seated) * seat_claim().bytes_per_s});
+                    .lendable = std::llround(seats * rate().guaranteed_mbps * kSeatToCap * kBytesPerMbit)});
   if (!rate().is_dense()) return;
   account_.lending().set_room(deepest_level() < kDeepestLevel ? 0 : std::llround(room));
   account_.lending().hold_back_until(key_queue_.waited_at + 2 * kReportInterval);
@@ -485,7 +464,7 @@ std::uint32_t Admission::owed_here(std::size_t seated) const {
 }
 
 std::uint32_t Admission::held_seats(std::size_t seated) const {
-  return std::min(owed_here(seated) + booked_by_others(seated) + lent_reserve(seated), free_seats(seated));
+  return std::min(owed_here(seated) + booked_by_others(seated), free_seats(seated));
 }
 
 wire::MapRow Admission::row(std::size_t seated) const {

@@ -3,6 +3,7 @@
 #include <optional>
 
 #include "core/fleet/fleet_map.h"
+#include "core/fleet/timing.h"
 #include "core/relay/admission/booked_seats.h"
 #include "core/relay/admission/capacity.h"
 #include "core/relay/admission/key_room.h"
@@ -49,7 +50,7 @@ class Admission {
   void set_key_queue(KeyQueue queue) { key_queue_ = queue; }
   // These two are for the loans of a dense lecture.
   void on_frame(Instant now, const CutFrame& frame);
-  [[nodiscard]] FrameId carried(Instant now) { return loans_.carried(now); }
+  [[nodiscard]] FrameId carried(Instant now) { return loans_.carried(now, kCarriedAhead); }
   [[nodiscard]] double link_part() const { return account_.link_part(); }
 
   [[nodiscard]] Rate rate() const;
@@ -94,8 +95,6 @@ class Admission {
   [[nodiscard]] bool is_rush_ahead_of_gauge(std::size_t seated) const;
   [[nodiscard]] bool may_try_link(Instant now, const wire::Hello& hello, bool is_watcher, std::size_t seated);
   [[nodiscard]] std::uint32_t booked_by_others(std::size_t seated) const;
-  [[nodiscard]] std::uint32_t lent_reserve(std::size_t seated) const;
-  bool is_back_for_reserve(Instant now, const wire::Hello& hello, std::size_t seated);
   [[nodiscard]] std::size_t lossy_seats() const;
   [[nodiscard]] std::int64_t key_bytes() const;
   // Nothing unless its link is what limits it.
@@ -133,7 +132,7 @@ class Admission {
   std::size_t lossy_ = 0;
   std::size_t overweight_ = 0;  // those of its lossy_seats() that no viewer may have
   KeyQueue key_queue_;
-  boost::unordered_flat_map<ViewerId, Instant> kept_from_line_;  // of keys, or from the reserve
+  boost::unordered_flat_map<ViewerId, Instant> kept_from_line_;  // of keys
   std::uint32_t crowded_ = 0;
   Instant reviewed_at_ = kLongAgo;
   Instant fitted_at_ = kLongAgo;

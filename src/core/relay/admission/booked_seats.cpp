@@ -5,24 +5,10 @@
 #include "core/relay/admission/capacity.h"
 
 namespace holdfast::inline core {
-namespace {
-
-// It is the same however much of the class has come, and all but nothing once a relay is lost.
-std::uint32_t reserve_of(std::uint32_t booked, const Load& fleet) {
-  if (fleet.relays < 2) return 0;
-  const auto expected = static_cast<std::uint32_t>(booked * kSeatsPerDenseStudent);
-  const std::uint32_t awaited =
-      minus_or_zero(expected, minus_or_zero(fleet.members + fleet.guests, fleet.lent));
-  return std::min(booked / (fleet.relays - 1), minus_or_zero(fleet.free_seats, fleet.displaced + awaited)) /
-         fleet.relays;
-}
-
-}  // namespace
 
 void BookedSeats::review(Instant now, std::span<const wire::MapRow> rows, const Load& fleet,
                          std::size_t seated, std::uint32_t free_seats) {
   if (rows.empty() || config_.booked_in_fleet < config_.booked_seats) return;
-  reserve_ = reserve_of(config_.booked_in_fleet, fleet);
   awaited_ =
       minus_or_zero(config_.booked_in_fleet,
                     std::max<std::size_t>(minus_or_zero(fleet.members + fleet.guests, fleet.lent), seated));

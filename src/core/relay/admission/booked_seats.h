@@ -25,15 +25,11 @@ class BookedSeats {
   [[nodiscard]] std::uint32_t kept() const { return kept_.value_or(config_.booked_seats); }
   // How many of the class the relay may seat, whatever others have booked.
   [[nodiscard]] std::uint32_t assured(Instant now, std::size_t seated) const;
-  [[nodiscard]] bool is_anyone_awaited() const { return awaited_ > 0U; }
-  // Of the seats that the fleet has for the loss of a relay, this one's part, while the class needs none.
-  [[nodiscard]] std::uint32_t reserve() const { return reserve_; }
 
  private:
   const RelayConfig& config_;
   std::optional<std::uint32_t> awaited_;  // of the class, in the whole fleet
   std::optional<std::uint32_t> kept_;
-  std::uint32_t reserve_ = 0;
   Instant kept_at_ = kLongAgo;
   Instant admitted_at_ = kLongAgo;
 };

@@ -14,10 +14,6 @@ inline constexpr double kByteCost = 1e-9;
 // The rest is for slide flips, handshakes, and a neighbour that slows a shared core down.
 inline constexpr double kTargetBusy = 0.8;
 
-// The picture pays for a dense lecture's spare seats, so there are only enough for an audience that is
-// lossier than usual.
-inline constexpr double kSeatsPerDenseStudent = 1.05;
-
 constexpr double viewer_cost(bool has_sound) {
   return kViewerCost + (has_sound ? kSoundCost : 0);
 }

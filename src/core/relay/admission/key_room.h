@@ -33,9 +33,6 @@ class KeyRoom {
     arrivals_.push_back({rescued_at_ + wire::kLease, seated});
   }
 
-  // No key of theirs has begun yet.
-  [[nodiscard]] bool is_open(Instant now) const { return now < rescued_at_ + wire::kLease; }
-
   // For Load::overdrawn.
   [[nodiscard]] std::uint32_t overdrawn(Instant now, const Link& link) const {
     if (now > rescued_at_ + wire::kLease + 2 * kSending) return 0;

@@ -14,7 +14,7 @@ double Lending::speed() const {
   if (at_ < held_back_until_) return 1;
   const std::int64_t unbooked = room_ - total_.held;
   const std::int64_t busy =
-      std::max<std::int64_t>(std::max<std::int64_t>(unbooked - total_.reserve, 0) + busy_lendable_, 1);
+      std::max<std::int64_t>(std::max<std::int64_t>(unbooked, 0) + busy_lendable_, 1);
   return std::max(1.0, static_cast<double>(unbooked + total_.lendable) / static_cast<double>(busy));
 }
 
@@ -46,7 +46,6 @@ void Lending::Line::post(Instant now, Stake stake) {
   link_.advance(now);
   link_.total_.held += stake.held - stake_.held;
   link_.total_.lendable += stake.lendable - stake_.lendable;
-  link_.total_.reserve += stake.reserve - stake_.reserve;
   if (busy_) link_.busy_lendable_ += stake.lendable - stake_.lendable;
   stake_ = stake;
 }
@@ -74,10 +73,11 @@ void Lending::Line::on_frame(Instant now, const FrameHeader& header, Duration ta
 }
 
 // A frame that has yet to arrive will take its time too, so nothing after it counts.
-FrameId Lending::Line::carried(Instant now) {
+FrameId Lending::Line::carried(Instant now, Duration ahead) {
   link_.advance(now);
+  const double served = link_.served_ + to_seconds(ahead);
   for (auto next = waiting_.begin();
-       next != waiting_.end() && next->first == next_serial_ && next->second.done <= link_.served_;
+       next != waiting_.end() && next->first == next_serial_ && next->second.done <= served;
        next = waiting_.erase(next), ++next_serial_)
     carried_ = next->second.id;
   return carried_;

@@ -18,7 +18,6 @@ class Lending {
   struct Stake {
     std::int64_t held = 0;
     std::int64_t lendable = 0;  // what of that is idle while it has no frame to send
-    std::int64_t reserve = 0;   // beyond those, what no newcomer may take
   };
 
   // A lecture's part in it.
@@ -32,8 +31,8 @@ class Lending {
     void post(Instant now, Stake stake);
     // It takes that long at the guaranteed rate.
     void on_frame(Instant now, const FrameHeader& header, Duration takes);
-    // The newest frame that has been carried, with all before it.
-    FrameId carried(Instant now);
+    // The newest frame that is sure to be carried within `ahead`, with all before it.
+    FrameId carried(Instant now, Duration ahead = {});
 
    private:
     friend class Lending;
