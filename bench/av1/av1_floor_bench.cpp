@@ -26,6 +26,19 @@ void save(const Picture& picture, int number) {
   std::ranges::copy(luma, std::ostreambuf_iterator(file));
 }
 
+// Its bytes, those of a plain lossless key, and the CPU that it takes to make and to decode.
+void print_join(JoinKeyCoder& join_keys, const Spine& spine) {
+  const Stopwatch making;
+  const Bytes key = join_keys.encode(spine).value();
+  const double making_ms = making.cpu_ms();
+  const Stopwatch decoding;
+  Dav1dDecoder().show(key);
+  const double decoding_ms = decoding.cpu_ms();
+  const Bytes lossless =
+      join_keys.encode({.decoded = spine.decoded, .stream_size = spine.stream_size}).value();
+  std::printf("%zu %zu %.0f %.0f\n", key.size(), lossless.size(), making_ms, decoding_ms);
+}
+
 void replay(Clip& clip, Clip& originals, Rate rate, const std::set<int>& saved) {
   const Duration playout = dense_playout(rate.guaranteed_mbps);
   FrameCoder coder(rate.max_mbps, playout);
@@ -36,7 +49,9 @@ void replay(Clip& clip, Clip& originals, Rate rate, const std::set<int>& saved) 
   AomDecoder reference_decoder;
   SharedPicture before;
   SharedPicture shown;
-  std::puts("capture spine room bytes width decibels ms cpu_ms decode_ms join_bytes");
+  std::puts(
+      "capture spine room bytes width decibels ms cpu_ms decode_ms join_bytes lossless_bytes join_ms "
+      "join_decode_ms");
   for (int number = 0; const SharedPicture input = clip.next(); ++number) {
     const auto [picture, change_bytes, motion] = take_step(before, input);
     const Instant now{kCapturePeriod * number};
@@ -44,7 +59,8 @@ void replay(Clip& clip, Clip& originals, Rate rate, const std::set<int>& saved) 
                                            .change_bytes = change_bytes,
                                            .needs_key = !before,
                                            .wants_spine = now >= coder.next_part_at()});
-    if (std::exchange(before, picture)) request.room = window.room(now);
+    before = picture;
+    request.room = window.room(now);
     const Stopwatch coding;
     const Bytes payload = coder.encode(now, picture, request, change_bytes).value();
     const std::pair times{coding.ms(), coding.cpu_ms()};
@@ -59,11 +75,11 @@ void replay(Clip& clip, Clip& originals, Rate rate, const std::set<int>& saved) 
       throw std::runtime_error("the two decoders differ at capture " + std::to_string(number));
     const SharedPicture seen = shown->size() == input->size() ? shown : fit_picture(*shown, input->size());
     if (saved.contains(number)) save(*seen, number);
+    std::printf("%d %d %u %zu %d %.2f %.1f %.1f %.1f ", number, request.kind == FrameKind::kInner ? 0 : 1,
+                request.room.value_or(FrameRoom{}).bytes, payload.size(), shown->width(0),
+                compare(*originals.next(), *seen).whole, times.first, times.second, decode_ms);
     const bool is_joined = number % (2 * kCapturesPerSecond) == kCapturesPerSecond;
-    std::printf("%d %d %u %zu %d %.2f %.1f %.1f %.1f %zu\n", number,
-                request.kind == FrameKind::kInner ? 0 : 1, request.room.value_or(FrameRoom{}).bytes,
-                payload.size(), shown->width(0), compare(*originals.next(), *seen).whole, times.first,
-                times.second, decode_ms, is_joined ? join_keys.encode(coder.spine()).value().size() : 0);
+    is_joined ? print_join(join_keys, coder.spine()) : static_cast<void>(std::puts("0 0 0 0"));
   }
 }
 

@@ -17,12 +17,13 @@ from statistics import mean
 
 HERE = Path(__file__).resolve().parent
 FPS = 30
-TURN, READABLE, SHARP = 30, 9, 54
-# The page of `reading` comes at capture 135, and scrolls from 165 to 183.
-READING = ["slide:30", "dense_slide:105", "reading:105"]
-SCROLLING = list(range(167, 186, 3))
+# The first slide is at rest by then.
+TURN, READABLE, SHARP = 150, 9, 54
+# The page of `reading` comes at capture 255, and scrolls from 285 to 303.
+READING = [f"slide:{TURN}", "dense_slide:105", "reading:105"]
+SCROLLING = list(range(287, 306, 3))
 CLIPS = {"page": ["--only", *READING], "camera": ["--camera", "--only", *READING],
-         "film": ["--only", "slide:30", "full_film:180", "slide:30"],
+         "film": ["--only", f"slide:{TURN}", "full_film:180", "slide:30"],
          "hard": ["--only", "slide:15", "hard_scroll:90", "noise:45", "typing:30", "film:60"]}
 Frames = list[dict[str, float]]
 
@@ -45,7 +46,7 @@ def share_read(folder: Path, capture: int) -> float:
 def code(folder: Path, options: argparse.Namespace) -> Frames:
     folder.mkdir(parents=True, exist_ok=True)
     if not (folder / "clip.scenes").exists():
-        subprocess.run([HERE / "make_lecture.py", folder / "clip", "--seed", str(options.seed), "--seconds", "8",
+        subprocess.run([HERE / "make_lecture.py", folder / "clip", "--seed", str(options.seed), "--seconds", "12",
                         *CLIPS[folder.name]], check=True)
     saved = [TURN, TURN + READABLE, TURN + SHARP, *SCROLLING]
     table = subprocess.run([HERE.parents[1] / "build/av1_floor_bench", "clip.ts", "clip.mkv", str(options.mbps),
@@ -75,14 +76,14 @@ def main() -> None:
         reading = {name: pool.map(share_read, [top / name] * 8, [TURN + READABLE, *SCROLLING])
                    for name in ("page", "camera")}
         (page, *scroll), (camera_page, *camera_scroll) = reading["page"], reading["camera"]
-    film = clips["film"][30:210]
+    film = clips["film"][TURN:TURN + 180]
     frames = [frame for clip in clips.values() for frame in clip[1:]]
     inf = float("inf")
     # Each has the least and the most that it may be.
     figures = [("a dense page: words at 0.3 s, %", page, 98, inf),
-               ("  45 dB after, s", seconds_to(clips["page"][TURN:135], 45), 0, SHARP / FPS),
+               ("  45 dB after, s", seconds_to(clips["page"][TURN:255], 45), 0, SHARP / FPS),
                ("  the same beside a camera: words", camera_page, 0, inf),
-               ("  45 dB after, s", seconds_to(clips["camera"][TURN:135], 45), 0, inf),
+               ("  45 dB after, s", seconds_to(clips["camera"][TURN:255], 45), 0, SHARP / FPS),
                ("a scroll: words, %", mean(scroll), 85, inf),
                ("  in its worst picture", min(scroll), 0, inf),
                ("  beside a camera", mean(camera_scroll), 0, inf),

@@ -5,6 +5,7 @@
 
 #include "core/base/invariant.h"
 #include "media/av1/fit_picture.h"
+#include "media/av1/merge_key.h"
 #include "transport/net/clock.h"
 #include "transport/net/wait.h"
 
@@ -171,6 +172,7 @@ std::optional<Capture> Av1Source::take_capture(Instant until) {
 void Av1Source::encode(Instant now, const EncodeRequest& request) {
   slots_before_ = slots_;
   slots_.apply(request);
+  last_room_ = request.room;
   invariant(taken_.picture && request.id == taken_.capture.id, "the capture encoded is the one taken last");
   const bool key = is_key(request.kind);
   invariant(key || has_reference_, "the first picture gets a key");
@@ -213,8 +215,8 @@ void Av1Source::encode_join_key(Instant /*now*/, FrameId spine) {
 
 void Av1Source::encode_merge_key(Instant /*now*/, FrameId id) {
   invariant(taken_.picture && id == taken_.capture.id, "the capture encoded is the one taken last");
-  join_key_thread_.post([this, id, taken = taken_] {
-    finish({to_encoded(id, true, JoinKeyCoder::encode_lossy(taken.picture)), {taken.capture.at, taken.made}});
+  join_key_thread_.post([this, id, taken = taken_, room = last_room_] {
+    finish({to_encoded(id, true, merge_key(taken.picture, room)), {taken.capture.at, taken.made}});
   });
 }
 

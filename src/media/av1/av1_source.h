@@ -146,7 +146,8 @@ class Av1Source : public Source {
   Capturer::Taken taken_;
   std::uint64_t id_offset_ = 0;  // from the capturer's numbers to the stream's, modulo 2^64
   SlotTable slots_;
-  SlotTable slots_before_;      // the frame under way
+  SlotTable slots_before_;  // the frame under way
+  std::optional<FrameRoom> last_room_;
   bool has_reference_ = false;  // of the coded size
   bool is_resuming_ = false;
   bool may_replay_pages_ = true;

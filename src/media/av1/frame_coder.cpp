@@ -11,7 +11,7 @@ constexpr std::size_t kMaxPageFrames = 4;
 constexpr int kLeastPixelsToShift = 1'400'000;
 
 // A key of a page would overdraw a dense lecture's window several times. So it shows only the commonest
-// colour, and the frames after it paint the page.
+// colour, and the frames after it paint the page. Its join keys are then small too.
 SharedPicture paper_for(const SharedPicture& picture) {
   auto paper = std::make_shared<Picture>(picture->size(), Picture::Unfilled{});
   for (int plane = 0; plane < Picture::kPlanes; ++plane) {
@@ -88,7 +88,8 @@ std::optional<Bytes> FrameCoder::encode_dense(Instant now, const SharedPicture& 
   if (!request.room) fitter_.on_other_frame(now, picture, frame->size());
   if (request.kind != FrameKind::kInner) {
     spine_ = {.decoded = {request.refresh_slot, coder_->decoded(request.refresh_slot)},
-              .stream_size = coder_->size()};
+              .stream_size = coder_->size(),
+              .canvas = dense_->canvas(request.refresh_slot)};
   }
   return frame;
 }
@@ -100,6 +101,7 @@ void FrameCoder::extend_spine(const EncodeRequest& request, const SlotPicture& r
   const std::uint8_t slot = key ? std::uint8_t{0} : request.refresh_slot;
   spine_.decoded = {slot, coder_->decoded(slot)};
   spine_.stream_size = coder_->size();
+  spine_.canvas = nullptr;
 
   Page& page = spine_.page;
   const std::size_t bytes = frame.payload.size();

@@ -8,6 +8,7 @@
 
 #include "core/base/terms.h"
 #include "media/av1/dav1d_decoder.h"
+#include "media/av1/dense/repainter.h"
 #include "media/av1/obu.h"
 
 namespace holdfast::inline media {
@@ -134,17 +135,12 @@ std::optional<Bytes> JoinKeyCoder::encode(const Spine& spine) {
   const PictureSize size = std::max(spine.stream_size, picture->size());
   if (!coder_ || coder_->size() != size) coder_.emplace(size);
   if (std::optional<Bytes> replayed = replay(spine)) return replayed;
+  if (std::optional<Bytes> repainted = repaint_page(spine)) return repainted;
   Bytes key = picture->size() == size ? coder_->encode_key(picture, kLosslessQuantizer)
                                       : smaller_key(*picture, *coder_);
   if (decode(key) == *picture) return key;
   coder_.reset();
   return std::nullopt;
-}
-
-std::optional<Bytes> JoinKeyCoder::encode_lossy(const SharedPicture& picture) {
-  SlotCoder coder(picture->size());
-  Bytes key = coder.encode_key(picture, Quantizer::kUsual);
-  return coder.keep({.kind = FrameKind::kSharedKey}, key) ? std::optional(std::move(key)) : std::nullopt;
 }
 
 std::optional<Bytes> JoinKeyCoder::replay(const Spine& spine) {
@@ -167,6 +163,15 @@ std::optional<Bytes> JoinKeyCoder::replay(const Spine& spine) {
     return std::move(whole.payload);
   replay_.reset();
   return std::nullopt;
+}
+
+std::optional<Bytes> JoinKeyCoder::repaint_page(const Spine& spine) {
+  const Picture& picture = *spine.decoded.picture;
+  const auto repainting = spine.canvas ? repaint(*spine.canvas, picture, coder_->blank_key()) : std::nullopt;
+  if (!repainting) return std::nullopt;
+  Bytes key = coder_->encode_key(repainting->rest, kLosslessQuantizer);
+  append(key, repainting->frames);
+  return decode(key) == picture ? std::optional(std::move(key)) : std::nullopt;
 }
 
 void JoinKeyCoder::Replay::add(const PageFrame& frame) {

@@ -8,14 +8,12 @@
 namespace holdfast::inline media {
 
 // Makes what brings a new decoder to a spine frame's exact picture, in that frame's slot. That is a lossless
-// key, or where it is smaller, the page's own frames with lossless corrections between them. Only the last
-// picture of a join key is shown.
+// key, or where it is smaller, the page's own frames with lossless corrections between them, or a dense
+// lecture's cells painted again. Only the last picture of a join key is shown.
 class JoinKeyCoder {
  public:
   // Gives nothing if dav1d does not arrive at that picture.
   std::optional<Bytes> encode(const Spine& spine);
-  // A key of the usual quality, for two leaders to merge at. Nothing if dav1d makes another picture of it.
-  static std::optional<Bytes> encode_lossy(const SharedPicture& picture);
 
  private:
   struct Replay {
@@ -26,6 +24,7 @@ class JoinKeyCoder {
   };
 
   std::optional<Bytes> replay(const Spine& spine);
+  std::optional<Bytes> repaint_page(const Spine& spine);
   std::optional<Replay> begin(const PageFrame& flip);
   void correct(Replay& replay, const SlotPicture& target);
 

@@ -9,6 +9,8 @@
 
 namespace holdfast::inline media {
 
+class Canvas;
+
 struct SlotPicture {
   std::uint8_t slot = 0;
   SharedPicture picture;
@@ -26,7 +28,8 @@ using Page = std::vector<std::shared_ptr<const PageFrame>>;
 struct Spine {
   SlotPicture decoded;
   Page page;  // the last key or large change, then what sharpened it; empty if another encoder made those
-  PictureSize stream_size;  // if the picture may be smaller
+  PictureSize stream_size;               // if the picture may be smaller
+  std::shared_ptr<const Canvas> canvas;  // if the painter made it
 };
 
 }  // namespace holdfast::inline media

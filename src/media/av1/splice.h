@@ -34,6 +34,7 @@ struct FrameTools {
   unsigned deringing = 0;  // CDEF's two strengths, which change no block that lacks a residue
   bool chooses_transform_size = false;
   bool has_fewer_transforms = false;
+  std::optional<std::uint8_t> slot_of_moves;  // that the third reference names, if not the one that is read
 };
 
 struct LoneTile {
@@ -45,7 +46,7 @@ struct LoneTile {
 // tools.
 std::optional<LoneTile> read_lone_tile(ByteView frame, PictureSize size);
 
-// `data` is that of each of tiles_round(window).
+// `data` is that of each of tiles_round(window). The last frame of a key fills every slot.
 Bytes write_frame(FrameSize size, const EncodeRequest& request, const FrameTools& tools, const Area& window,
                   const std::vector<Bytes>& data);
 

@@ -44,6 +44,23 @@ TEST(Window, AKeyEmptiesItAndLeavesNoDebt) {
   EXPECT_NEAR(window.room(kStart + 100ms).bytes, 12'500, 1);
 }
 
+TEST(Window, FramesMakeRoomForAMergeKeyWhichThenTakesAllItsBytes) {
+  Window window(kRate, 500ms, 30, kStart);
+  constexpr std::size_t kKey = 26'000;
+  Instant captured = kStart;
+  for (std::uint64_t id = 1; window.must_key_wait(kKey); ++id) {
+    ASSERT_LT(id, 11) << "it would be thrown away by now";
+    const FrameRoom room = window.room_beside_key(captured += 33ms);
+    EXPECT_GT(room.bytes, 1000);
+    window.on_made(frame(id), captured, room.bytes);
+  }
+  const std::uint32_t before = window.room(captured).bytes;
+  ASSERT_GE(before, kKey);
+  window.on_made(frame(20, FrameKind::kSharedKey), kStart, kKey);
+  EXPECT_NEAR(window.room(captured).bytes, before - kKey, 1);
+  EXPECT_FALSE(window.must_key_wait(300'000));
+}
+
 TEST(Window, LoansStopAtTheCap) {
   Window window(kRate, 500ms, 30, kLongAgo);
   double made = 0;

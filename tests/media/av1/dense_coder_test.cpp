@@ -10,6 +10,7 @@
 #include "kits/av1_kit/station.h"
 #include "media/av1/aom_decoder.h"
 #include "media/av1/fit_picture.h"
+#include "media/av1/merge_key.h"
 #include "media/av1/obu.h"
 #include "media/av1/scroll_denoiser.h"
 
@@ -51,11 +52,12 @@ class DenseLecture : public testing::Test {
                                            .needs_key = !before || before->size() != input->size(),
                                            .wants_spine = now >= coder->next_part_at()},
                                           anchor_wanted);
-    if (std::exchange(before, step.picture)) request.room = window.room(now);
+    before = step.picture;
+    request.room = window.room(now);
     const std::optional<Bytes> payload = coder->encode(now, step.picture, request);
     ASSERT_TRUE(payload && !payload->empty()) << "the capture is lost";
     bytes = payload->size();
-    EXPECT_TRUE(!request.room || bytes <= request.room->bytes) << bytes << " bytes";
+    EXPECT_LE(bytes, request.room->bytes);
     planning.on_made(bytes);
     window.on_made({.id = request.id, .kind = request.kind}, now, bytes);
     anchors += request.kind == FrameKind::kAnchor ? 1 : 0;
@@ -79,8 +81,18 @@ class DenseLecture : public testing::Test {
     planning.planner.on_join_key(spine_id);
     Bytes key = JoinKeyCoder().encode(coder->spine()).value();
     EXPECT_TRUE(viewers.emplace_back().decode(key) == *spine.picture);
+    AomDecoder other;
+    std::optional<Picture> others;
+    for (const ByteView unit : temporal_units(key)) others = other.decode(unit);
+    EXPECT_TRUE(others == *spine.picture);
     EXPECT_TRUE(std::ranges::equal(sequence_header(key), sequence_header(first_key)));
     return key;
+  }
+
+  // Against a plain lossless key.
+  double share_of_join_key() {
+    const auto lossless = static_cast<double>(JoinKeyCoder().encode({.decoded = spine}).value().size());
+    return static_cast<double>(join().size()) / lossless;
   }
 
   void take_over() {
@@ -214,7 +226,7 @@ TEST_F(DenseLecture, PicturesOfEveryShapeAreExact) {
 }
 
 TEST_F(DenseLecture, WithNoRoomACaptureIsPutOffAndNothingIsLost) {
-  rest(page(0), 2);
+  rest(page(0), 72);
   for (const std::uint32_t room : {0, 10, 60, 300, 450, 700}) {
     const EncodeRequest request{
         .kind = FrameKind::kSpine, .read_slot = 0, .refresh_slot = 4, .room = FrameRoom{room, 9000, 700}};
@@ -243,6 +255,77 @@ TEST_F(DenseLecture, AStandbyThatJoinsInAHalvedFilmGoesOnAtTheStreamsSizeWithNoK
   const Picture picture = viewers[0].decode(standby.result().payload).value();
   ASSERT_EQ(picture.size(), kSize);
   EXPECT_GT(ink_shown(*page(0), picture), 0.98);
+}
+
+TEST_F(DenseLecture, TheJoinKeyOfAPageIsAboutHalfOfALosslessOneBesideACameraToo) {
+  rest(page(0), 120);
+  EXPECT_LT(share_of_join_key(), 0.6);
+  for (int capture = 0; capture < 120; ++capture) show(with_camera(page(1800), capture));
+  EXPECT_LT(share_of_join_key(), 0.65);
+}
+
+TEST_F(DenseLecture, SoIsThatOfAPageThatWasScrolledToByEvenAndOddSteps) {
+  rest(page(0), 120);
+  for (const int top : {14, 28, 42, 56, 70, 84}) show(page(top));
+  rest(page(84), 60);
+  EXPECT_LT(share_of_join_key(), 0.75);
+  auto odd = std::make_shared<Picture>(*page(100));
+  for (int y = 0; y + 1 < kSize.height; ++y) std::copy_n(odd->row(0, y + 1), kSize.width, odd->row(0, y));
+  rest(odd, 60);
+  EXPECT_LT(share_of_join_key(), 0.85);
+}
+
+TEST_F(DenseLecture, AJoinKeyHasFewPicturesHoweverLongThePageHasScrolled) {
+  for (int capture = 0; capture < 300; ++capture) show(page(2 * capture));
+  EXPECT_LE(temporal_units(join()).size(), 18);
+}
+
+// A page under a black band, in which the tops of some letters have that percentage of its brightness.
+SharedPicture with_secret(int percent, int scrolled = 0) {
+  auto picture = std::make_shared<Picture>(*page(scrolled));
+  std::fill_n(picture->row(0, 0), (96 - scrolled) * kSize.width, 0);
+  std::fill_n(picture->row(0, 26 - scrolled), 2 * kSize.width, 230);
+  for (int y = 0; y < 8 - scrolled; ++y) {
+    for (int x = 0; x < kSize.width; ++x)
+      picture->row(0, y)[x] = static_cast<std::uint8_t>(page(10)->row(0, y + scrolled)[x] * percent / 100);
+  }
+  return picture;
+}
+
+// In any of its pictures.
+int contrast_of_secret(ByteView key) {
+  EXPECT_GT(temporal_units(key).size(), 2);
+  Dav1dDecoder decoder;
+  int contrast = 0;
+  for (const ByteView unit : temporal_units(key)) {
+    const Picture step = decoder.decode(unit).value();
+    for (int left = 0; left + kCellSide <= kSize.width; left += kCellSide)
+      contrast = std::max(contrast, contrast_of(Square(step.view(), {left, 0, {kCellSide, 8}}).plane(0)));
+  }
+  return contrast;
+}
+
+// The painter only touches such a cell up, so its first coat still has the secret.
+TEST_F(DenseLecture, AJoinKeyHoldsNoGreyTextThatWasRubbedOutBesideABoldLine) {
+  rest(with_secret(45), 72);
+  ASSERT_GT(contrast_of_secret(join()), 50);
+  rest(with_secret(0), 36);
+  EXPECT_LE(contrast_of_secret(join()), 24);
+}
+
+TEST_F(DenseLecture, NorWhatHasScrolledOutOfACellThatStays) {
+  rest(with_secret(100), 72);
+  rest(with_secret(100, 16), 24);
+  EXPECT_LE(contrast_of_secret(join()), 24);
+}
+
+TEST_F(DenseLecture, AMergeKeyFitsItsPartOfTheWindowAndShowsThePage) {
+  const FrameRoom room = window.room({});
+  const Bytes key = merge_key(page(0), room).value();
+  EXPECT_LE(key.size(), room.for_merge_key());
+  spine = {0, std::make_shared<Picture>(viewers[0].decode(key).value())};
+  EXPECT_GT(ink_shown(*page(0), *spine.picture), 0.2);
+  EXPECT_GT(merge_key(page(0), std::nullopt).value().size(), room.window);
 }
 
 class RandomDenseLecture : public DenseLecture, public testing::WithParamInterface<int> {};

@@ -42,10 +42,15 @@ void Producer::start_merge_key(Instant now, const Capture& capture) {
   source_.encode_merge_key(now, capture.id);
 }
 
+bool Producer::lacks_room_for_merge_key() const {
+  return window_ && window_->must_key_wait(held_key_->payload.size());
+}
+
 void Producer::release_merge_key(Instant now) {
   if (now - held_since_ > kKeyLead || !is_merge_wanted(now)) {
     discard(*std::exchange(held_key_, {}));
-  } else if (now >= fence_.limiter().opens_at() && fence_.seek_votes(now) && !encoding_) {
+  } else if (now >= fence_.limiter().opens_at() && fence_.seek_votes(now) && !encoding_ &&
+             !lacks_room_for_merge_key()) {
     publish_merge_key(now);
   }
 }

@@ -100,7 +100,7 @@ bool Producer::is_join_key_wanted(Instant now) const {
 
 Instant Producer::deadline() const {
   if (is_key_unaccepted_) return fence_.next_vote_request_at();
-  if (!held_key_ || (is_making_merge_key() && encoding_)) return kNever;
+  if (!held_key_ || (is_making_merge_key() && (encoding_ || lacks_room_for_merge_key()))) return kNever;
   return std::max(fence_.limiter().opens_at(),
                   fence_.needs_votes() ? fence_.next_vote_request_at() : kLongAgo);
 }
@@ -315,10 +315,9 @@ void Producer::start_frame(Instant now, const Capture& capture, const Plan& plan
   if (newest_made_ != FrameId{}) --counts_.skipped_captures;
   EncodeRequest request = plan.request;
   request.may_be_smaller = peer_.follows_smaller_frames();
-  // Nobody watches before the first key.
-  if (window_ && (newest_made_ != FrameId{} || inheritance_.newest_known != FrameId{})) {
-    window_->on_carried(children_.carried());
-    request.room = window_->room(capture.at);
+  if (window_) {
+    window_->on_carried(children_.carried(source_time(now)));
+    request.room = is_making_merge_key() ? window_->room_beside_key(capture.at) : window_->room(capture.at);
   }
   encoding_ = {.epoch = cache_.epoch(),
                .id = capture.id,

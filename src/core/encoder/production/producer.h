@@ -96,6 +96,7 @@ class Producer {
   [[nodiscard]] bool is_making_merge_key() const { return keying_ && keying_->kind == FrameKind::kSharedKey; }
   bool is_stale_beside_rival(Instant now, const Capture& capture);
   void start_merge_key(Instant now, const Capture& capture);
+  [[nodiscard]] bool lacks_room_for_merge_key() const;
   void release_merge_key(Instant now);
   void publish_merge_key(Instant now);
   void release_key(Instant now);

@@ -1,5 +1,7 @@
 #include "core/encoder/production/window.h"
 
+#include "core/base/saturating.h"
+
 namespace holdfast::inline core {
 namespace {
 
@@ -11,6 +13,7 @@ constexpr std::size_t kMostUncarried = 64;
 Window::Window(Rate rate, Duration playout, int fps, Instant spent_at)
     : bytes_(bytes_per_second_of(rate.guaranteed_mbps) * to_seconds(window_of(playout))),
       refill_(bytes_per_second_of(rate.guaranteed_mbps) / fps),
+      newest_(spent_at),
       guaranteed_(bytes_per_second_of(rate.guaranteed_mbps), bytes_),
       cap_(bytes_per_second_of(rate.max_mbps), bytes_) {
   guaranteed_.spend(spent_at, bytes_);
@@ -29,7 +32,20 @@ FrameRoom Window::room(Instant captured) const {
           .refill = static_cast<std::uint32_t>(refill_)};
 }
 
+FrameRoom Window::room_beside_key(Instant captured) const {
+  FrameRoom left = room(captured);
+  left.bytes =
+      std::max(minus_or_zero(left.bytes, left.for_merge_key()), std::min(left.bytes, left.refill / 4));
+  return left;
+}
+
+bool Window::must_key_wait(std::size_t size) const {
+  const FrameRoom left = room(newest_);
+  return size > left.bytes && size <= left.for_merge_key();
+}
+
 void Window::on_made(const FrameHeader& frame, Instant captured, std::size_t size) {
+  captured = newest_ = std::max(captured, newest_);  // a merge key follows later captures
   const auto bytes = static_cast<double>(size);
   const double room = room_with_loans(captured);
   const double taken = is_key(frame.kind) ? std::min(bytes, room) : bytes;

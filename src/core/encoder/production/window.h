@@ -18,7 +18,11 @@ class Window {
   Window(Rate rate, Duration playout, int fps, Instant spent_at);
 
   [[nodiscard]] FrameRoom room(Instant captured) const;
-  // A key cannot be fitted, and takes only what is left.
+  // While a merge key is being made, frames leave its part free, and take little until it is.
+  [[nodiscard]] FrameRoom room_beside_key(Instant captured) const;
+  // One that is larger than its part could not be fitted, and waiting would not help.
+  [[nodiscard]] bool must_key_wait(std::size_t size) const;
+  // A key that could not be fitted takes only what is left.
   void on_made(const FrameHeader& frame, Instant captured, std::size_t size);
   // Every relay has carried this frame, and all before it.
   void on_carried(FrameId id);
@@ -35,6 +39,7 @@ class Window {
 
   double bytes_;
   double refill_;
+  Instant newest_;  // of the captures that were made
   TokenBucket guaranteed_;
   TokenBucket cap_;
   std::deque<Made> uncarried_;    // the oldest first

@@ -13,8 +13,7 @@ constexpr std::size_t kMostWaiting = 30;
 double Lending::speed() const {
   if (at_ < held_back_until_) return 1;
   const std::int64_t unbooked = room_ - total_.held;
-  const std::int64_t busy =
-      std::max<std::int64_t>(std::max<std::int64_t>(unbooked, 0) + busy_lendable_, 1);
+  const std::int64_t busy = std::max<std::int64_t>(std::max<std::int64_t>(unbooked, 0) + busy_lendable_, 1);
   return std::max(1.0, static_cast<double>(unbooked + total_.lendable) / static_cast<double>(busy));
 }
 

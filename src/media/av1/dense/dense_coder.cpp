@@ -101,6 +101,7 @@ std::optional<Bytes> DenseCoder::encode(SlotCoder& coder, const SharedPicture& p
   if (request.refresh_slot != kNoSlot)
     coder.adopt(request, input, made->is_repeat ? held : coder.witness().keep(request));
   scrolled_.store(request.kind, request.refresh_slot, films_.scrolled());
+  if (scene.is_spine) keep_coats(job, scene, held, *made);
   note(*made, scene.is_spine, room);
   return std::move(made->frame);
 }
@@ -113,6 +114,21 @@ int DenseCoder::halvings(const Job& job) const {
   if (job.gear == Gear::kSmall && job.coder.decoded(job.request.read_slot)->size() != size) return 2;
   const bool lacks_bytes = job.request.room && job.room.refill < kLeastFilmBytes * size.width * size.height;
   return lacks_bytes || job.gear != Gear::kFull ? 1 : 0;
+}
+
+void DenseCoder::keep_coats(const Job& job, const Scene& scene, const SharedPicture& held, Made& made) {
+  const EncodeRequest& request = job.request;
+  const SharedPicture& decoded = job.coder.decoded(request.refresh_slot);
+  Painted painted{decoded};
+  if (decoded->size() == job.coder.size()) {
+    const Painted& read = canvases_[request.read_slot];
+    const auto before =
+        read.picture.lock() == held && read.canvas ? read.canvas : std::make_shared<Canvas>(*held);
+    painted.canvas = std::make_shared<Canvas>(
+        *before, Canvas::Frame{made.tools, scene.scroll, scene.window, *held, *decoded},
+        std::move(made.cells));
+  }
+  canvases_.store(request.kind, request.refresh_slot, painted);
 }
 
 void DenseCoder::note(const Made& made, bool is_spine, FrameRoom room) {
@@ -198,7 +214,11 @@ std::optional<DenseCoder::Made> DenseCoder::try_frame(const Job& job, const Scen
     const bool is_repeat = !film && !job.is_scaled && painting.is_repeat;
     Made made{is_repeat ? repeat_frame(size, job.request)
                         : write_frame(size, job.request, tools, scene.window, painting.tiles),
-              painting.undrawn_bytes, painting.unsharpened_bytes, is_repeat};
+              painting.undrawn_bytes,
+              painting.unsharpened_bytes,
+              is_repeat,
+              tools,
+              std::move(painting.cells)};
     if (made.frame.size() > room.bytes) continue;
     return is_repeat ? made : check(job, scene, painter, film, std::move(made));
   }

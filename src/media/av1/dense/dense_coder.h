@@ -25,7 +25,16 @@ class DenseCoder {
   // The next frame would have enough room for more of that, which only a spine frame can keep.
   [[nodiscard]] bool wants_spine() const { return wants_spine_; }
 
+  // Of the spine frame in that slot, or null if it is a film at a smaller size.
+  [[nodiscard]] std::shared_ptr<const Canvas> canvas(std::uint8_t slot) const {
+    return canvases_[slot].canvas;
+  }
+
  private:
+  struct Painted {
+    std::weak_ptr<const Picture> picture;
+    std::shared_ptr<const Canvas> canvas;
+  };
   struct Job {
     SlotCoder& coder;
     const EncodeRequest& request;
@@ -38,6 +47,8 @@ class DenseCoder {
     double undrawn_bytes = 0;
     double unsharpened_bytes = 0;
     bool is_repeat = false;
+    FrameTools tools;
+    PaintedCells cells;
     bool is_wrong = false;
   };
 
@@ -48,6 +59,7 @@ class DenseCoder {
                                            int sharp);
   std::optional<Made> check(const Job& job, const Scene& scene, const Painter& painter,
                             const std::optional<FilmCoder::Film>& film, Made made);
+  void keep_coats(const Job& job, const Scene& scene, const SharedPicture& held, Made& made);
   void note(const Made& made, bool is_spine, FrameRoom room);
 
   FilmFinder films_;
@@ -55,6 +67,7 @@ class DenseCoder {
   Proofreader proofreader_;
   Settled settled_;
   Slots<Shift> scrolled_;
+  Slots<Painted> canvases_;
   double undrawn_bytes_ = 0;
   double unsharpened_bytes_ = 0;
   bool wants_spine_ = false;

@@ -190,8 +190,11 @@ Painter::Painting Painter::paint(const FrameTools& tools, int frames_quantizer, 
     Bytes& data = pass.painting.tiles.emplace_back();
     if (tile == scene_.window) continue;
     data = write_tile(tile, tools, scene_.scroll, [&](int left, int top, std::size_t bytes) {
-      Cell cell = paint_cell(pass, tile, grid_.number_at(left, top), spent + static_cast<double>(bytes));
-      pass.painting.is_repeat = pass.painting.is_repeat && cell.from == From::kStill && !cell.has_residue();
+      const int number = grid_.number_at(left, top);
+      Cell cell = paint_cell(pass, tile, number, spent + static_cast<double>(bytes));
+      if (cell.from == From::kStill && !cell.has_residue()) return cell;
+      pass.painting.is_repeat = false;
+      if (scene_.is_spine) pass.painting.cells.emplace_back(number, cell);
       return cell;
     });
     spent += static_cast<double>(data.size());

@@ -2,6 +2,7 @@
 
 #include <optional>
 
+#include "media/av1/dense/canvas.h"
 #include "media/av1/dense/pen.h"
 #include "media/av1/dense/residue.h"
 #include "media/av1/dense/survey.h"
@@ -33,6 +34,7 @@ class Painter {
 
   struct Painting {
     std::vector<Bytes> tiles;  // of tiles_round(), with none for the window
+    PaintedCells cells;        // of a spine frame
     bool is_repeat = true;
     // Guesses at what it had to leave.
     double undrawn_bytes = 0;

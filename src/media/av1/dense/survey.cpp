@@ -26,27 +26,6 @@ int error_of(const Square& one, const Square& other) {
   return error;
 }
 
-// A sketch is off by up to half its contrast. A stroke that has come or gone is off by all of it.
-bool is_other(const Square& wants, const Square& has, bool is_smudged) {
-  for (const int plane : {1, 2}) {
-    if (std::abs(Difference(wants.plane(plane), has.plane(plane)).sum) > 24 * kCellPixels / 4) return true;
-  }
-  const ByteView one = wants.plane(0);
-  const ByteView other = has.plane(0);
-  const Difference difference(one, other);
-  if (difference.most <= 6) return false;
-  const int contrast = contrast_of(one);
-  if (contrast <= 8) return difference.most > (is_smudged ? 16 : 8);
-  if (std::abs(difference.sum) > 12 * kCellPixels) return true;
-  const auto bold =
-      static_cast<std::uint8_t>(std::max(kTouch * 2, std::max(contrast, contrast_of(other)) * 7 / 10));
-  if (difference.sizes > std::max(12, contrast / 7) * kCellPixels) return true;
-  if (difference.most <= bold) return false;
-  int strokes = 0;
-  for (int at = 0; at < kCellPixels; ++at) strokes += std::abs(one[at] - other[at]) > bold ? 1 : 0;
-  return strokes > (is_smudged ? 5 : 1);
-}
-
 bool is_touched(const Square& now, const Square& then, bool is_film) {
   for (int plane = 0; plane < Picture::kPlanes; ++plane) {
     const Difference difference(now.plane(plane), then.plane(plane));
@@ -114,6 +93,27 @@ void join_photographs(std::vector<Need>& needs, const Grid& grid) {
 }
 
 }  // namespace
+
+// A sketch is off by up to half its contrast. A stroke that has come or gone is off by all of it.
+bool is_other(const Square& wants, const Square& has, bool is_smudged) {
+  for (const int plane : {1, 2}) {
+    if (std::abs(Difference(wants.plane(plane), has.plane(plane)).sum) > 24 * kCellPixels / 4) return true;
+  }
+  const ByteView one = wants.plane(0);
+  const ByteView other = has.plane(0);
+  const Difference difference(one, other);
+  if (difference.most <= 6) return false;
+  const int contrast = contrast_of(one);
+  if (contrast <= 8) return difference.most > (is_smudged ? 16 : 8);
+  if (std::abs(difference.sum) > 12 * kCellPixels) return true;
+  const auto bold =
+      static_cast<std::uint8_t>(std::max(kTouch * 2, std::max(contrast, contrast_of(other)) * 7 / 10));
+  if (difference.sizes > std::max(12, contrast / 7) * kCellPixels) return true;
+  if (difference.most <= bold) return false;
+  int strokes = 0;
+  for (int at = 0; at < kCellPixels; ++at) strokes += std::abs(one[at] - other[at]) > bold ? 1 : 0;
+  return strokes > (is_smudged ? 5 : 1);
+}
 
 Area source_of(const Area& cell, From from, Shift scroll) {
   return from == From::kMoved ? Area{cell.left + scroll.right, cell.top + scroll.down, cell.size} : cell;

@@ -34,6 +34,9 @@ struct Need {
   double sketch_bits = 0;
 };
 
+// Whether `has` shows something else, and not just the same more coarsely. A scroll smudges it.
+bool is_other(const Square& wants, const Square& has, bool is_smudged);
+
 // Where the reference has that cell.
 Area source_of(const Area& cell, Cell::From from, Shift scroll);
 
