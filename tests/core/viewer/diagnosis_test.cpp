@@ -85,6 +85,7 @@ const std::vector<Row> kTable{
     {{}, kLostRelay, Ask::kAnySpare, true},
     {{kInCrowd}, kLostRelay, Ask::kAnySpare, true},
     {{kHasTriedMuch}, kLostRelay, Ask::kAnySpare, false},
+    {{kHasTriedMuch, kIsSentOn}, kLostRelay, Ask::kAnySpare, true},
     {{kHasTriedMuch, served_ago(1500ms)}, kLostRelay, Ask::kAnySpare, true},
     {{kSparesAreLate}, kLostRelay, Ask::kAnySpare, true},
 
@@ -95,6 +96,7 @@ const std::vector<Row> kTable{
 
     {{kIsServed}, kSlowRelay, Ask::kProvenSpare, true},
     {{kIsServed, kHasTriedMuch}, kSlowRelay, Ask::kOwnRelay, false},
+    {{kIsServed, kHasTriedMuch, kIsSentOn}, kSlowRelay, Ask::kOwnRelay, false},
     {{served_ago(400ms, 800ms)}, kQueuedRelay, Ask::kPromptSpare, true},
     {{served_ago(800ms, 800ms)}, kLostRelay, Ask::kAnySpare, true},
 

@@ -52,7 +52,7 @@ class Examination {
                 symptoms_.refusal.has_lost_place};
       case kOwnQueue:
       case kAwaitedKey:
-        return {Ask::kOwnRelay, symptoms_.is_sent_on};
+        return {Ask::kOwnRelay, is_told_where_to_move()};
       case kUnseated:
       case kStarvedRelay:
         return {Ask::kAnySpare, true};
@@ -66,7 +66,8 @@ class Examination {
       case kQueuedRelay:
         return {Ask::kPromptSpare, has_turn_to_dial()};
       case kLostRelay:
-        return {Ask::kAnySpare, has_turn_to_dial()};
+        // Its search for spares in a full fleet may have used up its turns.
+        return {Ask::kAnySpare, symptoms_.is_sent_on || has_turn_to_dial()};
     }
     return {};
   }
@@ -113,12 +114,16 @@ class Examination {
     return lag > Link::kSilence && is_before(served_at + lag);
   }
 
+  [[nodiscard]] bool is_told_where_to_move() const {
+    return symptoms_.need == Need::kMove && symptoms_.is_sent_on;
+  }
+
   bool has_turn() { return !is_before(symptoms_.next_try_at); }
 
   // A feeder that stutters is waited for, but not one whose answers had brought no picture either.
   bool has_turn_to_dial() {
     // The request that brought the offer has paid for this dial, or requests would use up every turn.
-    if (symptoms_.is_sent_on) return true;
+    if (is_told_where_to_move()) return true;
     const Instant served_at = feeder().served_at;
     const Instant given_up_at = std::clamp(symptoms_.displayed_at + Link::kPatience,
                                            served_at + Link::kSilence, served_at + Link::kPatience);

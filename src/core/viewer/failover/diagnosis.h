@@ -50,7 +50,7 @@ struct Symptoms {
   bool are_spares_late = false;
   Instant own_queue_at = kLongAgo;  // as the last finding had it
   Instant next_try_at = kLongAgo;   // by all that it has tried lately
-  bool is_sent_on = false;          // a relay has just told it where to move
+  bool is_sent_on = false;          // a relay has just told it where a seat is free
   Refusal refusal;
 };
 

@@ -28,7 +28,7 @@ Ask Triage::rank(Instant now, const Link& link) const {
 
 Symptoms Triage::symptoms(Instant now, Need need, bool has_pass) const {
   Symptoms found{.need = need, .crowding = set_.crowding(), .own_queue_at = own_queue_at_};
-  found.is_sent_on = need == Need::kMove && dialer_.has_offer_to_follow(now);
+  found.is_sent_on = dialer_.has_offer_to_follow(now);
   found.refusal = {
       .retry_at = refusals_.retry_at(),
       .knows_of_seat = refusals_.answer() == RefusalReason::kUnavailable,
