@@ -1,7 +1,7 @@
 #!/usr/bin/python3
 """The live encoder in a trial with one full dense relay, on a fresh lecture with a camera. Two Chromiums and two
 Firefoxes watch among the viewers, who are those of scenarios/dense-gigabit.json: a third join at first, and the
-rest within 10 s. The relay has 1 Gbit/s for each 750. Build the whole project, and run tools/install_npm.sh, first.
+rest within 10 s. The relay has 1 Gbit/s. Build the whole project, and run tools/install_npm.sh, first.
 """
 
 import argparse
@@ -14,7 +14,7 @@ from pathlib import Path
 ROOT = Path(__file__).resolve().parents[2]
 
 
-def scenario(viewers: int, seed: int) -> str:
+def scenario(viewers: int, seed: int, mbps: int, least_mbps: float) -> str:
     world = json.loads((ROOT / "scenarios/dense-gigabit.json").read_text())
     cohorts = [cohort for cohort in world["cohorts"] if not cohort["name"].startswith("late")]
     share = viewers / sum(cohort["count"] for cohort in cohorts)
@@ -23,19 +23,22 @@ def scenario(viewers: int, seed: int) -> str:
     cohorts[0]["count"] += viewers - sum(cohort["count"] for cohort in cohorts)
     for cohort in cohorts:
         cohort["joins"][0]["count"] = cohort["count"]
-    world["sites"][0]["egress_mbps"] = round(viewers / 0.75)
+    world["sites"][0]["egress_mbps"] = mbps
     checks = {"refusals": "none", "min_admitted": [{"at_s": 54, "count": viewers}]}
-    return json.dumps(world | {"cohorts": cohorts, "class_size": viewers, "seeds": [seed], "checks": checks})
+    return json.dumps(world | {"cohorts": cohorts, "class_size": viewers, "least_mbps": least_mbps, "seeds": [seed],
+                               "checks": checks})
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--seed", type=int, required=True)
     parser.add_argument("--viewers", type=int, default=750)
+    parser.add_argument("--mbps", type=int, default=1000, help="of the relay's link")
+    parser.add_argument("--least-mbps", type=float, default=0.85, help="1,000 viewers need 0.6")
     options = parser.parse_args()
     with tempfile.TemporaryDirectory() as name:
         folder = Path(name)
-        (folder / "class.json").write_text(scenario(options.viewers, options.seed))
+        (folder / "class.json").write_text(scenario(options.viewers, options.seed, options.mbps, options.least_mbps))
         subprocess.run([ROOT / "bench/av1/make_lecture.py", folder / "clip", "--camera", "--seconds", "62",
                         "--seed", str(options.seed)], check=True)
         run = subprocess.run(["node", ROOT / "bench/browser/crowd.mjs", folder / "class.json", folder / "clip.ts",

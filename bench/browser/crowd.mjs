@@ -12,6 +12,11 @@ import { holdfast, makeFolder, sleep, start, until, withScope } from "../../web/
 const names = ["chromium", "firefox", "chromium", "firefox"];
 const joinGapMs = 6000;
 
+/** Runs in the page. Firefox turns a picture into RGB to copy it, which takes longer than the picture lasts. */
+function hashFew() {
+  window.hashEvery = 15;
+}
+
 /**
  * @param {Map<string, string>} mine
  * @param {Map<string, string>} twins
@@ -38,18 +43,22 @@ await withScope(async (scope) => {
 
   const tabs = [];
   for (const browser of browsers) {
-    tabs.push(await Tab.open(browser, url, { inPage: [hashPictures] }));
+    tabs.push(await Tab.open(browser, url, { inPage: [hashFew, hashPictures] }));
     await sleep(joinGapMs);
   }
   await trial.exited;
   const byVersion = (shown) => new Map(shown.map(({ checksum, hash }) => [checksum, hash]));
   const hashes = (await Promise.all(tabs.map(takeHashes))).map(byVersion);
   const made = await readEvents(scope, records, "made");
+  const keys = made.filter((each) => each.frame_kind === "join_key").map(({ bytes }) => Math.round(bytes / 1000));
+  console.log(JSON.stringify({ join_keys_kb: keys }));
   for (const [index, tab] of tabs.entries()) {
     await assertFaithful({ events: () => made }, tab);
     const pictures = await tab.pictures();
     const { compared, differing } = compare(hashes[index], hashes[(index + 2) % names.length]);
-    const figures = { pictures: pictures.length, gap_max_ms: longestGapMs(pictures), compared, differing };
+    const seconds = (pictures.at(-1).at - pictures[0].at) / 1000;
+    const fps = Math.round((10 * pictures.length) / seconds) / 10;
+    const figures = { pictures: pictures.length, fps, gap_max_ms: longestGapMs(pictures), compared, differing };
     console.log(JSON.stringify({ browser: names[index], ...figures }));
     if (compared === 0 || differing > 0) process.exitCode = 1;
   }

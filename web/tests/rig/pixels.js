@@ -16,7 +16,7 @@ export function keepStream(scope) {
   return { folder, args: () => ["--save-stream", join(folder, `${++runs}.ivf`)] };
 }
 
-/** Runs in the page: hashes each picture as it is painted. */
+/** Runs in the page: hashes each picture as it is painted, or those whose id is a multiple of `hashEvery`. */
 export function hashPictures() {
   window.hashImage = async (image) => {
     const { format = "I420" } = image;
@@ -28,6 +28,7 @@ export function hashPictures() {
   };
   window.hashes = [];
   addEventListener("holdfast:picture", ({ detail: { frame, decoded, image } }) => {
+    if (frame.id % (window.hashEvery ?? 1) !== 0) return;
     const passed = decoded.map(({ id }) => id);
     window.hashes.push(
       window.hashImage(image.clone?.() ?? image).then((hash) => ({ ...frame, passed, hash })),
