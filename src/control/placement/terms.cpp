@@ -28,7 +28,7 @@ Terms usual_terms(std::uint32_t class_size, std::span<const RelayLimits> relays)
 }
 
 int hundredths_from(double mbps) {
-  return static_cast<int>(std::ceil(std::max(mbps, kLeastGuaranteedMbps) * 100 - 1e-6));
+  return static_cast<int>(std::ceil(std::max(mbps, kLowestAllowedMbps) * 100 - 1e-6));
 }
 
 }  // namespace
@@ -43,7 +43,8 @@ std::optional<double> least_mbps_allowed(std::optional<double> of_source, double
   if (!of_source) return std::nullopt;
   const double shortened = to_seconds(window_of(kMaxPlayoutMs * 1ms)) /
                            to_seconds(window_of(playout_ms.value_or(kMaxPlayoutMs) * 1ms));
-  return hundredths_from(std::max(*of_source * shortened, by_operator)) / 100.0;
+  const double usual = by_operator > 0 ? std::min(by_operator, kLeastGuaranteedMbps) : kLeastGuaranteedMbps;
+  return hundredths_from(std::max(std::max(*of_source, usual) * shortened, by_operator)) / 100.0;
 }
 
 Terms terms_that_fit(const Terms& usual, std::optional<double> least_mbps, const Fill& fill) {

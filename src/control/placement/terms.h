@@ -23,7 +23,7 @@ inline constexpr std::string_view kPriceOfAGuarantee =
 std::string in_words(Rate rate);
 
 // What an encoder may be guaranteed at the least, if its source can keep to any rate. A shorter delay needs a
-// higher rate, or the window would hold no page.
+// higher rate, or the window would hold no page. `by_operator` is zero if it is not set.
 std::optional<double> least_mbps_allowed(std::optional<double> of_source, double by_operator,
                                          std::optional<std::uint32_t> playout_ms);
 

@@ -24,7 +24,7 @@ BookedLecture rest_of(BookedLecture booking, sys_seconds now) {
   return booking;
 }
 
-constexpr Rate kLowestRate{kLeastDefaultMbps, kLeastGuaranteedMbps};
+constexpr Rate kLowestRate{kLeastDefaultMbps, kLowestAllowedMbps};
 
 }  // namespace
 

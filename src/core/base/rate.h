@@ -10,8 +10,10 @@
 
 namespace holdfast::inline core {
 
-// No lecture is guaranteed less.
+// No lecture is guaranteed less than the first, unless the operator allows it, and never less than the
+// second.
 inline constexpr double kLeastGuaranteedMbps = 0.85;
+inline constexpr double kLowestAllowedMbps = 0.6;
 // Sound, notices and the headers of small frames. They fit the slack of a seat at the usual caps.
 inline constexpr double kSeatUpkeepMbps = 0.1;
 

@@ -29,17 +29,20 @@ std::vector<RelayLimits> relays_of(const Scenario& scenario) {
 
 }  // namespace
 
-std::optional<double> least_mbps_of(const LectureSpec& lecture) {
-  return least_mbps_of(lecture.stream, lecture.playout_ms.value_or(kMaxPlayoutMs) * 1ms);
+std::optional<double> least_mbps_of(const LectureSpec& lecture, double by_operator) {
+  const auto of_source = least_mbps_of(lecture.stream, lecture.playout_ms.value_or(kMaxPlayoutMs) * 1ms);
+  return of_source ? std::optional(std::max(*of_source, by_operator)) : std::nullopt;
 }
 
 // Control chooses again for lectures that have names.
 void choose_rates(Scenario& scenario) {
-  const auto [rate, playout] = choose_terms(
-      {.class_size = scenario.class_size,
-       .max_mbps = scenario.states_cap ? std::optional(scenario.max_mbps) : std::nullopt,
-       .least_mbps = scenario.lectures.empty() ? least_mbps_of(lectures_of(scenario).front()) : std::nullopt},
-      relays_of(scenario));
+  const auto [rate, playout] =
+      choose_terms({.class_size = scenario.class_size,
+                    .max_mbps = scenario.states_cap ? std::optional(scenario.max_mbps) : std::nullopt,
+                    .least_mbps = scenario.lectures.empty()
+                                      ? least_mbps_of(lectures_of(scenario).front(), scenario.least_mbps)
+                                      : std::nullopt},
+                   relays_of(scenario));
   for (LectureSpec& lecture : scenario.lectures) {
     if (!lecture.states_cap) lecture.max_mbps = choose_terms({}, relays_of(scenario)).rate.max_mbps;
   }

@@ -227,7 +227,7 @@ Scenario parse_scenario(std::string_view text) {
   const Field top = Field::parse(text);
   top.allow({"name", "summary", "seeds", "duration_s", "encoders", "own_certificates", "stream",
              "encoder_link", "sites", "links", "cohorts", "events", "checks", "lectures", "class_size",
-             "hosts"});
+             "least_mbps", "hosts"});
   Scenario scenario;
   scenario.text = text;
   scenario.name = top["name"].text();
@@ -240,6 +240,8 @@ Scenario parse_scenario(std::string_view text) {
     scenario.sites.push_back(read_site(site, scenario.sites));
   }
   read_stream(top["stream"], scenario);
+  if (const auto least = top.find("least_mbps"))
+    scenario.least_mbps = least->number({kLowestAllowedMbps, 1000});
   if (const auto size = top.find("class_size")) {
     if (top.find("lectures")) size->refuse("is for a fleet of one lecture, so it cannot go with lectures");
     scenario.class_size = size->whole({1, kMaxScenarioViewers});

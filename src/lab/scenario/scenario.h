@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "core/base/random.h"
+#include "core/base/rate.h"
 #include "core/base/terms.h"
 #include "media/synthetic/screen_model.h"
 
@@ -277,6 +278,7 @@ struct Scenario {
   std::optional<std::uint32_t> playout_ms;
   bool states_cap = false;
   double guaranteed_mbps = 0;
+  double least_mbps = kLeastGuaranteedMbps;
   std::uint32_t class_size = 0;       // if the operator states one
   std::vector<LectureSpec> lectures;  // none if the fields above describe the only one
   EncoderLinkSpec encoder_link;

@@ -46,7 +46,7 @@ HeardHosts relays_of(const World& world, const CampusAddresses& addresses) {
                                              .site = site.name,
                                              .address = addresses.of_server(Party::relay(relay.id)),
                                              .contact = addresses.of_door(relay.id),
-                                             .least_kbps = to_kbps(kLeastGuaranteedMbps),
+                                             .least_kbps = to_kbps(kLowestAllowedMbps),
                                              .max_viewers = relay.max_viewers,
                                              .egress_mbps = relay.egress_mbps,
                                              .threads = site.threads.value_or(1)};
@@ -64,7 +64,8 @@ Bulletin first_bulletin(const World& world, Duration start, const CampusAddresse
     booking.from = std::min<sys_seconds>(booking.from, now + kChangeOfLectures);
   LeastRates least;
   for (const Lecture& lecture : world.lectures()) {
-    if (const std::optional<double> mbps = least_mbps_of(lecture)) least[lecture.id] = *mbps;
+    if (const std::optional<double> mbps = least_mbps_of(lecture, world.scenario().least_mbps))
+      least[lecture.id] = *mbps;
   }
   Bulletin bulletin = steer(now, {}, relays_of(world, addresses), all_due, least).bulletin;
   for (std::uint32_t index = 0; index < bookings.size(); ++index) {

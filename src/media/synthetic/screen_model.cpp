@@ -27,7 +27,7 @@ std::optional<double> least_mbps_of(const ScreenModel& model, Duration playout) 
   const double largest = static_cast<double>(model.key_bytes) / kMostShrinking;
   const double bytes_per_second =
       std::max(largest / 0.75 / to_seconds(window_of(playout)), 2.0 * model.floor_bytes * model.fps);
-  return std::max(bytes_per_second / bytes_per_second_of(1), kLeastGuaranteedMbps);
+  return std::max(bytes_per_second / bytes_per_second_of(1), kLowestAllowedMbps);
 }
 
 }  // namespace holdfast::inline media

@@ -21,7 +21,7 @@ std::vector<Key> bind_encoder_keys(EncoderSettings& encoder) {
        "Where sound comes from, if not from the input"},
       {"encoder", "input_passphrase", &encoder.input_passphrase},
       {"encoder", "max_mbps", &encoder.max_mbps, kAny, "The stream's highest rate", 0.1, 1000},
-      {"encoder", "least_mbps", &encoder.least_mbps, kAny, "", kLeastGuaranteedMbps, 1000},
+      {"encoder", "least_mbps", &encoder.least_mbps, kAny, "", kLowestAllowedMbps, 1000},
       {"encoder", "playout_ms", &encoder.playout_ms, kAny,
        "The delay from capture to display that viewers aim for", 0, kMaxPlayoutMs},
       {"encoder", "ends_after_s", &encoder.ends_after_s, kAny,

@@ -15,7 +15,7 @@ std::vector<Key> bind_pool_keys(AgentSettings& agent, IngestSettings& ingest) {
        "How many lectures this host can encode at once; by default one for two cores and 900 MB", 1, 500},
       {"agent", "threads", &agent.threads, kAny, "How many threads each encoder codes with", 1, 64},
       {"agent", "playout_ms", &agent.playout_ms, kAny, "", 0, kMaxPlayoutMs},
-      {"agent", "least_mbps", &agent.least_mbps, kAny, "", kLeastGuaranteedMbps, 1000},
+      {"agent", "least_mbps", &agent.least_mbps, kAny, "", kLowestAllowedMbps, 1000},
 
       {"ingest", "id", &ingest.id, kAny, "This host's number, which selects [ingests.ID]", 1, kMaxPoolHostId},
       {"ingest", "listen", &ingest.listen, kListen, "HOST:PORT for presenters, on UDP"},

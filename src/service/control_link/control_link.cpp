@@ -193,7 +193,7 @@ struct ControlLink::Shared {
     next->offer.machine = machine;
     next->offer.keeps_copies = keeper.has_value();
     next->offer.borrows_secret = true;
-    if (next->offer.id.kind == HostKind::kRecorder) next->offer.least_kbps = to_kbps(kLeastGuaranteedMbps);
+    if (next->offer.id.kind == HostKind::kRecorder) next->offer.least_kbps = to_kbps(kLowestAllowedMbps);
     next->offer.has_copy = keeper && keeper->has_copy();
     const auto clock = std::chrono::system_clock::now();
     next->clock_ms = static_cast<std::uint64_t>(clock.time_since_epoch() / 1ms);

@@ -292,7 +292,7 @@ void ServedStreams::keep_house(Instant now, HostReport report, bool has_lapsed_c
   front_->set_contacts({contact_});
   report.offer.id = host_of(server_.id);
   report.offer.site = settings_.site;
-  if (settings_.egress_mbps > 0) report.offer.least_kbps = to_kbps(kLeastGuaranteedMbps);
+  if (settings_.egress_mbps > 0) report.offer.least_kbps = to_kbps(kLowestAllowedMbps);
   report.offer.address = own_address_.value_or(Address{});
   if (!own_address_) report.fault = "Other servers cannot call it: " + own_address_.error() + '.';
   report.has_untold_stays = attendance_ && attendance_->has_untold();

@@ -50,8 +50,8 @@ TEST(Terms, NeedASourceThatCanKeepToThemAndLinksThatAreStated) {
 TEST(Terms, AreNeverUnderTheSourcesLeastNorOverTheOperatorsCap) {
   const Relays relays{kGigabit};
   EXPECT_EQ(choose_terms({.class_size = 750, .least_mbps = 1.5}, relays).rate, (Rate{3.2, 1.5}));
-  EXPECT_EQ(choose_terms({.class_size = 750, .max_mbps = 2, .least_mbps = 0.1}, relays).rate,
-            (Rate{2, 0.85}));
+  EXPECT_EQ(choose_terms({.class_size = 2000, .max_mbps = 2, .least_mbps = 0.1}, relays).rate,
+            (Rate{2, 0.6}));
   EXPECT_EQ(choose_terms({.class_size = 750, .max_mbps = 1.2, .least_mbps = 1.5}, relays).rate, Rate{1.2});
 }
 

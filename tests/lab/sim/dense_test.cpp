@@ -75,6 +75,17 @@ TEST(ADenseLecture, SeatsThreeTimesAsManyAndRefusesTheRest) {
   EXPECT_LT(run.report.picture_share, 0.3);
 }
 
+TEST(ADenseLecture, SeatsAThirdMoreIfTheOperatorAllowsTheLowestRate) {
+  Json json = dense_relay();
+  json.merge_patch({{"class_size", 60}, {"least_mbps", 0.6}});
+  json["cohorts"] = Json::array({cohort("campus", 70, 1, 6)});
+  const SimulatedRun run = play(json);
+  expect_smooth(run);
+  EXPECT_GE(run.report.viewers.admitted, 60);
+  json.erase("least_mbps");
+  EXPECT_LT(play(json).report.viewers.admitted, 53);
+}
+
 TEST(ADenseLecture, IsNotMadeOfAStreamThatCannotShrink) {
   Json json = dense_relay();
   json["stream"]["shrinks"] = false;

@@ -118,6 +118,10 @@ TEST(Guarantee, KeepsToTheOperatorsLeastRateAndRisesWithAShorterDelay) {
   EXPECT_EQ(least_mbps_allowed(0.85, 0, {}), 0.85);
   EXPECT_EQ(least_mbps_allowed(0.85, 1.5, {}), 1.5);
   EXPECT_EQ(least_mbps_allowed(0.85, 0, 320), 1.49);
+  EXPECT_EQ(least_mbps_allowed(0.6, 0, {}), 0.85) << "only the operator goes lower";
+  EXPECT_EQ(least_mbps_allowed(0.6, 0, 320), 1.49);
+  EXPECT_EQ(least_mbps_allowed(0.6, 0.65, {}), 0.65);
+  EXPECT_EQ(least_mbps_allowed(0.6, 0.6, 320), 1.05);
 }
 
 }  // namespace
