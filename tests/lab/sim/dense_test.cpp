@@ -167,18 +167,24 @@ TEST(DenseLectures, KeepTheirPictureAsTheirClassesFill) {
 }
 
 TEST(DenseLectures, KeepTheirPictureAsTheirClassesFillWhereAnswersLimitTheLoan) {
-  Json json = five_lectures(90);
-  const SimulatedRun of_all = play(json);
-  leave_most_seats_empty(json);
-  const SimulatedRun of_few = play(json);
-  EXPECT_NEAR(made_bytes(of_few) / made_bytes(of_all), 1, 0.012);
-  const auto share_after_the_keys = [](const SimulatedRun& run) {
-    const auto is_kept = [](const LogOwner& /*owner*/, const StampedEvent& stamped) {
-      return stamped.event.kind != EventKind::kDisplayed || stamped.at > 9s;
-    };
-    return run.judge_changed(is_kept).picture_share.value();
+  const auto is_after_the_keys = [](const LogOwner& /*owner*/, const StampedEvent& stamped) {
+    return stamped.event.kind != EventKind::kDisplayed || stamped.at > 9s;
   };
-  EXPECT_NEAR(share_after_the_keys(of_few), share_after_the_keys(of_all), 0.01);
+  const auto bytes_and_share = [&](const Json& json) {
+    std::pair<double, double> means;
+    for (std::uint64_t seed = 1; seed <= 4; ++seed) {
+      const SimulatedRun run(parse_scenario(json.dump()), seed);
+      means.first += made_bytes(run) / 4;
+      means.second += run.judge_changed(is_after_the_keys).picture_share.value() / 4;
+    }
+    return means;
+  };
+  Json json = five_lectures(90);
+  const auto [bytes_when_full, share_when_full] = bytes_and_share(json);
+  leave_most_seats_empty(json);
+  const auto [bytes, share] = bytes_and_share(json);
+  EXPECT_NEAR(bytes / bytes_when_full, 1, 0.01);
+  EXPECT_NEAR(share, share_when_full, 0.01);
 }
 
 // Either relay alone has room for its class of 40, and all ask at the first.
