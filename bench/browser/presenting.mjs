@@ -22,7 +22,7 @@ const [way, rttMs = "0", lossPct = "0", mbps = "100", seconds = "30"] = process.
  * @param {Scope} scope
  * @param {Display} display
  * @param {string} link
- * @returns {Promise<void>}
+ * @returns {Promise<Presenter>}
  */
 async function share(scope, display, link) {
   const args = [
@@ -41,6 +41,37 @@ async function share(scope, display, link) {
   await presenter.untilState("live");
   if (way === "camera") await presenter.page.select("#views", "right");
   await browser.newPage();
+  return presenter;
+}
+
+/**
+ * Runs in the presenter's Worker.
+ * @returns {number}
+ */
+function countCoded() {
+  if (self.coded !== undefined) return self.coded;
+  const { encode } = VideoEncoder.prototype;
+  VideoEncoder.prototype.encode = function (...picture) {
+    self.coded += 1;
+    encode.apply(this, picture);
+  };
+  return (self.coded = 0);
+}
+
+/**
+ * How many pictures a second the browser's screen and camera give the page, and how many that codes, from now
+ * until it is asked.
+ * @param {Presenter | undefined} presenter
+ * @returns {Promise<() => Promise<string>>}
+ */
+async function watchSources(presenter) {
+  const count = (videos) =>
+    videos.flatMap(({ srcObject }) => srcObject?.getVideoTracks()[0].stats.totalFrames ?? []);
+  const read = async () =>
+    presenter ? [...(await presenter.page.$$eval("video", count)), await presenter.inWorker(countCoded)] : [];
+  const [before, from] = [await read(), performance.now()];
+  const rateOf = (frames, at) => ((1000 * (frames - before[at])) / (performance.now() - from)).toFixed(1);
+  return async () => (await read()).map(rateOf).join(" ");
 }
 
 /**
@@ -116,7 +147,7 @@ await withScope(async (scope) => {
   const { link, presenterLink } = await campus.book("bench", {
     input: way === "x11" ? desktop.encoderArgs[1] : "",
   });
-  if (way !== "x11") await share(scope, desktop.display, presenterLink);
+  const presenter = way === "x11" ? undefined : await share(scope, desktop.display, presenterLink);
   const browser = await launch(scope, "chromium", fillDisplay(display));
   const student = await Tab.open(browser, link, { inPage: [watchSpeaker] });
   await student.watch();
@@ -127,13 +158,19 @@ await withScope(async (scope) => {
   );
   await sleep(5000);
 
+  const whileMoving = await watchSources(presenter);
   const from = Date.now();
   const figures = await measureDelay([desktop.display, display]);
   const to = Date.now();
+  figures.given_and_coded = await whileMoving();
   const holes = holesIn(await student.page.evaluate(() => window.speaker.played), from, to);
   const sound_holes_ms = holes.map(({ ms }) => Math.round(ms)).join(" ");
   const code_db = await measureCode(desktop.page, [desktop.display, display]);
-  if (way === "camera") figures.camera_a_second = await student.page.evaluate(countCameraPictures);
+  if (way === "camera") {
+    const whileStill = await watchSources(presenter);
+    figures.camera_a_second = await student.page.evaluate(countCameraPictures);
+    figures.still_given_and_coded = await whileStill();
+  }
   console.log(
     JSON.stringify({ way, link: [rttMs, lossPct, mbps].join(":"), ...figures, sound_holes_ms, code_db }),
   );
