@@ -19,14 +19,16 @@ const easeMs = 500;
 const mostFailures = 3;
 // An encoder cannot tell a still screen from pictures that are held up, and a recorder must know which it is.
 const repeatMs = 700;
-// A screen and a camera each give pictures at the full rate, and at their own moments.
-const bothApartMs = 25;
+// A screen and a camera each give pictures at the full rate, and at their own moments. A picture that is coded
+// for the screen alone would take the place of the camera's next, so the screen waits this long for that.
+const cameraAwaitedMs = 45;
 
 export class PictureCoder {
   private encoder: VideoEncoder | undefined;
   private size = { width: 1280, height: 720 };
   private readonly stage = new Stage();
   private hasNews = false;
+  private hasCameraNews = false;
   /** Of the picture that is being coded. */
   private stampMs: number | undefined;
   private quantizer = finest;
@@ -46,6 +48,7 @@ export class PictureCoder {
   put(source: Source, frame?: VideoFrame): void {
     this.stage.put(source, frame);
     this.hasNews ||= this.stage.shows(source);
+    this.hasCameraNews ||= source === "camera";
     if (frame) this.work();
   }
 
@@ -63,7 +66,8 @@ export class PictureCoder {
     if (this.stampMs !== undefined || !this.uplink.wantsPicture) return;
     this.fitQuantizer();
     const keyFrame = this.uplink.wantsKey;
-    const restMs = !this.hasNews ? repeatMs : this.stage.showsBoth ? bothApartMs : 0;
+    const awaitsCamera = this.stage.showsBoth && !this.hasCameraNews;
+    const restMs = !this.hasNews ? repeatMs : awaitsCamera ? cameraAwaitedMs : 0;
     const now = performance.now();
     if (!keyFrame && now - this.codedAt < restMs) return;
     const source = this.stage.draw(this.size);
@@ -72,7 +76,7 @@ export class PictureCoder {
     const quantizer = Math.max(this.quantizer, this.stage.view === "alone" ? finestForCamera : finest);
     const options = { keyFrame, av1: { quantizer } };
     this.encoderFor(frame).encode(frame, options);
-    this.hasNews = false;
+    this.hasNews = this.hasCameraNews = false;
     this.codedAt = now;
     this.stampMs = this.clockMs();
     source.close();
