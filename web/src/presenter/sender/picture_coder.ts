@@ -27,6 +27,7 @@ export class PictureCoder {
   private encoder: VideoEncoder | undefined;
   private size = { width: 1280, height: 720 };
   private readonly stage = new Stage();
+  private isDrawing = false;
   private hasNews = false;
   private hasCameraNews = false;
   /** Of the picture that is being coded. */
@@ -53,7 +54,7 @@ export class PictureCoder {
   }
 
   setView(view: View): void {
-    this.stage.setView(view);
+    this.stage.view = view;
     this.hasNews = true;
   }
 
@@ -63,24 +64,33 @@ export class PictureCoder {
   }
 
   work(): void {
-    if (this.stampMs !== undefined || !this.uplink.wantsPicture) return;
+    if (this.isDrawing || this.stampMs !== undefined || !this.uplink.wantsPicture) return;
     this.fitQuantizer();
-    const keyFrame = this.uplink.wantsKey;
     const awaitsCamera = this.stage.showsBoth && !this.hasCameraNews;
     const restMs = !this.hasNews ? repeatMs : awaitsCamera ? cameraAwaitedMs : 0;
-    const now = performance.now();
-    if (!keyFrame && now - this.codedAt < restMs) return;
-    const source = this.stage.draw(this.size);
+    if (!this.uplink.wantsKey && performance.now() - this.codedAt < restMs) return;
+    this.isDrawing = true;
+    this.code()
+      .catch(this.recover.bind(this))
+      .finally(() => (this.isDrawing = false));
+  }
+
+  private async code(): Promise<void> {
+    const [now, stampMs] = [performance.now(), this.clockMs()];
+    const quantizer = Math.max(this.quantizer, this.stage.view === "alone" ? finestForCamera : finest);
+    this.hasNews = this.hasCameraNews = false;
+    const source = await this.stage.draw(this.size);
     if (!source) return;
     const frame = new VideoFrame(source, { timestamp: Math.round(1000 * now) });
-    const quantizer = Math.max(this.quantizer, this.stage.view === "alone" ? finestForCamera : finest);
-    const options = { keyFrame, av1: { quantizer } };
-    this.encoderFor(frame).encode(frame, options);
-    this.hasNews = this.hasCameraNews = false;
+    const options = { keyFrame: this.uplink.wantsKey, av1: { quantizer } };
+    try {
+      this.encoderFor(frame).encode(frame, options);
+    } finally {
+      source.close();
+      frame.close();
+    }
     this.codedAt = now;
-    this.stampMs = this.clockMs();
-    source.close();
-    frame.close();
+    this.stampMs = stampMs;
   }
 
   private fitQuantizer(): void {
