@@ -21,7 +21,8 @@ async function mix({ format, matrix, fullRange, side, width, height }, colours) 
   const camera = new VideoFrame(pen.canvas, { timestamp: 0 });
   const colorSpace = matrix && { matrix, fullRange, primaries: "bt709", transfer: "iec61966-2-1" };
   const shape = { format, colorSpace, codedWidth: width, codedHeight: height, timestamp: 0 };
-  const screen = new VideoFrame(new Uint8Array(4 * width * height).fill(128), shape);
+  const grey = new Uint8Array(4 * width * height).map((_, at) => (!matrix && at % 4 === 3 ? 255 : 128));
+  const screen = new VideoFrame(grey, shape);
   const making = new window.exported.Montage().make(screen, camera, side);
   for (const frame of [screen, camera]) frame.close();
   const made = await making;
