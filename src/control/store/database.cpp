@@ -31,15 +31,25 @@ std::vector<Database::Row> Database::insert(const std::string& table, std::vecto
 
 std::vector<Database::Row> Database::select_among(const std::string& opening, const Row& values,
                                                   const Row& keys) {
+  return run_for_keys(opening + " IN (", ", ", ")", values, keys);
+}
+
+std::vector<Database::Row> Database::select_each(const std::string& query, const Row& values,
+                                                 const Row& keys) {
+  return run_for_keys("SELECT column1, (" + query + ") FROM (VALUES (", "), (", ")) AS wanted", values, keys);
+}
+
+std::vector<Database::Row> Database::run_for_keys(const std::string& opening, const char* between,
+                                                  const char* ending, const Row& values, const Row& keys) {
   std::vector<Row> found;
   for (std::size_t first = 0; first < keys.size(); first += kRowsInAStatement) {
     std::string statement = opening;
     Row all = values;
     for (std::size_t at = first; at < std::min(first + kRowsInAStatement, keys.size()); ++at) {
       all.push_back(keys[at]);
-      statement += (at == first ? " IN ($" : ", $") + std::to_string(all.size());
+      statement.append(at == first ? "" : between).append("$").append(std::to_string(all.size()));
     }
-    std::ranges::move(run(statement + ')', all), std::back_inserter(found));
+    std::ranges::move(run(statement + ending, all), std::back_inserter(found));
   }
   return found;
 }

@@ -37,6 +37,13 @@ class Database {
   std::vector<Row> insert(const std::string& table, std::vector<Row> rows, const std::string& sequel);
   // Runs "`opening` IN (`keys`)", where `opening` has the places of `values`. A row may come twice.
   std::vector<Row> select_among(const std::string& opening, const Row& values, const Row& keys);
+  // Gives each key with the one value of `query`, which names it `column1`, or with "". Unlike a list after
+  // IN, it uses the whole index even while PostgreSQL's statistics say that the table is small.
+  std::vector<Row> select_each(const std::string& query, const Row& values, const Row& keys);
+
+ private:
+  std::vector<Row> run_for_keys(const std::string& opening, const char* between, const char* ending,
+                                const Row& values, const Row& keys);
 };
 
 std::unique_ptr<Database> open_sqlite(const std::string& path);

@@ -178,10 +178,11 @@ ForumTables::Choices ForumTables::take_votes(const Key& key, const Topic& topic,
   for (const StudentPost* each : posts) {
     if (!stored.contains(each->student)) others.push_back(each->student);
   }
-  for (const Row& row : database_.select_among(
-           "SELECT student, choice FROM forum_votes WHERE lecture = $1 AND topic = $2 AND student", place,
-           others))
-    stored[row[0]] = number_of<std::uint32_t>(row[1]);
+  for (const Row& row : database_.select_each(
+           "SELECT choice FROM forum_votes WHERE lecture = $1 AND topic = $2 AND student = column1", place,
+           others)) {
+    if (!row[1].empty()) stored[row[0]] = number_of<std::uint32_t>(row[1]);
+  }
   return stored;
 }
 
