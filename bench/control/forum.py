@@ -27,7 +27,8 @@ from control_rig import READER, SECRET, WithPostgresql, derive  # noqa: E402
 from course_rig import CourseTest  # noqa: E402
 from timetable import cpu_s, show  # noqa: E402
 
-CALLERS, CALL_SPACING_S, PATIENCE_S, REST_S, POSTS_IN_A_CALL, STORED = 40, 0.2, 3, 0.5, 5000, 1
+CALLERS, CALL_SPACING_S, PATIENCE_S, REST_S, STORED = 40, 0.2, 3, 0.5, 1
+VOTES_IN_A_CALL, QUESTIONS_IN_A_CALL = 5000, 250
 AS_A_HOST = READER | {"X-Holdfast-Command": derive(SECRET, "host reports")}
 # A student, a topic, a choice and a text.
 Post = tuple[str, int, int, str]
@@ -56,9 +57,10 @@ class Sqlite(CourseTest):  # type: ignore[misc]
         line = http.client.HTTPConnection("127.0.0.1", self.apis[0], timeout=PATIENCE_S)
         lecture, waits = int(self.lecture, 16), []
         held: list[tuple[float, Post]] = []
+        most = QUESTIONS_IN_A_CALL if posts and posts[0][1][3] else VOTES_IN_A_CALL
         while posts or held:
             called = time.monotonic()
-            while posts and start + posts[0][0] <= called and len(held) < POSTS_IN_A_CALL:
+            while posts and start + posts[0][0] <= called and len(held) < most:
                 held.append(posts.popleft())
             rows = [[lecture, student, [1, 2, 3], topic, choice, 0, text] for _, (student, topic, choice, text) in held]
             receipts = call(line, json.dumps({"revisions": [[lecture, 0]], "posts": rows}))

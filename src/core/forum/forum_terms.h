@@ -27,7 +27,13 @@ struct StudentPost {
   std::string student;
   std::vector<std::uint64_t> revocation_ids;  // of its ticket
   wire::ForumPost post;
+
+  // What it costs control to store, in votes.
+  [[nodiscard]] std::size_t weight() const { return post.is_question() ? 20 : 1; }
 };
+
+// Of one call, and of one transaction. Either then takes a few tenths of a second.
+inline constexpr std::size_t kMostWeightAtOnce = 5000;
 
 // Stands for whoever uses a shared link in that browser. No student's id begins with a space.
 std::string student_at(std::uint64_t browser);

@@ -8,7 +8,6 @@ namespace {
 // A student's own word for being late counts up to this. The relay's counts in full.
 constexpr Duration kMostLateness = 30s;
 constexpr std::size_t kMostBytes = std::size_t{32} << 20;
-constexpr std::size_t kMostBytesInABatch = std::size_t{2} << 20;
 constexpr std::size_t kMostConnectionsOfAPost = 4;
 
 std::size_t bytes_of(const StudentPost& post) {
@@ -38,10 +37,10 @@ bool PostQueue::add(Instant now, ConnectionId connection, StudentPost post) {
 
 std::vector<StudentPost> PostQueue::batch(Instant now) const {
   std::vector<StudentPost> posts;
-  std::size_t bytes = 0;
+  std::size_t weight = 0;
   for (const Posts::iterator& each : order_) {
-    bytes += bytes_of(each->second.post);
-    if (bytes > kMostBytesInABatch) break;
+    weight += each->second.post.weight();
+    if (weight > kMostWeightAtOnce) break;
     posts.push_back(each->second.post);
     posts.back().post.late += now - each->second.came_at;
   }

@@ -14,8 +14,6 @@ constexpr Duration kLongestWaitForACopy = 2500ms;
 constexpr std::size_t kMostWaitingBytes = std::size_t{64} << 20;
 // A relay reads 8 MiB, and calls again for the rest.
 constexpr std::size_t kSheetsInAReply = 100;
-// Other changes wait for a transaction.
-constexpr std::size_t kPostsInATransaction = 5000;
 
 }  // namespace
 
@@ -57,7 +55,7 @@ void ForumDesk::work(const std::stop_token& stop) {
 
 std::vector<ForumDesk::Caller> ForumDesk::next_callers() {
   std::vector<Caller> callers;
-  for (std::size_t posts = 0; posts < kPostsInATransaction;) {
+  for (std::size_t weight = 0; weight < kMostWeightAtOnce;) {
     std::unique_lock lock(mutex_);
     if (waiting_.empty()) break;
     Waiting next = std::move(waiting_.front());
@@ -70,7 +68,8 @@ std::vector<ForumDesk::Caller> ForumDesk::next_callers() {
     }
     try {
       ForumCall call = read_forum_call(next.body);
-      posts += call.posts.size() + 1;
+      ++weight;
+      for (const StudentPost& post : call.posts) weight += post.weight();
       callers.push_back({std::move(next), std::move(call), {}});
     } catch (const std::invalid_argument& error) {
       next.response.set_value(plain(400, error.what()));

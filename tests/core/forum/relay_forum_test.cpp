@@ -88,6 +88,17 @@ TEST_F(ARelaysForum, CallsFiveTimesASecondWhateverTheClicks) {
   EXPECT_LE(relay.calls.size(), 11);
 }
 
+TEST_F(ARelaysForum, HandsInABacklogInPartsWithNoWaitBetween) {
+  for (std::uint64_t student = 1; student <= 600; ++student)
+    say(ConnectionId{student}, std::to_string(student), wire::ForumPost{.topic = kPoll, .text = "?"});
+  for (const std::size_t part : {250, 250, 100}) {
+    run(1ms);
+    EXPECT_THAT(relay.calls.back().posts, SizeIs(part));
+    store_all();
+  }
+  EXPECT_EQ(relay.forum.queue().size(), 0);
+}
+
 TEST_F(ARelaysForum, ConfirmsAStudentsFirstAnswerToBothTheirDevices) {
   say(kAda, "ada", wire::ForumPost{.topic = kPoll, .choice = 1});
   say(kBob, "ada", wire::ForumPost{.topic = kPoll, .choice = 0});
