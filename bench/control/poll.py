@@ -95,7 +95,7 @@ class Sqlite(ControlTest):  # type: ignore[misc]
         (self.folder / "class.json").write_text(json.dumps(scenario))
         self.began = time.time() + 10
         shares = -(-OPTIONS.students // STUDENTS_IN_A_SWARM)
-        threads = max(len(os.sched_getaffinity(0)) * 3 // 4 // shares, 2)
+        threads = max(len(os.sched_getaffinity(0)) // shares, 5)
         self.swarms = [
             self.start(HOLDFAST, "swarm", self.folder / "class.json", "--ticket", self.link, "--relay",
                        ",".join(map(self.place, self.relays)), "--student-tickets", self.folder / "tickets",
