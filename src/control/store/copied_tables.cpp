@@ -35,7 +35,7 @@ constexpr std::array<CopiedTable, 10> kTables{
      {CopyPart::kStudents, "stays", "lecture, student, starts_at, ends_at"},
      {CopyPart::kStudents, "forum_topics",
       "lecture, topic, state, student, words, choices, made_at, closed_at, shown_in, changed_in"},
-     {CopyPart::kStudents, "forum_votes", "lecture, topic, student, choice, made_at"}}};
+     {CopyPart::kStudents, "forum_votes", "lecture, topic, student, choice, made_at, is_named"}}};
 
 }  // namespace
 

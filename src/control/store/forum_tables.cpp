@@ -26,7 +26,8 @@ constexpr std::array kForumSchema{
     "CREATE INDEX IF NOT EXISTS topics_by_state ON forum_topics (lecture, state, made_at)",
     "CREATE INDEX IF NOT EXISTS topics_by_student ON forum_topics (lecture, student, made_at)",
     "CREATE TABLE IF NOT EXISTS forum_votes (lecture TEXT NOT NULL, topic TEXT NOT NULL, student TEXT NOT "
-    "NULL, choice SMALLINT NOT NULL, made_at BIGINT NOT NULL, PRIMARY KEY (lecture, topic, student))",
+    "NULL, choice SMALLINT NOT NULL, made_at BIGINT NOT NULL, is_named SMALLINT NOT NULL, "
+    "PRIMARY KEY (lecture, topic, student))",
     "CREATE TABLE IF NOT EXISTS forum_tallies (lecture TEXT NOT NULL, topic TEXT NOT NULL, choice SMALLINT "
     "NOT NULL, votes BIGINT NOT NULL, by_shared_links BIGINT NOT NULL, PRIMARY KEY (lecture, topic, "
     "choice))"};
@@ -162,7 +163,7 @@ std::vector<Row> ForumTables::store_votes(std::vector<Row> rows) {
 }
 
 ForumTables::Choices ForumTables::take_votes(const Key& key, const Topic& topic,
-                                             const std::vector<const StudentPost*>& posts) {
+                                             const std::vector<const StudentPost*>& posts, bool are_named) {
   const Row place{text_of(key.first), text_of(key.second)};
   Choices firsts;
   for (const StudentPost* each : posts) {
@@ -171,7 +172,7 @@ ForumTables::Choices ForumTables::take_votes(const Key& key, const Topic& topic,
   }
   std::vector<Row> rows;
   for (const auto& [student, choice] : firsts)
-    rows.push_back({place[0], place[1], student, to_string(choice), text_of(now_)});
+    rows.push_back({place[0], place[1], student, to_string(choice), text_of(now_), are_named ? "1" : "0"});
   Choices stored;
   for (const Row& row : store_votes(std::move(rows))) stored[row[2]] = number_of<std::uint32_t>(row[3]);
   Row others;
@@ -186,7 +187,8 @@ ForumTables::Choices ForumTables::take_votes(const Key& key, const Topic& topic,
   return stored;
 }
 
-std::vector<wire::ForumReceipt> ForumTables::take_posts(std::span<const StudentPost> posts) {
+std::vector<wire::ForumReceipt> ForumTables::take_posts(std::span<const StudentPost> posts,
+                                                        bool takes_attendance) {
   std::vector<wire::ForumReceipt> receipts;
   std::map<Key, std::vector<const StudentPost*>> votes;
   std::map<LectureId, std::size_t> questions;
@@ -205,7 +207,7 @@ std::vector<wire::ForumReceipt> ForumTables::take_posts(std::span<const StudentP
   }
   for (const auto& [key, on_topic] : votes) {
     const Topic topic = find(key.first, key.second).value_or(Topic{});
-    const Choices stored = take_votes(key, topic, on_topic);
+    const Choices stored = take_votes(key, topic, on_topic, takes_attendance);
     for (const StudentPost* each : on_topic) {
       wire::ForumReceipt& receipt = receipts[static_cast<std::size_t>(each - posts.data())];
       const auto found = stored.find(each->student);
@@ -260,7 +262,7 @@ void ForumTables::take_rows(const std::vector<Row>& topics, const std::vector<Ro
   // A log may have a row twice.
   std::map<Row, Row> distinct;
   for (const Row& row : votes) {
-    distinct.try_emplace({row.begin(), row.begin() + 3}, row.begin(), row.begin() + 5);
+    distinct.try_emplace({row.begin(), row.begin() + 3}, row.begin(), row.begin() + 6);
     note(row, time_of(row[4]), false);
   }
   const auto rows = std::views::values(distinct);
@@ -352,15 +354,18 @@ std::vector<CountedTopic> ForumTables::polls(LectureId lecture) {
   return found;
 }
 
-std::vector<StoredVote> ForumTables::votes(LectureId lecture, TopicId topic) {
+std::vector<StoredVote> ForumTables::votes(LectureId lecture, TopicId topic, bool with_names) {
   std::vector<StoredVote> found;
-  for (Row& row :
-       database_.run("SELECT student, name, choice, made_at FROM forum_votes LEFT JOIN students ON "
-                     "id = student WHERE lecture = $1 AND topic = $2 ORDER BY student",
-                     {text_of(lecture), text_of(topic)})) {
-    found.push_back(
-        {std::move(row[0]), std::move(row[1]), number_of<std::uint32_t>(row[2]), time_of(row[3])});
+  for (const Row& row : database_.run("SELECT student, name, choice, made_at, is_named FROM forum_votes "
+                                      "LEFT JOIN students ON id = student WHERE lecture = $1 AND topic = $2",
+                                      {text_of(lecture), text_of(topic)})) {
+    const bool is_named = with_names && row[4] == "1" && !is_of_shared_link(row[0]);
+    found.push_back({is_of_shared_link(row[0]), is_named ? row[0] : "", is_named ? row[1] : "",
+                     number_of<std::uint32_t>(row[2]), time_of(row[3])});
   }
+  std::ranges::sort(found, {}, [](const StoredVote& vote) {
+    return std::tie(vote.student, vote.made_at, vote.choice, vote.is_of_shared_link);
+  });
   return found;
 }
 

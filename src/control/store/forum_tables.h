@@ -48,6 +48,7 @@ struct CountedTopic : Topic {
 };
 
 struct StoredVote {
+  bool is_of_shared_link = false;
   std::string student;
   std::string name;
   std::uint32_t choice = 0;
@@ -64,8 +65,9 @@ class ForumTables {
 
   void create();
 
-  // Gives a receipt for each.
-  std::vector<wire::ForumReceipt> take_posts(std::span<const StudentPost> posts);
+  // Gives a receipt for each. A vote that is stored with attendance off is never given out with its student.
+  std::vector<wire::ForumReceipt> take_posts(std::span<const StudentPost> posts,
+                                             bool takes_attendance = false);
   // As a draft.
   Topic add_poll(LectureId lecture, std::string text, std::vector<std::string> choices);
   // A poll that opens closes any other.
@@ -86,7 +88,8 @@ class ForumTables {
                                                     std::size_t most);
   // Oldest first, and those that are removed too.
   [[nodiscard]] std::vector<CountedTopic> polls(LectureId lecture);
-  [[nodiscard]] std::vector<StoredVote> votes(LectureId lecture, TopicId topic);
+  // Those with no student come first, and in no order that could tell of one.
+  [[nodiscard]] std::vector<StoredVote> votes(LectureId lecture, TopicId topic, bool with_names = false);
 
  private:
   using Key = std::pair<LectureId, TopicId>;
@@ -94,7 +97,8 @@ class ForumTables {
 
   PostOutcome take_question(const StudentPost& post, std::size_t& in_lecture);
   // Gives what is stored for each of their students.
-  Choices take_votes(const Key& key, const Topic& topic, const std::vector<const StudentPost*>& posts);
+  Choices take_votes(const Key& key, const Topic& topic, const std::vector<const StudentPost*>& posts,
+                     bool are_named);
   // Gives the lecture, topic, student and choice of those that are new.
   std::vector<Database::Row> store_votes(std::vector<Database::Row> rows);
   void store(LectureId lecture, const Topic& topic);

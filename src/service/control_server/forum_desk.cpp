@@ -99,7 +99,8 @@ void ForumDesk::store(std::vector<Caller>& callers) {
                              copies_->may_lack(CopyPart::kStudents, board_.view().hosts)))
     throw std::runtime_error("it may have yet to take its catalogue back from a copy");
   std::vector<wire::ForumReceipt> receipts;
-  catalogue_.transact([&] { receipts = catalogue_.forums(board_.time()).take_posts(posts); });
+  catalogue_.transact(
+      [&] { receipts = catalogue_.forums(board_.time()).take_posts(posts, bulletin->takes_attendance); });
   catalogue_.await_standby();
   for (std::size_t at = 0; at < receipts.size(); ++at) *places[at] = receipts[at];
 }

@@ -42,8 +42,8 @@ std::string named(const std::string& student) {
   return is_of_shared_link(student) ? "" : student;
 }
 
-const char* link_of(const std::string& student) {
-  return is_of_shared_link(student) ? "shared" : "personal";
+const char* link_of(bool is_shared) {
+  return is_shared ? "shared" : "personal";
 }
 
 std::string line_of(const std::string& name, const ordered_json& value, std::size_t most) {
@@ -186,7 +186,8 @@ class ForumExchange {
       for (const CountedTopic& each : tables_.questions(lecture_.id, state, order, INT32_MAX)) {
         rows += fmt::format("{},{},{},{},{},{},{},{}\r\n", format_time(each.made_at), state_of(each),
                             csv_text(each.text), each.counts.front(), each.by_shared_links,
-                            link_of(each.student), csv_text(named(each.student)), csv_text(each.name));
+                            link_of(is_of_shared_link(each.student)), csv_text(named(each.student)),
+                            csv_text(each.name));
       }
     }
     return csv_response("asked,state,question,votes,shared_link_votes,link,student,name", rows);
@@ -213,18 +214,13 @@ class ForumExchange {
 
   // With names it would be a list of who attended.
   HttpResponse answers_csv() {
-    const bool has_names = view_.bulletin->takes_attendance;
     std::string rows;
     for (std::size_t number = 0; const CountedTopic& poll : asked_polls()) {
       ++number;
-      std::vector<StoredVote> votes = tables_.votes(lecture_.id, poll.id);
-      if (!has_names)
-        std::ranges::sort(votes, {}, [](const auto& v) { return std::pair(v.made_at, v.choice); });
-      for (const StoredVote& vote : votes) {
+      for (const StoredVote& vote : tables_.votes(lecture_.id, poll.id, view_.bulletin->takes_attendance)) {
         rows += fmt::format("{},{},{},{},{},{},{}\r\n", number, vote.choice + 1,
                             csv_text(poll.choices.at(vote.choice)), format_time(vote.made_at),
-                            link_of(vote.student), csv_text(has_names ? named(vote.student) : ""),
-                            csv_text(has_names ? vote.name : ""));
+                            link_of(vote.is_of_shared_link), csv_text(vote.student), csv_text(vote.name));
       }
     }
     return csv_response("poll,choice,answer,answered,link,student,name", rows);

@@ -56,6 +56,16 @@ TEST_F(AForum, CountsAStudentsFirstAnswerOnce) {
   EXPECT_EQ(tables().polls(kPhysics).at(0).by_shared_links, 1);
 }
 
+TEST_F(AForum, NamesAnAnswerOnlyIfAttendanceWasOnAndStillIs) {
+  const TopicId poll = open_poll();
+  post("zoe", {.topic = poll});
+  for (const char* student : {"ada", "zoe"})
+    tables().take_posts(std::vector<StudentPost>{{kPhysics, student, {}, {.topic = poll}}}, true);
+  const auto of = [](const char* student) { return testing::Field(&StoredVote::student, student); };
+  EXPECT_THAT(tables().votes(kPhysics, poll, true), ElementsAre(of(""), of("ada")));
+  EXPECT_THAT(tables().votes(kPhysics, poll, false), ElementsAre(of(""), of("")));
+}
+
 TEST_F(AForum, TakesAnAnswerAfterTheCloseOnlyFromOneWhoIsSoLate) {
   const TopicId poll = open_poll();
   post("early", {.topic = poll, .choice = 1});
