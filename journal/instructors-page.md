@@ -36,6 +36,8 @@ The browser test found one bug: a download was tried at one relay only, and fail
 
 Only whole segments are left out, so up to 3 s of still picture stay on each side of a cut. Each size of the picture has its own sample description. FFmpeg reads that, and QuickTime and Windows' player have not been tried.
 
+On two cores of a busy machine, from a plain server on loopback, 90 minutes in 1,800 segments and 547 MB took 16 s in Chromium and in Firefox. Both then sought in the file. The list of a course with 1,000 lectures took 53 to 103 ms through a relay, and that of one lecture 14 to 62 ms.
+
 ## The student's panel
 
 It stands beside the picture, or under it on an upright phone, because a poll is usually about the slide. A ninth button made those of a 360-pixel bar 39 pixels wide, which a test refused, so there it is beside the lecture's name.

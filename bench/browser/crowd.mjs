@@ -50,7 +50,9 @@ await withScope(async (scope) => {
   const byVersion = (shown) => new Map(shown.map(({ checksum, hash }) => [checksum, hash]));
   const hashes = (await Promise.all(tabs.map(takeHashes))).map(byVersion);
   const made = await readEvents(scope, records, "made");
-  const keys = made.filter((each) => each.frame_kind === "join_key").map(({ bytes }) => Math.round(bytes / 1000));
+  const keys = made
+    .filter((each) => each.frame_kind === "join_key")
+    .map(({ bytes }) => Math.round(bytes / 1000));
   console.log(JSON.stringify({ join_keys_kb: keys }));
   for (const [index, tab] of tabs.entries()) {
     await assertFaithful({ events: () => made }, tab);
@@ -58,7 +60,13 @@ await withScope(async (scope) => {
     const { compared, differing } = compare(hashes[index], hashes[(index + 2) % names.length]);
     const seconds = (pictures.at(-1).at - pictures[0].at) / 1000;
     const fps = Math.round((10 * pictures.length) / seconds) / 10;
-    const figures = { pictures: pictures.length, fps, gap_max_ms: longestGapMs(pictures), compared, differing };
+    const figures = {
+      pictures: pictures.length,
+      fps,
+      gap_max_ms: longestGapMs(pictures),
+      compared,
+      differing,
+    };
     console.log(JSON.stringify({ browser: names[index], ...figures }));
     if (compared === 0 || differing > 0) process.exitCode = 1;
   }

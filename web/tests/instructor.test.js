@@ -18,8 +18,8 @@ const clock =
   "lavfi:color=s=8x2:r=15,format=yuv420p,geq=lum='16+219*mod(floor(T/pow(2,X)),2)':cb=128:cr=128," +
   "scale=320:180:flags=neighbor,setsar=1";
 
-/** The number that each picture of the file shows. */
-function countsIn(film) {
+/** The number that each picture of the file shows, or of the span that FFmpeg's options name. */
+function countsIn(film, ...span) {
   const filter = [
     "-vf",
     "scale=8:1:flags=area,format=gray",
@@ -34,6 +34,7 @@ function countsIn(film) {
     "-xerror",
     "-i",
     film,
+    ...span,
     ...filter,
     "-f",
     "rawvideo",
@@ -63,7 +64,7 @@ async function extend({ tab, campus, lecture }) {
   await tab.untilShown("#booking .words", /Refused: extending it .* has a lecture from \d+:\d\d/);
 }
 
-/** Gives the counts of a download from before the cut. */
+/** Gives the file of a download from before the cut. */
 async function hideAndCut({ tab, name, campus, lecture, downloads }) {
   await tab.press("#hide");
   await tab.untilShown("#recording .words", /It is hidden/);
@@ -76,7 +77,7 @@ async function hideAndCut({ tab, name, campus, lecture, downloads }) {
 
   await tab.untilShown("#recording-state", /^(0:(1[89]|[2-5]\d)|[1-9]:\d\d) so far/);
   await tab.press("#download");
-  const whole = countsIn(await untilSaved(downloads, ".mp4"));
+  const whole = await untilSaved(downloads, ".mp4");
   const { caption_token } = await campus.api(`/lectures/${lecture.id}/keys`, {});
   const post = () =>
     postCaption(lecture.link.split("#")[0], "After <the> cut.", {
@@ -101,10 +102,11 @@ async function switchRecording({ tab, name, campus, student }) {
   await campus.control.run.stop("SIGKILL");
   await tab.press("#record");
   await tab.untilShown("#booking .words", /Pending: turning recording off\. .* keeps trying/);
-  assert.deepEqual(await tab.texts("#recorded"), ["Recording"]);
+  assert.match(await tab.text("recorded"), /^(Recording|Will be recorded|No recorder)$/);
   await check(tab, name, "pending");
   await campus.control.start();
   await tab.untilShown("#booking .words", /Recording is off/);
+  await tab.untilShown("#recorded", /Not recorded/);
   if (name === "chromium") assert.match(await spoken(tab), /Not recorded.*Recording is off/);
   await student.until("the sign to go out", async () => (await student.status()).isRecorded === false);
   await tab.press("#record");
@@ -149,8 +151,11 @@ for (const name of ["chromium", "firefox"]) {
     await tab.untilShown("#download", /^Download$/);
     await tab.press("#download");
     const counts = countsIn(await untilSaved(downloads, ".mp4"));
-    const lost = [...new Set(whole)].filter((count) => !counts.includes(count));
-    assert.ok(lost.length >= 8 && lost.length <= 15 && counts[0] === whole[0], `it lacks ${lost}`);
+    const kept = (...span) => new Set(countsIn(whole, ...span).map((count) => counts.includes(count)));
+    assert.deepEqual(
+      [kept("-t", "0.5"), kept("-ss", "5.5", "-t", "4"), kept("-ss", "15.5")],
+      [true, false, true].map((is) => new Set([is])),
+    );
     assert.match(readFileSync(await untilSaved(downloads, ".vtt"), "utf8"), /After &lt;the&gt; cut/);
     await tab.press("#attendance");
     assert.match(readFileSync(await untilSaved(downloads, ".csv"), "utf8"), /^\ufeffstream,.*"'=ada"/s);

@@ -77,6 +77,7 @@ class Track {
   write(movieTimescale: number, dataAt: number, box = this.trak): Bytes {
     if (box.type === "tkhd") return withDuration(box, this.seconds * movieTimescale);
     if (box.type === "mdhd") return withDuration(box, this.end);
+    if (box.type === "edts") return new Uint8Array();
     if (box.type === "stbl") return makeBox("stbl", this.tables(dataAt));
     if (!["trak", "mdia", "minf"].includes(box.type)) return box.whole;
     return makeBox(
