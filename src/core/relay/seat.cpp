@@ -23,8 +23,6 @@ constexpr Duration kNewsRepeated = 150ms;  // outlasts a burst of loss
 constexpr Duration kNewsInterval = 40ms;
 constexpr Duration kOffersInterval = 4s;
 constexpr Duration kSoundPatience = 110ms;  // an idle viewer's pause between reports, after a bundle's wait
-// Riding makes a few more holes in the sound. For fewer seats it would save under 0.5% of a core.
-constexpr std::size_t kFewestForSoundToRide = 100;
 // A viewer is judged by the frames between these two ages, beyond its round trip.
 constexpr Duration kConfirmedWithin = 500ms;
 constexpr Duration kRationSpan = 1500ms;
@@ -183,8 +181,9 @@ void Seat::send_sound(Instant now) {
   const FrameCache& cache = context_.stream.cache;
   if (sender_.is_unanswered(now)) return;
   using enum SoundSender::Batch;
-  const auto batch = !sender_.sends_batches() ? kNone : sender_.last_sent_at() == now ? kLeaving : kAwaited;
-  const bool may_ride = context_.seats->size() >= kFewestForSoundToRide;
+  const bool may_ride = context_.is_host_busy && carrier_ == Carrier::kWebTransport && !is_link_full();
+  const bool waits = may_ride || sender_.sends_batches();
+  const auto batch = !waits ? kNone : sender_.last_sent_at() == now ? kLeaving : kAwaited;
   while (const auto sound =
              sound_.take(now, wire::epoch_tag(cache.epoch()), cache.sound(), path(), batch, may_ride))
     send(sound->view(), {});
@@ -196,6 +195,7 @@ void Seat::serve(Instant now) {
     if (is_link_full()) send_sound(now);
     notify(now, now >= sender_.pause_ends_at() && sender_.deadline() > now);
     sender_.send(now, *this);
+    if (context_.is_host_busy) send_sound(now);
     return;
   }
   // A leaf waits no longer for the next frame.

@@ -12,8 +12,6 @@
 
 namespace holdfast::inline core {
 
-class Seat;
-
 // What all of a relay's seats share.
 struct SeatContext {
   RelayId relay;
@@ -24,8 +22,8 @@ struct SeatContext {
   Recorder& recorder;
   const AdmissionDesk* admission = nullptr;
   Membership* membership = nullptr;
-  const std::vector<Seat*>* seats = nullptr;
   Duration round = host.round_length();
+  bool is_host_busy = false;  // with so many seats, in all its lectures, that its sends are worth saving
   std::uint64_t sent_bytes = 0;
   std::uint64_t uncharged_bytes = 0;  // on the wire, since the link was last charged
   std::uint64_t repair_bytes = 0;
@@ -66,8 +64,6 @@ class Seat final : private PieceSink {
   // These two stand in for serve() and deadline() while that key waits.
   void serve_all_but_key(Instant now);
   [[nodiscard]] Instant notice_due() const;
-  // The rest of a frame waits for the pacer.
-  [[nodiscard]] bool is_pacing() const { return sender_.backlog() > Duration{} || sender_.owes_only_key(); }
   // Its viewer would see it if its answers or its turn waited for the driver's next round.
   [[nodiscard]] bool is_pressed() const {
     return feed_.is_held_by_gate() || sender_.is_slowed_by(context_.round);

@@ -1,6 +1,12 @@
 #include "core/relay/section.h"
 
 namespace holdfast::inline core {
+namespace {
+
+// Sound that rides has a few more holes. On a host with fewer seats it would save about 1% of a core.
+constexpr std::size_t kFewestSeatsOfBusyHost = 100;
+
+}  // namespace
 
 Section::Section(const RelayConfig& config, const Stream& stream, const FleetMap& map,
                  AdmissionDesk& admission, RelayHost& host, Recorder& recorder)
@@ -34,6 +40,7 @@ void Section::on_upheaval(Instant now, Upheaval upheaval) {
 }
 
 wire::Holdings Section::review(Instant now, Hearing others) {
+  context_.is_host_busy = context_.admission->room().seated_on_host >= kFewestSeatsOfBusyHost;
   return membership_.review(now, attendees(), others);
 }
 

@@ -29,16 +29,13 @@ Instant place_in_key_line(const Seat& seat) {
 }  // namespace
 
 Turns::Turns(const RelayConfig& config, const ConnectionTable& table, SeatContext& context)
-    : table_(table), context_(context), egress_(config.egress_mbps, config.link) {
-  context.seats = &table.seats;
-}
+    : table_(table), context_(context), egress_(config.egress_mbps, config.link) {}
 
 // Nobody is queued for the past, so when the link is the limit the seats take turns.
 void Turns::queue(Instant now, ViewerConnection& connection) {
   const Seat& seat = *connection.seat;
   const bool awaits_room = connection.is_in_key_line && seat.key_yields();
   const Instant due = std::max(now, awaits_room ? seat.notice_due() : seat.deadline());
-  if (due > now && seat.is_pacing()) context_.host.keep_pace(due - now);
   if (due > now && seat.is_pressed()) context_.host.hurry(due - now);
   if (due == connection.queued_for || (due == now && connection.queued_for < now)) return;
   connection.queued_for = due;

@@ -17,7 +17,7 @@ class SoundSender {
     bool bundles = false;   // a receiver with time to spare gets fewer, larger messages
   };
 
-  // Whether the link's picture goes in batches, for which new sound waits if it has the time.
+  // Whether new sound waits for the link's next pieces, if it has the time.
   enum class Batch : std::uint8_t { kNone, kAwaited, kLeaving };
 
   explicit SoundSender(const Profile& profile) : profile_(profile) {}

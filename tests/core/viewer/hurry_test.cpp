@@ -35,14 +35,6 @@ TEST_F(ARelayInRounds, NeverHurriesForANearViewerThatTakesLongBursts) {
   EXPECT_EQ(fleet.hurried_until, kLongAgo);
 }
 
-TEST_F(ARelayInRounds, KeepsPaceForAKeyAndNotForBatches) {
-  start(1);
-  EXPECT_GT(fleet.paced_until, kLongAgo);
-  const Instant from = fleet.now();
-  fleet.run(2s);
-  EXPECT_LT(fleet.paced_until, from);
-}
-
 TEST_F(ARelayInRounds, HurriesBetweenShortBursts) {
   longest_batch = kShortBurst;
   start(1);

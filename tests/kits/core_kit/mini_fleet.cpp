@@ -184,9 +184,6 @@ struct MiniFleet::RelayNode final : RelayHost {
   }
   void visit_ended(const Visit& /*visit*/) override {}
   [[nodiscard]] Duration round_length() const override { return fleet.declared_round; }
-  void keep_pace(Duration span) override {
-    fleet.paced_until = std::max(fleet.paced_until, fleet.now_ + span);
-  }
   void hurry(Duration span) override {
     fleet.hurried_until = std::max(fleet.hurried_until, fleet.now_ + span);
   }

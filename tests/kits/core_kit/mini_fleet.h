@@ -107,7 +107,6 @@ class MiniFleet final : private Recorder {
   Duration wall_clock_ahead{};
   // What relays are told of their driver, though nothing waits, and how long they have asked it to hurry.
   Duration declared_round{};
-  Instant paced_until = kLongAgo;
   Instant hurried_until = kLongAgo;
   // Every dial so far. One for which `answers` is false is never answered, unless it is asked again.
   std::vector<Dial> dials;
