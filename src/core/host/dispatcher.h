@@ -4,7 +4,7 @@
 #include <map>
 #include <memory>
 #include <mutex>
-#include <set>
+#include <optional>
 #include <vector>
 
 #include "core/relay/relay.h"
@@ -55,12 +55,18 @@ class Dispatcher {
     [[nodiscard]] bool has_room() const;
   };
 
+  struct Class {
+    std::size_t tabs = 0;
+    std::optional<WorkerIndex> home;  // while it is small
+  };
+
+  [[nodiscard]] WorkerIndex choose_for(Class& students, WorkerIndex nearest);
   [[nodiscard]] WorkerIndex choose(WorkerIndex nearest);
 
   mutable std::mutex mutex_;
   std::vector<Worker> workers_;
   std::atomic<WorkerIndex> awake_ = 1;
-  std::set<LectureId> carried_;
+  std::map<LectureId, Class> carried_;
   std::map<std::pair<LectureId, TabKey>, Tab> tabs_;  // trees, because clients choose the keys
 };
 

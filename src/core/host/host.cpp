@@ -439,9 +439,12 @@ void Host::set_cpu_budget(CpuBudget budget, WorkerIndex worker) {
   if (worker != 0) return;
   const auto add = [](std::uint32_t& sum, std::uint32_t more) { sum += std::min(more, UINT32_MAX - sum); };
   cpu_budget_ = budget;
+  // One that has never been woken has measured nothing, and is as the first would be with no trunks.
+  CpuBudget unmeasured = budget;
+  add(unmeasured.seats, budget.seats_lost_to_trunks);
+  add(unmeasured.seats_for_now, budget.seats_lost_to_trunks / 2);
   for (WorkerIndex each = 1; each < budgets_.size(); ++each) {
-    // One that has never been woken has measured nothing.
-    const CpuBudget measured = budgets_[each].value_or(budget);
+    const CpuBudget measured = budgets_[each].value_or(unmeasured);
     config_.dispatcher->set_capacity(each, measured.seats);
     const CpuBudget other = measured.at_cap(budget.stream_cap_mbps);
     add(cpu_budget_.seats, other.seats);
@@ -457,7 +460,9 @@ void Host::set_cpu_budget(CpuBudget budget, WorkerIndex worker) {
 ThreadLoad Host::load() const {
   ThreadLoad sum{.sent_bytes = sent_bytes_};
   for (const auto& [id, lecture] : lectures_) {
-    if (lecture.attachment) sum.add(lecture.attachment->relay().own_load());
+    if (!lecture.attachment) continue;
+    sum.add(lecture.attachment->relay().own_load());
+    ++sum.trunks;
   }
   return sum;
 }

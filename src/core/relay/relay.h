@@ -73,6 +73,7 @@ struct CpuBudget {
   // Of the stream that those seats are counted for. With no cap, they hold for any.
   double stream_cap_mbps = 0;
   bool has_sound = false;
+  std::uint32_t seats_lost_to_trunks = 0;  // which a thread with none would have too
 
   // The same CPU, counted in the seats of another stream.
   [[nodiscard]] CpuBudget at_cap(double mbps) const;
@@ -84,6 +85,7 @@ struct ThreadLoad {
   std::uint64_t sent_bytes = 0;  // to viewers, so far
   double stream_cap_mbps = 0;    // of the mean seat
   bool has_sound = false;
+  std::uint32_t trunks = 0;
 
   void add(const ThreadLoad& lecture) {
     seated += lecture.seated;

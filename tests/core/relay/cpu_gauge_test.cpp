@@ -24,6 +24,7 @@ struct Machine {
   double viewer_cost = 500e-6;
   double byte_cost = 1.2e-9;
   double handshake_cost = 900e-6;
+  double trunk_cost = 0.006;
   double stream = kSlides;
   double handshakes_per_s = 0;
   std::uint32_t waiting = 0;  // 50 of them ask each quarter second
@@ -38,7 +39,8 @@ struct Machine {
       const std::uint32_t admitted = std::min({waiting, 50U, free_seats});
       waiting -= admitted;
       sample.viewers += admitted;
-      const double work = (demand(stream) + handshakes_per_s * handshake_cost) * (0.9 + 0.2 * noise.unit());
+      const double work = (demand(stream) + handshakes_per_s * handshake_cost + sample.trunks * trunk_cost) *
+                          (0.9 + 0.2 * noise.unit());
       const double busy = std::min(1.0, work + waste * std::max(0.0, 1 - work));
       sample.at += 250ms;
       sample.idle += from_seconds((1 - busy) / 4);
@@ -53,6 +55,15 @@ struct Machine {
   CpuSample sample{.stream_cap_mbps = 8};
   CpuGauge gauge{sample};
 };
+
+TEST(CpuGauge, TakesNoTrunksForSlownessAndLeavesThemTheThread) {
+  Machine machine{.waiting = 100'000};
+  machine.sample.trunks = 100;
+  machine.run(60s);
+  EXPECT_LT(machine.gauge.planned_slowness(), 2) << "the other threads start from it";
+  EXPECT_LT(machine.demand(kCap), 0.1);
+  EXPECT_GT(machine.gauge.seats_lost_to_trunks(), 250U);
+}
 
 class CpuGaugeAtSpeed : public testing::TestWithParam<std::tuple<double, double>> {
  protected:

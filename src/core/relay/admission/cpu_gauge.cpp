@@ -11,7 +11,8 @@ namespace holdfast::inline core {
 namespace {
 
 // In seconds, on one thread of a server of today.
-constexpr double kUpkeep = 0.01;  // each second
+constexpr double kUpkeep = 0.01;      // each second, with one lecture
+constexpr double kTrunkCost = 0.004;  // the same for each further one
 constexpr double kHandshakeCost = 800e-6;
 // Beyond this they take only time that would be idle.
 constexpr double kHandshakesShare = 1.0 / 6;
@@ -42,6 +43,10 @@ constexpr double kSteadyAudience = 0.02;
 // Of the share of bytes. More than this over the cap is a slide flip, whose bytes are cheaper than a film's.
 constexpr double kAboutTheCap = 0.02;
 
+double trunks_work(const CpuSample& sample) {
+  return (std::max(sample.trunks, 1U) - 1) * kTrunkCost;
+}
+
 }  // namespace
 
 CpuGauge::CpuGauge(const CpuSample& first, double threads, double usual_slowness)
@@ -61,8 +66,9 @@ void CpuGauge::add(const CpuSample& sample) {
         std::max(sample.at - last_.at - (sample.idle - last_.idle), sample.http_cpu - last_.http_cpu);
     busy_ = std::min(to_seconds(worked) / seconds / sample.core_share, 1.0);
     sent_mbps_ = rate(&CpuSample::sent_bytes) / kBytesPerMegabit;
-    const double expected = work((sample.viewers + last_.viewers) / 2.0, rate(&CpuSample::sent_bytes),
-                                 rate(&CpuSample::handshakes));
+    const double expected =
+        trunks_work(sample) + work((sample.viewers + last_.viewers) / 2.0, rate(&CpuSample::sent_bytes),
+                                   rate(&CpuSample::handshakes));
     const double shaking =
         work(0, 0, rate(&CpuSample::handshakes)) * before_passing_.value_or(usual_slowness_);
     pressed_ = std::max(busy_ - std::max(shaking - kHandshakesShare, 0.0), 0.0);
@@ -148,7 +154,13 @@ double CpuGauge::stream_cap_mbps() const {
 }
 
 std::uint32_t CpuGauge::seats() const {
-  return cpu_seats(threads_, stream_cap_mbps(), last_.has_sound, planned_slowness_);
+  // The viewers of every thread wait for the trunks, which therefore keep twice the time that they take.
+  const double left = std::max(threads_ - 2 * trunks_work(last_) * planned_slowness_ / kTargetBusy, 0.0);
+  return cpu_seats(left, stream_cap_mbps(), last_.has_sound, planned_slowness_);
+}
+
+std::uint32_t CpuGauge::seats_lost_to_trunks() const {
+  return cpu_seats(threads_, stream_cap_mbps(), last_.has_sound, planned_slowness_) - seats();
 }
 
 std::uint32_t CpuGauge::seats_for_now() const {

@@ -21,6 +21,7 @@ struct CpuSample {
   bool has_sound = false;
   std::uint32_t connections = 0;  // with those that only wait, as spares
   double core_share = 1;  // what a quota leaves the thread, which runs at full speed until that is spent
+  std::uint32_t trunks = 0;
 };
 
 // How many viewers a relay's CPU can carry with the stream at its cap. It knows the usual costs of a viewer,
@@ -34,6 +35,7 @@ class CpuGauge {
   void add(const CpuSample& sample);
 
   [[nodiscard]] std::uint32_t seats() const;
+  [[nodiscard]] std::uint32_t seats_lost_to_trunks() const;
   // Of the stream that they are counted for.
   [[nodiscard]] double stream_cap_mbps() const;
   [[nodiscard]] bool has_sound() const { return last_.has_sound; }

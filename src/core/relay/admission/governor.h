@@ -25,7 +25,8 @@ class Governor {
             .busy = gauge_.pressed(),
             .seats_for_now = gauge_.seats_for_now(),
             .stream_cap_mbps = gauge_.stream_cap_mbps(),
-            .has_sound = gauge_.has_sound()};
+            .has_sound = gauge_.has_sound(),
+            .seats_lost_to_trunks = gauge_.seats_lost_to_trunks()};
   }
   [[nodiscard]] const CpuGauge& gauge() const { return gauge_; }
   [[nodiscard]] double wire_mbps() const { return gauge_.sent_mbps() * kWirePerMessageByte; }
