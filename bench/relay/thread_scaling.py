@@ -32,7 +32,7 @@ def parse_arguments() -> argparse.Namespace:
 
 def measure(options: argparse.Namespace, threads: int, folder: Path) -> str:
     file, report_file = folder / f"{threads}.json", folder / f"{threads}-report.json"
-    write_scenario(argparse.Namespace(**vars(options), viewers=options.asking * threads, source_mbps=None,
+    write_scenario(argparse.Namespace(**vars(options), viewers=options.asking * threads, source_mbps=None, dense=None,
                                       refusals="required" if options.share else "none"), file)
     scenario = json.loads(file.read_text())
     scenario["sites"][0] |= {"threads": threads} | ({"cores": options.share} if options.share else {})
