@@ -298,3 +298,63 @@ The table shows how long after its sound a caption appeared, so a negative time 
 
 Each row is one run of `node bench/browser/captions.mjs BROWSER RTT_MS LOSS_PERCENT [--websocket]`. It writes a beep to the encoder's input as it posts each line, so the time that the input
 takes makes a caption look early. The page notes when it adds the line, and when the beep is due at the sound card.
+
+## The simulated tables in full
+
+[The manual](../docs/performance.md) gives a part of these. `bench/simulated/figures.py` prints them. The first has seed 201, sound and a fifth of the viewers, and the skew is how far the sound is from the picture. The second has seeds 201 and 202, and the third 201 to 203.
+
+| scenario | `playout_ms` | delay p50, ms | worst gap, ms | worst raw gap, ms | freezes | uneven | holes a minute | the same on the worst link | skew p99, ms |
+|---|---|---|---|---|---|---|---|---|---|
+| `lecture-fifth` | 64 | 72 | 194 | 194 | 1 | 3.9% | 0.372 | 1.85 | 51 |
+| `lecture-fifth` | 160 | 160 | 104 | 104 | 0 | 0.6% | 0.050 | 0.37 | 50 |
+| `lecture-fifth` | 240 | 240 | 121 | 103 | 0 | 0.1% | 0.017 | 0.06 | 50 |
+| `rough-day` | 64 | 70 | 264 | 264 | 2 | 4.3% | 1.798 | 3.33 | 50 |
+| `rough-day` | 160 | 160 | 173 | 173 | 0 | 0.9% | 0.779 | 1.27 | 50 |
+| `rough-day` | 240 | 240 | 109 | 109 | 0 | 0.1% | 0.008 | 0.05 | 50 |
+
+| scenario | worst raw gap, ms | viewers with a raw gap over 150 ms | freezes | age p99, ms | lowest fps | bytes |
+|---|---|---|---|---|---|---|
+| `rough-day` | 174 | 0.07% | 0 | 414 | 29.7 | 1.65 |
+| `rough-tree` | 136 | 0.00% | 0 | 421 | 29.3 | 1.70 |
+| `quarrybend` | 154 | 0.03% | 0 | 417 | 29.6 | 1.65 |
+| `cases/sick-relay` | 95 | 0.00% | 0 | 447 | 29.9 | 1.70 |
+
+| scenario | viewers | worst gap, ms | freezes | delay p50, ms | age p99, ms | lowest fps |
+|---|---|---|---|---|---|---|
+| `shared-radios` | 32 viewers on 250 Mbit/s, with scans | 95 | 0 | 239 | 279 | 30.0 |
+| `shared-radios` | 32 on 130 Mbit/s | 114 | 0 | 238 | 344 | 30.0 |
+| `shared-radios` | *32 on 50 Mbit/s* | 726 | 169 | 444 | 1,382 | 12.8 |
+| `shared-lecture` | 30 on 100 Mbit/s | 178 | 0 | 236 | 386 | 29.9 |
+| `cases/crowded-radio` | *30 on 100 Mbit/s, in a film that needs 180* | 768 | 210 | 531 | 1,913 | 5.9 |
+| `thin-links` | a policer at 8-15 Mbit/s | 97 | 0 | 240 | 438 | 29.4 |
+| `thin-links` | 5-8 Mbit/s | 95 | 0 | 235 | 1,376 | 29.9 |
+| `thin-links` | *1-2 Mbit/s* | 2,863 | 117 | 5,333 | 11,272 | 7.7 |
+| `thin-links` | *0.15-0.3 Mbit/s* | 33,795 | 2 | 30,966 | 64,815 | 0.1 |
+| `bufferbloat` | a queue of 2 s | 185 | 2 | 239 | 512 | 29.9 |
+| `bufferbloat` | mobile, with holds of up to 500 ms | 160 | 0 | 248 | 979 | 29.9 |
+| `dips` | the lecture's links, dipping to 0.3-5 Mbit/s or bloating | 383 | 35 | 241 | 1,788 | 28.5 |
+| `satellite` | 170-240 ms, up to 6% loss | 195 | 0 | 812 | 1,812 | 29.4 |
+| `satellite` | *geostationary* | 3,064 | 2 | 4,915 | 4,981 | 27.3 |
+| `lossy-encoder` | the encoder 50 ms away, at 3% loss | 113 | 0 | 266 | 672 | 29.7 |
+| `heavy-content` | fast scrolling, film, several flips a second | 356 | 11 | 240 | 572 | 29.5 |
+
+The aim on the rough days is no freeze, and a worst raw gap of 150 ms in `trial` and 125 ms in `sim`. In one `trial` of `rough-day` with seed 4811 on an idle VM, all checks held, nobody froze, and the worst raw gap was 112 ms.
+`campus-small.json` held all twelve checks there, with one freeze among its 2,400 viewers and a worst gap of 251 ms.
+
+## The lecture on an idle VM
+
+These are `bench/relay/trial_figures.py scenarios/lecture.json` on 32 vCPUs of AMD EPYC.
+
+| figure | target | seed 4811 | seed 4812 | seed 4813 |
+|---|---|---|---|---|
+| checks that hold | 12 | 12 | 12 | 12 |
+| worst gap, ms | 130 | 111 | 113 | 170 |
+| freezes | 0 | 0 | 0 | 0 |
+| uneven | 3.2% | 0.65% | 0.61% | 0.60% |
+| delay p99, ms | 420 | 417 | 432 | 420 |
+| age p99, ms | 440 | 438 | 453 | 439 |
+| first picture p99, ms | 1,000 | 961 | 962 | 993 |
+| lowest frame rate of any viewer | 29.5 | 29.7 | 29.6 | 29.7 |
+| bytes | 1.70 | 1.70 | 1.70 | 1.70 |
+| GB between servers | 2.5 | 2.63 | 2.63 | 2.64 |
+| relay CPU for a viewer-second, ms | 0.55 of 0.5.0 | 1.12 | 1.11 | 1.06 |

@@ -99,8 +99,4 @@ The starred run of the new build's full relay also failed the check of recovery,
 MediaMTX 1.17.1 took 1.9 to 2.1 of six cores for 200 readers with 3% loss, ten times the relay's CPU. But it fell 0.8 to 1.8 s behind, and [on one core it has done better](figures-of-0.7.0.md#beside-mediamtx), so a tenth flatters the relay.
 `thread_scaling.py 1 8` gave no result in these runs, and we did not keep its errors.
 
-## What is next
-
-1. Run those seeds of the lecture with rounds of 4 ms. If the gap goes back, drop the rounds of 8 ms, which gain too little.
-2. Measure eight threads against one.
-3. Send and read fewer packets, since wake-ups were the smaller part.
+[The rounds of 8 ms were taken out again](relay-sends.md#rounds).

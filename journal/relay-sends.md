@@ -1,0 +1,87 @@
+# What a relay sends and reads, beside the least
+
+Against 0.7.0 a relay took 0.99 of the CPU on `lecture.json`, where the aim is 0.65, and 0.96 on a real lecture's sizes, where it is 0.60. A prototype had reached 0.75 on the second.
+
+## The counts
+
+These are `bench/relay/side_by_side.py`, with a counter at each place that sends or reads ([the patch](relay-sends-counters.patch), on db719fec). The lecture had four relays of 70 viewers, and the slides one of 300.
+A *send* is one crossing of the kernel. The least is one batch and one answer for every two frames, which is all that the gate allows.
+
+| for a viewer-second | lecture | slides and sound | least |
+|---|---|---|---|
+| **sends** | **30.7** | **35.5** | **15** |
+| two frames in a batch | 10.9 | 12.5 | 15 |
+| a frame alone, since the gate held its partner | 2.5 | 1.9 | 0 |
+| frames to links that get no batches | 9.3 | 4.2 | 0 |
+| repairs; probes | 0.6; 1.6 | 0.1; 1.6 | 0.5 |
+| sound alone | | 12.5 | 0 |
+| notices alone | 1.3 | 0.8 | 0 |
+| answers to spare connections | 2.0 | | 0 |
+| batches that the kernel takes as two | 2.5 | 1.9 | 0 |
+| packets in all of those | 252 | 78 | |
+| **packets read** | **51.0** | **47.1** | **38** |
+| confirmations and pings | 27.5 | 23.9 | 15 |
+| bare ACKs, which the browser decides on | 23.5 | 23.2 | 23 |
+
+| for a relay's second, in the lecture | |
+|---|---|
+| rounds: of 8 ms; of 4; of 1 | 78; 75; 12 |
+| calls that send; that read | 443; 255 |
+| from other servers: pieces; beacons; receipts | 575; 39; 29 |
+| to them: pieces; receipts; beacons; reports | 229; 60; 19; 9 |
+
+In that small relay, sending takes 55% (30 in the kernel), reading 26%, waiting 7% and the other servers about 8%. Only about 15% follows the bytes. No function has over 5%.
+
+## Why the prototype gained
+
+It let sound wait for the batch with 10 ms in hand, and had three frames in a batch. **It had no gain for `lecture.json`,** which is silent and has frames too large to pack.
+We had kept 80 ms in hand, and only on links that seldom lose. In `sim` the 18% of viewers on lossy or far links then made two thirds of the lone sounds: up to 50 a second each.
+
+## Rounds
+
+A small relay costs twice as much for each viewer as a full one, since each wake-up finds the caches cold. That is about 90 µs when it serves a viewer, and 14 when it has none.
+The CPU is of three relays of 65, side by side on two seeds. The rest is `sim` with [rounds](relay-rounds-sim.patch), on 146 viewers of whom 84 are on weak or far links.
+
+| rounds | CPU | uneven on weak Wi-Fi; weak home; far, % | runs with a raw gap over 100 ms |
+|---|---|---|---|
+| **4 ms** | 1 | 0.40; 0.80; 2.5 | 5 of 24 |
+| 8 ms, and 4 while a burst is paced | 0.96 | | |
+| 8 ms, with more weak links in batches | | 0.58; 0.99; 3.3 | 10 of 24 |
+| 4 ms, with the same | | 0.45; 0.79; 2.5 | 7 of 24 |
+| 8 ms, and a round at each new frame (4 seeds) | | 0.58; 1.00; 3.1 | |
+| 12 ms (2 seeds) | | 1.0; 1.8; 6.9 | |
+| 16 ms, never hurried | 0.81 | | |
+
+So the rounds of 8 ms did lengthen the gaps, and they are gone. **Wake-ups are a fifth of this relay, and only weak links' smoothness can pay for them.** A relay of 65 has a dozen such links, which need some 300 sends a second at their own moments.
+We had hoped that a round at each new frame would make up for the longer ones. It did not, since the loss is in the answers' waits. Some 14 ms more playout for weak links would, by reckoning, but a relay that idles for 95% of the time should not spend a student's delay.
+
+## Sound on more links
+
+Sound kept time for a change of relay, and then more for its copies. Those are separate risks, so it now keeps the longer of the two. It also rides on paced frames, and the border of 100 seats counts the whole host, since a campus has few seats of one lecture on a thread.
+These are `sim` on 8 to 12 seeds of 140 viewers, with a real lecture's sizes. The sends are weighted as the lecture's links are. The middle rows also had more links in batches, which saves about 2 sends.
+
+| | sends for a viewer-second | holes a minute: weak Wi-Fi; far; the others |
+|---|---|---|
+| before | 34.2 | 0.02; 0.01 to 0.04; 0.01 |
+| the longer of the two reserves | 26.5 | **0.15;** 0.01; 0.01 |
+| and riding on paced frames | 25.1 | **0.13;** 0.06; 0.01 |
+| and no longer wait for a lossy link's answer | | **0.10;** 0.07; 0.01 |
+| **and a lossy link's sound waits 30 ms at most** | | 0.035; 0.05; 0.015 |
+
+A radio's bursts of loss last up to 100 ms, and only time protects against them. So weak Wi-Fi pays with one more hole an hour.
+
+**The border of 100 seats stays,** so the miss of `empty-voters` is still only avoided. It is [a race that no viewer can resolve](conflicts.md#a-relay-that-is-lost-as-it-begins-to-count-a-viewer), and any new deal of its seeds may show it.
+
+## Not built
+
+| idea | sends saved | why not |
+|---|---|---|
+| [One answer with no queue clears the link's record](relay-sends-jitter.patch) | 1.8 | About 3% of the CPU, and `shared-lecture` was no worse. But it deals every saved run anew, and 2 of the first 37 then failed their tests. We did not trace them. |
+| The same, and a queue must last twice as long | 3.4 | Weak Wi-Fi gets batches, and is a tenth less even. |
+| Batches on every link | 5.6 | `shared-lecture` was uneven for 2.2% against 1.5%, and froze. |
+| More patience before a probe on a near link | 0.3 | Too little. |
+| More padding, so that no batch is split | 2.5 | About 1% more bytes, for sends that are warm and cheap. |
+| Pinging spares every 4 s | 1.5 | A viewer's diagnosis rests on those answers being fresh. |
+| Loading the hot code into the cache at each wake-up; huge pages for it | | 0.94 and 1.00, in one run on an overloaded machine. |
+
+The third, fourth, fifth and sixth together took 0.81 and 0.86 of the CPU. **So even they would miss 0.65,** unless the rounds were 16 ms as well.
