@@ -15,6 +15,10 @@ python3 - >$folder/lecture.json <<'END'
 import json
 lecture = json.load(open("scenarios/lecture-small.json"))
 lecture["stream"]["sound"] = True
+# One relay gets enough viewers for its sound to ride.
+for site in lecture["sites"]:
+    site["max_viewers"] = 200
+lecture["cohorts"] += [cohort | {"name": cohort["name"] + "_more", "relays": [0, 0]} for cohort in lecture["cohorts"]]
 print(json.dumps(lecture))
 END
 $folder/holdfast trial $folder/lecture.json >/dev/null &
