@@ -349,7 +349,7 @@ TEST_F(RealProcesses, TwoSharesMakeOneAudience) {
   LocalFleet fleet(world, {.program = HOLDFAST_PROGRAM, .records = scratch.path()});
   const auto run_share = [&, start = WallClock().now() + 2s](std::uint32_t share) {
     std::ostringstream ignored;
-    run_swarm(world, {{{fleet.relay_addresses()}, {}, share, 2, 0, start}, scratch.path()}, ignored, ignored);
+    run_swarm(world, {{{fleet.relay_addresses()}, share, 2, 0, start}, scratch.path()}, ignored, ignored);
   };
   {
     const std::jthread second(run_share, 1);
