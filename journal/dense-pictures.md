@@ -79,8 +79,9 @@ Each is on seed 7, unless said.
 - Firefox gives a halved picture the stream's size to be shown at, and Chromium its own. Both draw it right, with the player of 0.7.0 too.
 - A large photograph shows its cells for up to 2 s, since nothing deblocks them. A second film is coded with no motion, so a face beside a film is smeared while it moves.
 - An anchor goes back to the common frame, and what was sharpened since is painted again. None came in a trial of 98 viewers.
-- The key of a new size is plain paper, so that it fits. A key that merges two leaders still does not.
-- A join key is one lossless picture: 390 to 630 kB for text, and 1.5 MB for a photograph.
+- The key of a new size is plain paper, so that it fits. [Join and merge keys](dense-keys.md) were at first left as they were.
+- **The benchmark's first slide was free,** since it came in the first key. Now it is painted, and the turn comes after 5 s and not 1. A turn 1 s after another had 70% of its words at 0.3 s, and beside a camera, in a slide that was still being sharpened, 44%.
+- **Beside a camera, 45 dB still takes over 1.8 s:** 1.6, 1.9, 2.1 and over 2.5 s on four fresh pages. By 1.8 s the floor has carried 235 kB. The camera and a moving pointer take 20 to 38 kB in the inner frames, and the densest page took 220 in the spine. Only a cheaper page would cure it.
 
 ## Short of cores
 
@@ -103,4 +104,3 @@ shifts only if the other encoder's hello says that it can follow.
 2. **Then book by use:** 1.3 cores for a leader, which is what a film takes in the lowest gear, and 0.15 for a standby. Slides may also need a higher priority than films to keep 29.
 3. **Letters repeat.** A cell could be copied from a letter that is already sharp, which might halve a page. It needs smaller blocks, and so all of AV1's search for vectors.
 4. A window for each film, since the tiles allow several.
-5. A join key could replay the painter's frames, which would take a photograph's to about 250 kB.

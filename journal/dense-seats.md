@@ -16,7 +16,7 @@ Lowering the cap does not help: at 1.0 the encoder drops captures, and viewers f
 | Who decides a frame's size? | The core gives the source its room, and the source picks the quality. | Only a codec knows what a byte buys. A source that states no `least_mbps` is never given a guarantee. |
 | By which clock is the window kept? | That of the captures. | A frame is due a fixed time after its capture. A new leader then needs nothing from the old one: it takes the window as spent at the newest capture that it knows. No field of the frame's header was needed. |
 | What does `max_kbps` say in a dense lecture? | Still the cap. The guarantee is a tagged field. | An older relay is safe with no negotiation. Beside a new one on the same dense stream, a real relay of 0.7.0 offered 249 seats against 859. It names no frame as carried, so nothing is lent. |
-| What may be lent? | The booked seats of dense lectures that are idle, and to a lone lecture the seats that are kept for a lost relay. | Any seat that a newcomer could take counts as busy, so a join never takes a loan back. The price is that a lone class gets only 5% more seats than it booked. Beside other lectures the reserve stays open, since they lend each other far more. |
+| What may be lent? | The booked seats of dense lectures that are idle, and at first, to a lone lecture, the seats that are kept for a lost relay. [That was taken back](#the-misses-traced). | Any seat that a newcomer could take counts as busy, so a join never takes a loan back. The price is that a lone class gets only 5% more seats than it booked. Beside other lectures the reserve stays open, since they lend each other far more. |
 | When may a campus have a dense lecture? | While every agent and recorder offers a least rate. A relay that offers none is only left out of such lectures. | A standby of 0.7.0 would take over at the cap, and overfill every relay. If one relay with an assumed link had stopped all guarantees, adding a relay could have taken seats away from a booked term. |
 | What does a hall assume of cores? | For a guarantee, that a relay has the threads that its link wants. | The file's arithmetic counts one thread. By that, 3,000 on three relays of 10 Gbit/s would have lost picture for nothing. |
 | What about pages of 0.7.0? | A spare makes one that does not say `is_patient` wait for the extra delay. | Such a page asks at each page turn. A rule for all pages would have delayed every failover of the new ones. |
@@ -91,7 +91,7 @@ These are in `sim`, on two seeds unless said. *Worst* turns five pages, shows fi
 | lending | ten lectures of worst | 0.20 | 0.22, with one freeze of 210 ms |
 | viewers wait for a full link before they ask a spare | worst, 375 on five relays, no fault | 1,370 seats taken | 440 at 150 ms more, and 560 at 90 |
 | a lone lecture borrows the reserve | `dense-lecture`'s stream on two relays; on three | `picture_share` 0.68; 0.68 | 0.78; 0.74 |
-| a receipt leaves before the frame's copies | five lectures that fill, one seed | a full class is lent 10% less than an empty one | 2% less. With the joins, `picture_share` is 0.532 against 0.553, so the issue stays open. |
+| a receipt leaves before the frame's copies | five lectures that fill, one seed | a full class is lent 10% less than an empty one | 2% less. With the joins, `picture_share` is 0.532 against 0.553. [It is now cured](#the-misses-traced). |
 | a lost watcher yields to no other lecture's guess | 20 lectures lose a relay of three, four seeds | 6 gaps over 500 ms, of up to 5.5 s, and a refusal | none over 165 ms |
 | a spare makes an old page wait | worst, 600 pages that know no patience, one seed | 4,600 seats taken | 607 |
 | a join that TCP overtakes dials WebTransport again | 4,800 far joiners of a lone relay | 5 freezes, one late; the slowest 3.7 s | none, none; 3.0 s |
@@ -103,7 +103,7 @@ So the limit on the line does most of what was expected of keys that yield. Yiel
 
 On 120 seeds of the search with dense terms and roomy links, 12 failed, against 13 with a cap of 3.2 and the same delay. None broke `join.window`.
 
-**A relay that dies in a long film still breaks check 4's time.** The frames then leave a fifth of the links, so the keys need about 6 s at the least, and take 8. The picture goes on meanwhile. Only a smaller key can cure it.
+**A relay that dies in a long film still breaks check 4's time.** The frames then leave a fifth of the links, so the keys need about 6 s at the least, and take 8. The picture goes on meanwhile. [Smaller keys](dense-keys.md#a-lost-relay-in-a-film) shorten it.
 
 ## A thread
 
@@ -128,14 +128,56 @@ Sound now adds about 75 µs and not 150. Counting it so would raise a thread's f
 - **`trial` showed no loans at first.** It had always passed over a named lecture's `first_frame`, so all showed film at once.
 - **80 relays of 20 Mbit/s** failed badly. A relay's children may have its link for 60 ms at once, which there is three windows. At 1 Gbit/s it is 170. 68 relays of 50 Mbit/s failed too, once joiners came in a film: one join key is then 77 ms of a whole link, and a hub sends it to every child. We did not trace all of that.
 
+## The misses, traced
+
+| miss | cause | cure |
+|---|---|---|
+| `dense-lecture`: a gap of 710 ms (7304, 8103) | In a full fleet the search for spares uses up a viewer's turns to dial. Its one spare sent it on, and it waited 1.5 s for a turn. | A viewer whose relay is lost follows an offer at once. |
+| the same: 1.3 s (8107) | The stalled viewer woke as its relay died. A spare's answer had waited for it, which looked like a queue on its own link. | In a crowd, such an answer is not timed. With 210 such viewers, three seeds of four had the gap before, and none after. One still had a gap of 504 ms. |
+| `dense-gigabit` 7205 | TCP held a refusal up until the viewer had asked again. It gave up, and the relay seated it. | It takes that seat. Passing over such refusals was simpler, but a far viewer of `freed_seat` then showed 19.9 frames a second. |
+| a beacon of 258 bytes to the standby, with those 210 | It listed eight releases. | They are left out if they do not fit. |
+
+With those 210 stalled, about 30 are also sent a key for membership after their picture is back, which breaks `recovery.key_sent`. That is open, and was not traced.
+
+These are seeds 9101 to 9105, which were not used before. Each figure is the worst of the five, and **all checks hold in all fifteen runs.**
+
+| scenario | seated | lowest frames a second | freezes | worst gap, ms | delay p99, ms | `picture_share` |
+|---|---|---|---|---|---|---|
+| `dense-gigabit` | 795 | 29.7 | 0 | 95 | 657 | 0.22 |
+| `ten-at-once` | all 770 | 29.8 | 0 | 112 | 577 | 0.23 |
+| `dense-lecture` | all 3,000 | 29.9 | 1 | 257, for one viewer | 537 | 0.69 |
+
+**A lone lecture no longer borrows the reserve.** The promises let no newcomer take a loan back, so lending those seats meant refusing students beside an idle link. It cost `dense-lecture` 0.70 to 0.69 of `picture_share`, and on two relays it will cost 0.78 to 0.68.
+`lent_reserve`, its exception for students who could reach no other relay, and the guess at the reserve went with it. The other guesses at owed seats stay, for the reasons above.
+
+**A full class is lent as much as an empty one.** Its receipts queue behind up to 20 ms of frames. A receipt now speaks of a moment a little later, and the encoder waits for that moment. These are five lectures, on three seeds.
+
+| ahead by, ms | an empty class's bytes against a full one's | `picture_share` when full |
+|---|---|---|
+| 0 | 1.01 to 1.02 | 0.53 |
+| **10** | 0.99 to 1.00 | 0.53 |
+| 14 | 0.98 to 1.00 | 0.49 |
+| 22 | 0.99 to 1.01 | 0.44 |
+
+The longer waits miss the next capture. The rest of the old difference in `picture_share` was the joins' keys, which may take a loan back.
+
 ## 1,000 seats
 
-With the least rate lowered to 0.6, a class of 1,000 for each gigabit is given about 0.6 Mbit/s. On a third of `dense-gigabit`, four seeds seated 1,074 to 1,083 for each gigabit. All checks held, with no freeze, 29.7 frames a second, a delay p99 of 658 ms and a `picture_share` of 0.157.
-So the relay does not stand in the way. The picture does: the window is then 32 kB, and a dense page takes about 150 kB. [What a student sees at 0.7](dense-pictures.md) has been measured, but the least rate stays 0.85.
+`least_mbps` may now be as low as 0.6. A floor of 0.7 is not enough: it has 1,025 seats, but the lossy viewers leave room for about 930 students.
+In `sim`, with `dense_class.py`'s class of 1,000 and keys of 330 kB, three fresh seeds seated all and held all checks, with no freeze, 29.6 frames a second, a delay p99 of 638 ms and a `picture_share` of 0.18.
+
+So the relay does not stand in the way. The window does: it is 31 kB, and the two shades of a dense page take 30 to 55. These are `floor.py --seed 41`, and we looked at the pictures.
+
+| | at 0.85 | at 0.6 | what a student sees at 0.6 |
+|---|---|---|---|
+| a dense page: words at 0.3 s; 45 dB after | 100%; 1.5 s | 100%; 2.3 s | Its letters are jagged but clear, and are smoothed from the top. |
+| beside a camera | 99.8%; 1.9 s | 60%; 3.0 s | At 0.3 s the lower part is still blank paper, and one line is cut through. |
+| a scroll's words; beside a camera | 91%; 86% | 87%; 79% | Letters are a little rougher. |
+| a film that fills the screen | 41.5 dB | 40.1 dB | |
+
+So the default stays 0.85. No live class has been tried below it.
 
 ## Next
 
-1. Smaller keys for membership. They alone would let a film outlast a lost relay within check 4's 5 s, and for those seconds their line also turns some newcomers away.
-2. A key that merges two leaders is still outside the window.
-3. Fit the gauge's costs again, together with the simulated processor's, so that a still screen does not flatter it.
-4. Let the operator choose a least rate under 0.85.
+1. Letters repeat, and only copying them would make a page, and so its key, much smaller.
+2. Fit the gauge's costs again, together with the simulated processor's, so that a still screen does not flatter it.
