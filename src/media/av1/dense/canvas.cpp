@@ -84,9 +84,10 @@ Canvas::Canvas(const Canvas& before, const Frame& frame, PaintedCells cells)
       const auto guesses = guesses_of(cell, pixels, area, tile, frame.decoded);
       coat->paint =
           std::make_unique<Coat::Paint>(std::move(cell), frame.tools.quantizer_index, guesses, pixels);
-      if (!is_fresh)
+      if (!is_fresh) {
         coat->paint->found =
             std::make_unique<Square>(frame.held.view(), source_of(area, From::kMoved, coat->move.scroll));
+      }
     }
     top_[number] = is_fresh || !coat->under.empty() ? std::move(coat) : nullptr;
   }
