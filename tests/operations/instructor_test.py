@@ -149,6 +149,11 @@ class GateTest(AsInstructor, CourseTest):
         self.assertEqual(self.teach(key, "ask", f"/lectures/{self.lecture}/attendance"),
                          self.call(f"/attendance?lecture={self.lecture}"))
 
+        # One that had begun may have left a recording.
+        for lecture in (following, self.lecture):
+            self.holdfast("lecture", "remove", lecture)
+        self.assertEqual([each["lecture"] for each in self.course(key)["lectures"]], [self.lecture])
+
 
 class RecordingTest(AsInstructor, WithOneCourse):
     def test_only_its_own_instructor_can_play_a_hidden_recording(self):

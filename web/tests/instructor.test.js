@@ -84,6 +84,12 @@ async function hideAndCut({ tab, name, campus, lecture, downloads }) {
       Authorization: `Bearer ${caption_token}`,
     });
   await until("the caption to be taken", async () => (await post()).ok);
+  await tab.type("#cut-from", "0.03");
+  assert.equal(
+    await tab.page.$eval("#cut-from", (field) => field.validity.valid),
+    false,
+    "it would mean 0.03 s",
+  );
   await tab.type("#cut-from", "0:03");
   await tab.type("#cut-until", "0:12");
   await tab.press("#cut");

@@ -50,11 +50,14 @@ HttpResponse describe_course(const ControlSettings& settings, const Ticket& inst
   const std::vector<BookedLecture> bookings = catalogue.list({.stream = instructor.stream,
                                                               .ends_after = view.now - kListedEachWay,
                                                               .starts_before = view.now + kListedEachWay,
-                                                              .most = kMostListed});
+                                                              .most = kMostListed,
+                                                              .has_removed = true});
   const auto links = presenter_links(settings, bulletin, instructor, bookings, view.now);
   const Descriptions describe(view.now, view);
   ordered_json lectures = ordered_json::array();
   for (const BookedLecture& booking : bookings) {
+    // One that was removed after its start may have left a recording.
+    if (booking.state == BookedLecture::State::kRemoved && booking.shown_from() > view.now) continue;
     const auto open = bulletin.lectures.find(booking.id);
     const bool is_open = open != bulletin.lectures.end();
     lectures.push_back({{"lecture", format_lecture_id(booking.id)},

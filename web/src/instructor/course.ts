@@ -7,7 +7,7 @@ export interface Lecture {
   from: string;
   until: string;
   room: string;
-  state: "planned" | "open" | "live" | "ending" | "ended";
+  state: "planned" | "open" | "live" | "ending" | "ended" | "removed";
   record: boolean;
   /** Its class is told that it is recorded. That outlasts `record` until the encoders have heard. */
   lit: boolean;
@@ -22,10 +22,11 @@ export const stateWords: Record<Lecture["state"], [tone: string, word: string]> 
   live: ["live", "Live"],
   ending: ["over", "Ended"],
   ended: ["over", "Ended"],
+  removed: ["over", "Cancelled"],
 };
 
 export function isOver({ state }: Lecture): boolean {
-  return state === "ended" || state === "ending";
+  return ["ending", "ended", "removed"].includes(state);
 }
 
 const spans = new Intl.DateTimeFormat([], {

@@ -52,7 +52,7 @@ function fillRow(row: HTMLElement, lecture: Lecture): void {
   const [tone, word] = stateWords[lecture.state];
   setText(part(row, "name"), course.titleOf(lecture));
   setText(part(row, "when"), timesOf(lecture));
-  setText(part(row, "state"), lecture.state === "open" || lecture.state === "live" ? word : "");
+  setText(part(row, "state"), ["open", "live", "removed"].includes(lecture.state) ? word : "");
   part(row, "state").dataset.tone = tone;
   const button = part(row, "choose");
   button.setAttribute("aria-current", String(lecture.lecture === memory.chosen));
