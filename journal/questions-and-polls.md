@@ -58,10 +58,12 @@ With SQLite, at 10,000 answers a second, the storing thread computed or waited f
 | students | nothing fails: an answer's wait, half, 99%, last | with the kills | the last receipt, from the opening | counted once | froze |
 |---|---|---|---|---|---|
 | 400 | 0.17, 0.93, 1.65 s | 0.58, 4.33, 4.77 s | 9.0 and 10.0 s | all | none |
+| 700 | 0.17, 0.84, 1.45 s | 0.60, 4.38, 6.86 s | 9.3 and 11.3 s | all | none |
 | 1,000 | 0.26, 1.24, 1.57 s | 1.22, 6.34, 9.86 s | 9.6 and 17.1 s | all | 839 and 949; with no poll 201 and 410 |
 | 1,000, with the swarm late throughout | 0.29, **4.18**, 5.48 s | 2.06, 7.86, 9.84 s | 12.9 and 13.1 s | all | 949, also with no poll |
 
-Four shared cores do not hold 1,000: the swarm ran over 2 s late in both runs, so their freezes say nothing of the forum. At 400, the slowest 1% fit a lost post or receipt, which costs the 0.6 s until the repeat.
+Four shared cores do not hold 1,000: the swarm ran over 2 s late in both runs, so their freezes say nothing of the forum. At 400 and 700, the slowest 1% fit a lost post or receipt, which costs the 0.6 s until the repeat.
+A poll raised the relays' CPU over its 20 s from 6.0 to 7.1 s at 400, and from 8.3 to 9.1 s at 700, in one pair of phases each.
 Half of a class is shown a poll within 0.4 to 0.9 s, most of which is the wait for the next reading of the sheet and the next report.
 
 ## What went wrong

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """A class on real processes answers two polls, and is judged by the students' own record.
 
-usage: poll.py [--students 20000] [--relays 5] [--threads 4] [--fps 15] [--postgresql]
+usage: poll.py [--students 20000] [--relays 5] [--threads 5] [--fps 15] [--postgresql]
 
 The picture is small, so that one machine can hold the class. The students have personal tickets, and the mix of lossy
 and far links of scenarios/lecture-small.json. Each answers at a random moment within 8 s of being shown a poll. Nothing
@@ -32,7 +32,7 @@ from timetable import cpu_s  # noqa: E402
 PHASE_S, ANSWER_WITHIN_S, JOINS_A_SECOND = 20, 8, 400
 STUDENTS_IN_A_SWARM = 5000  # by its open files
 parser = argparse.ArgumentParser()
-for flag, default in (("--students", 20_000), ("--relays", 5), ("--threads", 4), ("--fps", 15)):
+for flag, default in (("--students", 20_000), ("--relays", 5), ("--threads", 5), ("--fps", 15)):
     parser.add_argument(flag, type=int, default=default)
 parser.add_argument("--postgresql", action="store_true")
 OPTIONS = parser.parse_args()
