@@ -61,6 +61,7 @@ class Viewer::Core {
       if (rebase(*link, piece.sequence)) on_piece(now, *link, piece);
     });
     wire::dispatch<wire::Notice>(message, [&](wire::Notice& notice) {
+      if (notice.sequence > link->sequence_base) links_.on_unawaited_notice(*link);
       if (rebase(*link, notice.sequence)) on_notice(now, *link, notice);
     });
     wire::dispatch<wire::WaitAck>(message, [&](const auto& ack) { links_.on_wait_ack(now, *link, ack); });

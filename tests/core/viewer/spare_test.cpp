@@ -423,6 +423,33 @@ TEST_F(OwnOutage, AtAnyMomentOfADrainCostsNoKey) {
 
 using FullFleet = Watching;
 
+TEST_F(FullFleet, SeatsANewcomerWhoseFirstRefusalComesAgainAsItAsksOnceMore) {
+  start(1, {.max_viewers = 1});
+  fleet.answers = [](const MiniFleet::Dial& dial) { return dial.carrier == Carrier::kWebSocket; };
+  std::optional<Packet> refusal;
+  bool is_free = false;
+  edit = [&](Packet& packet) {
+    if (packet.viewer != 1) return true;
+    if (packet.hop != Hop::kViewerToRelay && packet.bytes[0] == wire::Refusal::kType) refusal = packet;
+    if (packet.hop == Hop::kViewerToRelay && is_free) {
+      wire::dispatch<wire::Hello>(packet.bytes, [&](const wire::Hello& hello) {
+        if (!hello.waits && refusal) fleet.send(*std::exchange(refusal, {}), 1ms);
+      });
+    }
+    return true;
+  };
+  fleet.add_viewer(1);
+  for (int step = 0; step < 100 && !refusal; ++step) fleet.run(10ms);
+  fleet.run(200ms);
+  ASSERT_TRUE(refusal);
+  fleet.viewer(0).leave(fleet.now());
+  is_free = true;
+  fleet.run(1500ms);
+  EXPECT_FALSE(refusal);
+  EXPECT_TRUE(status(1).seated);
+  EXPECT_EQ(count(EventKind::kAdmitted), 1U);
+}
+
 TEST_F(FullFleet, DoesNotRefuseAViewerAgainWhileItCatchesUp) {
   start(2, {.max_viewers = 1});
   fleet.add_viewer(2);

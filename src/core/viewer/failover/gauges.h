@@ -26,6 +26,12 @@ class AnswerClock {
   }
 
   void stop() { timed_ = {}; }
+  // An answer that waited while the viewer slept says nothing of the link.
+  void on_woken(Instant slept_from) {
+    if (newest_.sent_at > slept_from) return;
+    took_ = std::min(took_, quickest_ + kSlow);
+    stop();
+  }
 
   [[nodiscard]] bool has_asked() const { return newest_.number != 0; }
   [[nodiscard]] bool is_newest(std::uint64_t hello) const { return hello == newest_.number; }

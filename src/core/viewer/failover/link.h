@@ -145,6 +145,7 @@ struct Link {
 
   // While it waits or asks.
   std::uint64_t sequence_base = 0;
+  bool may_yet_be_seated = false;  // the refusal that it took was held up, and answered an earlier request
   AnswerClock pings{kSilence};
   Instant unanswered_since = kNever;
   Instant next_hello_at = kLongAgo;

@@ -114,6 +114,12 @@ void Links::on_wait_ack(Instant now, Link& link, const wire::WaitAck& ack) {
   alarm_.set(now);
 }
 
+void Links::on_unawaited_notice(Link& link) {
+  if (std::exchange(link.may_yet_be_seated, false) && link.state == State::kWaiting &&
+      set_.feeder() == nullptr)
+    link.state = State::kAsking;
+}
+
 void Links::on_notice(Instant now, Link& link, const wire::Notice& notice) {
   if (notice.sequence < link.seat.notice.sequence) return;
   if (set_.is_stale_welcome(now, link, notice)) return set_.ask(now, link);
@@ -221,6 +227,7 @@ void Links::on_refusal(Instant now, Link& link, const wire::Refusal& refusal) {
   set_.wait(now, link);
   link.refused_at = now;
   link.holds_seat = false;
+  link.may_yet_be_seated = refusal.request != link.sequence_base && !refusals_.has_watched();
   // The relay reserves a seat for it, until it hears that none is needed.
   if (need_ != Need::kNothing) link.next_hello_at = now + (counter_.needs(link) ? wire::kIdleReport : kPing);
   alarm_.set(now);
@@ -289,6 +296,7 @@ void Links::on_woken(Instant now, Instant slept_from) {
   counter_.on_woken(now);
   refusals_.on_woken(now, slept_from);
   for (Link& link : set_.all()) {
+    if (set_.is_in_crowd()) link.pings.on_woken(slept_from);  // whose first spare may send it on
     Seating& seat = link.seat;
     if (link.silent_from() >= slept_from && seat.woken_at < seat.arrivals.answered_at())
       seat.woken_at = now + link.round_trip;
@@ -375,6 +383,7 @@ bool Links::speaks(Instant now, const Link& link) {
 
 void Links::say_hello(Instant now, Link& link) {
   const bool waits = link.state == State::kWaiting;
+  link.may_yet_be_seated = false;
   const Link* feeder = set_.feeder();
   const bool hears_feeder = feeder != nullptr && now - feeder->heard_at < Link::kSilence;
   const bool by_choice = !waits && need_ == Need::kNothing && FeederChoice::is_preferred(link);

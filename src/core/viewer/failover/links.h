@@ -23,6 +23,8 @@ class Links {
   void on_opened(Instant now, Link& link);
   void on_closed(Instant now, Link& link);
   void on_wait_ack(Instant now, Link& link, const wire::WaitAck& ack);
+  // The relay has granted a request that the viewer took for refused.
+  void on_unawaited_notice(Link& link);
   void on_notice(Instant now, Link& link, const wire::Notice& notice);
   void on_refusal(Instant now, Link& link, const wire::Refusal& refusal);
   void on_frame(Instant now, Link& link, const FrameHeader& frame);
