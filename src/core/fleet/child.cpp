@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "core/base/fleet_datagram.h"
 #include "core/fleet/timing.h"
 
 namespace holdfast::inline core {
@@ -195,6 +196,9 @@ std::size_t Child::send_beacon(Instant now, const wire::StreamStatus& stream_sta
     beacon.map = map_link_.write(map.rows(), branch_, map,
                                  kMaxMessageBytes - sizeof(SessionId) - wire::write(beacon).view().size());
   }
+  // A standby has no use for the releases of viewers who are away.
+  if (upward_ != nullptr && kFleetIdsBytes + wire::write(beacon).view().size() > Upward::kMaxBytes)
+    beacon.stream_status.fleet.releases.clear();
   const wire::Writer message = wire::write(beacon);
   say(now, message.view());
   if (is_leaving_) say(now, wire::write(wire::Dismissal{.handover = true}).view());

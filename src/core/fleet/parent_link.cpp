@@ -9,7 +9,6 @@ namespace holdfast::inline core {
 namespace {
 
 constexpr int kAttachesPerReferral = 6;
-constexpr std::size_t kMaxReceiptBytes = 256;
 constexpr std::size_t kMaxRuns = 24;
 // So many leave room for all of a receipt's other fields.
 constexpr std::size_t kRunsThatAlwaysFit = 4;
@@ -123,7 +122,7 @@ void ParentLink::poll(Instant now, const wire::Requests& requests, const wire::P
   std::vector<wire::Arrivals::Run>& runs = receipt.arrivals.runs;
   runs.resize(std::min(runs.size(), kMaxRuns));
   while (runs.size() > kRunsThatAlwaysFit &&
-         kFleetIdsBytes + wire::write(receipt).view().size() > kMaxReceiptBytes)
+         kFleetIdsBytes + wire::write(receipt).view().size() > Upward::kMaxBytes)
     runs.pop_back();
   upward_->send(now, asked_, session_, receipt);
 }

@@ -19,6 +19,8 @@ std::uint32_t peer_label(const Address& address);
 // That is a last resort. Most messages wait for a pace, which leaves room for those that have their own.
 class Upward {
  public:
+  static constexpr std::size_t kMaxBytes = 256;  // of a message, with its ids
+
   Upward(ServerPort& port, Recorder& recorder) : port_(port), recorder_(recorder) {}
 
   // An urgent message may run the pace into debt, which the others then pay off.

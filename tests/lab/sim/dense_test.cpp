@@ -1,5 +1,6 @@
 // Lectures whose class fits only at a guaranteed rate under the cap.
 #include <nlohmann/json.hpp>
+#include <set>
 
 #include "run.h"
 
@@ -136,6 +137,29 @@ TEST(ADenseLecture, SpreadsALostRelaysViewersSoThatTheirKeysFindRoom) {
   const Scenario scenario =
       load_scenario(HOLDFAST_SOURCE_DIR "/tests/lab/sim/full_dense_fleet_loses_a_relay.json");
   expect_smooth(SimulatedRun(scenario, scenario.seeds.front()));
+}
+
+// Their releases fill the beacons to the standby, and some of them are sent on by the first spare that they
+// ask.
+TEST(ADenseLecture, OutlastsARelayThatDiesAsAThirdOfItsClassWakes) {
+  Json json = Json::parse(load_scenario(HOLDFAST_SOURCE_DIR "/scenarios/dense-lecture.json").text);
+  json.merge_patch(Json::parse(R"({"class_size": 600, "duration_s": 21, "events": [
+    {"at_s": 16, "kind": "stall", "who": {"cohort": "home_weak", "pick": 30}, "for_s": 2},
+    {"at_s": 16, "kind": "stall", "who": {"cohort": "home", "pick": 180}, "for_s": 2},
+    {"at_s": 18, "kind": "kill", "who": {"relay_ids": [3]}, "for_s": null, "state": "kept"}]})"));
+  json["checks"] = {{"masked", true}, {"rejoin_s", 7}};
+  for (Json& site : json["sites"]) site["egress_mbps"] = 200;
+  for (Json& each : json["cohorts"]) {
+    each["count"] = each["count"].get<int>() / 5;
+    each["joins"] = {{{"from_s", 2}, {"to_s", 10}, {"count", each["count"]}}};
+  }
+  const SimulatedRun run(parse_scenario(json.dump()), 1);
+  EXPECT_EQ(run.report.violations(Rule::kMessageSize), 0);
+  std::set<ViewerId> back;
+  for (const auto& each : run.events(EventKind::kDisplayed)) {
+    if (each.at > 18500ms && each.at < 19200ms) back.insert(each.event.viewer);
+  }
+  EXPECT_EQ(back.size(), 600);
 }
 
 TEST(DenseLectures, BorrowEachOthersIdleRoom) {
