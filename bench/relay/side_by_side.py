@@ -105,9 +105,10 @@ def measure(options: argparse.Namespace, program: Path, seed: int) -> Cost:
             assert trial.stdout is not None
             if "are up" not in (line := trial.stdout.readline()):
                 raise SystemExit(line)
+            end = time.monotonic() + options.seconds - 2
             time.sleep(options.settled)
             relays = subprocess.check_output(["pgrep", "-P", str(trial.pid), "-f", " relay "], text=True).split()
-            span = options.seconds - options.settled - 1
+            span = end - time.monotonic()
             before, since = scheduled(relays), time.monotonic()
             if options.perf and program is options.programs[-1]:
                 subprocess.run(["perf", "record", "-qNg", "-F2999", "-o", options.perf, "-p", ",".join(relays),
