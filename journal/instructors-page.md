@@ -24,7 +24,7 @@ Control's gate checks the key, and hands the operator's own route a request. `ro
 - Routes that describe a booking name hosts, and an encoder's fault may quote its input. The page gets only their status.
 - An instructor's recorder pass is for the stream `preview of STREAM`, and plays what is hidden. So a slip can be hidden at once and found afterwards.
 
-The browser test found one bug: a download was tried at one relay only, and failed just after that had died.
+The browser tests found two bugs. A download was tried at one relay only, and failed just after that had died. And an order waited for its dialog's `close` event, which did not come once the tab was out of sight.
 
 ## The download
 

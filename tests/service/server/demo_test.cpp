@@ -157,10 +157,15 @@ TEST_F(Demo, ItsPageAndItsViewersOutliveEachEncoderInTurn) {
 TEST_F(Demo, HasSeveralLecturesWithALinkEach) {
   EXPECT_THAT(get(fleet_page + "status"),
               testing::HasSubstr("3 live, 1 waiting for a presenter, and 1 more"));
-  for (auto [link, stream] :
-       {std::pair{page, "networks"}, {next_url(), "algebra"}, {next_url(), "botany"}, {next_url(), "yours"}})
+  EXPECT_THAT(next_url(), testing::HasSubstr("/teach#"));
+  for (auto [link, stream] : {std::pair{page, "networks"},
+                              {next_url(), "networks"},
+                              {next_url(), "algebra"},
+                              {next_url(), "botany"},
+                              {next_url(), "yours"}})
     EXPECT_EQ(json::parse(get(link.replace(link.find('#'), 1, "join?")))["stream"], stream);
   EXPECT_THAT(next_url(), testing::HasSubstr("/present#"));
+  EXPECT_THAT(next_url(), testing::HasSubstr("/teach#"));
 }
 
 class DemoOfAnInput : public Demo {
