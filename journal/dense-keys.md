@@ -71,5 +71,10 @@ So a heal shows the top of the page in two shades, and then the rest. The synthe
 
 ## Firefox
 
-In the earlier live runs Firefox showed about 40% of the pictures. The benchmark hashed every one, and Firefox gives a picture only as RGB, 15 MB that it converts on the page's thread. That is the likely cause, and has not been measured by itself.
-The benchmark now hashes one picture in fifteen, and prints each browser's frame rate.
+In the earlier live runs Firefox showed about 40% of the pictures. The benchmark hashed every one, and Firefox gives a picture only as RGB, which it makes on the page's thread. On four busy cores one copy held that thread for 89 to 108 ms at the median, against 10 in Chromium.
+So the benchmark was the cause. It now hashes one picture in fifteen, and prints each browser's frame rate.
+
+## Live
+
+The class of 750 has not yet been run with these keys. A class of 30 shared four busy cores with the encoder and four browsers. Its keys were 159 to 348 kB, and no picture differed between two browsers of a kind.
+The encoder made only about 10 frames a second there, and checks 5, 7 and 8 failed, so that run says nothing of timing.
