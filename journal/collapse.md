@@ -41,3 +41,17 @@ Standbys whose cards are idle are still elected in the squeeze. That may be righ
 
 On seeds 1, 2, 3, 4 and 101 all are live 2.4 to 4.7 s after the squeeze. The busiest relay's second is 1.09, 2.02, 1.75, 1.26 and 1.31 times the busiest calm one, and the busiest encoders' host's 1.5 to 2.3 times.
 Those are with sound that rode at any number of seats. Without it seed 1 gives 1.55, so its 1.09 was luck, and its test keeps the mark.
+
+## A ceiling after a jam, which lost
+
+[This patch](collapse-ceiling.patch) holds a host's bucket to 1.2 times what it sent before its link queued, for 5 s, and for up to 12 while that is used up. These are of seeds 1 to 7 and 101.
+
+| | the busiest relay's second, over the busiest calm one | seeds under 1.3 | live, s | seeds live in 5 s |
+|---|---|---|---|---|
+| with none | 1.41 to 2.26 | 0 | 2.2 to 5.1 | 7 |
+| with the ceiling | 0.95 to 1.59 | 7 | 2.8 to 8.1 | 4 |
+| with none, and a crowd from 16 watchers | 1.23 to 2.15 | 1 | 1.4 to 4.7 | 8 |
+| with a ceiling of 1.27, and such a crowd | 1.08 to 1.56 | 4 | 1.8 to 11.5 | 7 |
+
+The surge is keys and replays for the picture, and it meets no queue: the card's longest is then under 45 ms. So the ceiling only made students wait, and we left it out.
+The encoders' hosts stay at 1.1 to 3.1 times either way, since leaders move from one to the other.

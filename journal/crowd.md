@@ -32,6 +32,17 @@ These are of e08eea89, on seeds 501 to 510. Every failure is a viewer left out o
 | `takeover` | 10 of 10 | 160 | 0.0 | 0 |  |  | 0.5 | 0.00 |
 | `two-faults` | 7 of 10 | 360 | 0.4 | 1 | 7.7 |  | 27.6 | 1.24 |
 
+These six were played again on seeds 901 to 910, after [the lines of keys were evened out](keys-of-a-crowd.md#lines-that-end-together) and [the last two cures](#two-later-cures).
+
+| scenario | seeds that hold | gap, ms | over 250, % | freezes | rejoin, s | live, s |
+|---|---|---|---|---|---|---|
+| `blink` | 10 of 10 | 270 | 0.3 | 670 |  | 2.4 |
+| `building-hiccup` | 10 of 10 | 231 | 0.0 | 0 |  |  |
+| `building-relay` | 10 of 10 | 320 | 0.2 | 1 | 18.5 |  |
+| `relay-turn` | 10 of 10 | 294 | 0.7 | 4 | 5.8 |  |
+| `site-lost` | 10 of 10 | 320 | 0.1 | 0 | 6.5 |  |
+| `two-faults` | 10 of 10 | 319 | 0.6 | 0 | 6.9 |  |
+
 0.7.0's cores, on seed 101, had gaps of 860 ms in `relay-turn` and 1,772 ms in `site-lost`, and 145 and 107 freezes in `building-hiccup` and `building-relay`.
 `hiccup` gave 9% of the class another seat. `blink` cost 5.04 handshakes a viewer and was live in 3.2 s, and the building was live 7.3 s after its outage of 12 s.
 
@@ -99,6 +110,15 @@ At 130 ms less the spare's round trips, 2.6% still moved.
 **Why the building took 7 s.** Its keys alone fill the link for 2.3 s, and we had blamed the want of lanes. But a third of its viewers had come back at another site, and took their own link's queue for one between the sites.
 They went home, and were sent the key from both ends. The rest was order: the first to finish took a full share for live frames, while the last still fetched their keys.
 
+## Two later cures
+
+**A building goes back by turns.** After its relay's pause, all found that relay well again in the same half second, and each had two senders for a moment. Each now waits its own part of 2 s more.
+A building of 150 had 11 and 14 gaps of over 183 ms on two seeds of eight, and now has 1 and 2. Those come before anyone goes back.
+
+**Far viewers after a blink.** We blamed their rate, which the outage's losses cut, and held it: no figure moved. They were waiting at the relay's own link, where weak links go first only for 0.5 s, and each of their steps lost 50 ms.
+They now go first for as long as the gate holds their replay. A quarter of `blink` is live in 1.9 s on eight seeds, where it took 2.4. The whole of it still takes 2.4 s on the worst of ten, which is not traced.
+One who returns also keeps 1.25 times its frames' rate, since we saw a lossy one cut to half of that for 2.2 s. That gain is not measured by itself.
+
 ## What failed
 
 | try | result |
@@ -147,9 +167,8 @@ Eight at most now run at once on a host, and half of those stop after 0.8 s. Tha
 
 ## What is next
 
-1. **Far viewers after a blink.** Each of ten spine steps waits a round trip, which alone is 1.5 s at 140 ms. Only one frame that spans the outage can beat that: an anchor from the last common frame that they hold.
-2. **The building's last freezes.** Its link is over 95% full for 17 s, and every slower pace of the keys that we tried cost the membership's 20 s. A slide fills a link with a fifth to spare for 0.4 to 0.55 s, whatever the order, so only a coarser slide can help there.
-   After a pause, all go back to their counting relay in the same half second, each with two senders. That froze 21 on one seed. They should take turns.
-3. **`overload-spreads`** shows on 3 of 10 fresh seeds. All three leave viewers out of the membership, and one has a gap of 522 ms.
+1. **Far viewers after a blink.** Some turn to a spare just as they return, and have two senders. Each of ten spine steps waits a round trip, which alone is 1.5 s at 140 ms. Only one frame that spans the outage can beat that: an anchor from the last common frame that they hold.
+2. **The building's last freezes.** About one viewer of 400 has one while the keys are sent. A slide fills a link with a fifth to spare for 0.4 to 0.55 s, whatever the order, so only a coarser slide can help there.
+3. **`overload-spreads`** shows on 3 of 16 seeds from 701. All three [leave viewers out of the membership](keys-of-a-crowd.md#what-is-next).
 4. **`thinned-while-moving`** needs a CPU gauge that sees a loss within 0.3 s.
 5. **A far joiner on a heavy film** shows about 22 frames a second, since its leaves come just after its playout delay. `freed_seat` breaks check 8 by that on 2 of 16 fresh seeds, with the cures and without.

@@ -96,9 +96,11 @@ struct ThreadLoad {
   }
 };
 
-// The keys that viewers wait for, in a dense lecture.
+// The keys that viewers wait for.
 struct KeyQueue {
-  std::uint32_t keys = 0;
+  std::uint32_t keys = 0;        // of any kind, in a dense lecture
+  double owed = 0;               // by a lost relay's viewers, less the parts that have arrived
+  std::uint32_t movable = 0;     // those of them who could as well fetch theirs elsewhere
   Instant waited_at = kLongAgo;  // when one last found no room on the link
 };
 

@@ -30,10 +30,16 @@ constexpr double kFewestJudged = 4;
 constexpr double kShortShare = 0.85;
 // Links are promised up to 8%. One that is full loses more, since senders push until it does.
 constexpr double kOwnLoss = 0.1;
+constexpr double kOverflowLoss = 1.5 * kOwnLoss;
 constexpr double kWeakLoss = 0.03;
 constexpr Duration kLongQueue = 40ms;
 // Further away, the gate itself may hold frames back.
 constexpr Duration kLongestTellingRoundTrip = 200ms;
+constexpr Duration kKeyBegunWithin = wire::kLease + 1s;
+constexpr Duration kLongestCrowdOfKeys = 30s;
+constexpr double kShieldedToFrames = 1.25;
+constexpr Duration kMoveTakes = 700ms;
+constexpr double kLeastKeyToMove = 0.6;
 constexpr double kFramesToSpine = 4;  // in bytes
 constexpr double kBytesPerKbit = 1000.0 / 8;
 // With what its frames earn, this comes to the seat of a lossy viewer.
@@ -91,6 +97,7 @@ Seat::Seat(Instant now, ConnectionId connection, Carrier carrier, const wire::He
       freezes_before_(hello.report.freezes),
       home_site_(hello.home_site),
       is_borrowed_(hello.borrows),
+      has_lost_counter_(has_lost_relay(hello) || is_sent_on(hello, context.stream.stream_status.fleet)),
       attendee_(attendee),
       sender_(
           viewer_link(carrier, hello, context_.stream.clock.at(now), context_.admission->stream_cap_mbps())) {
@@ -130,20 +137,64 @@ void Seat::replan(Instant now) {
   sender_.share_link(now, only_helps && sender_.bytes_per_second() < two_copies);
   feed_.plan(now, context_.stream, attendee_, sender_);
   if (feed_.sends_membership_key()) pace_key(now);
+  shield_frames(now);
+}
+
+// In bytes a second.
+double Seat::rate_of_frames() const {
+  const Duration step = std::max<Duration>(context_.stream.stream_status.spine_period, 1ms);
+  return kFramesToSpine * context_.stream.cache.mean_spine_bytes() / to_seconds(step);
+}
+
+// The queue that a crowd's keys make is answered by their pace, so it must not slow the frames as well. One
+// that is too short to show only loses packets. Nor is what an outage lost any measure of the link.
+void Seat::shield_frames(Instant now) {
+  // The rest of its building may have gone to another relay.
+  const bool is_stray = has_lost_counter_ && now < admitted_at_ + kLongestCrowdOfKeys &&
+                        context_.stream.stream_status.fleet.guests >= KeyPace::kLargeCrowd;
+  const bool are_keys_sent =
+      is_stray || context_.keys_at_home.is_under_way(now) || context_.keys_abroad.is_under_way(now);
+  const bool is_shielded = are_keys_sent || feed_.is_returning();
+  if (!is_shielded && shielded_rate_ == 0) return;
+  const double best = std::max(shielded_rate_, sender_.bytes_per_second());
+  shielded_rate_ = is_shielded ? std::min(best, kShieldedToFrames * rate_of_frames()) : 0;
+  sender_.hold_rate(now, path().loss() < kOverflowLoss || feed_.is_returning() ? shielded_rate_ : 0);
 }
 
 // At home only a crowd can fill a link, such as that of a building.
 void Seat::pace_key(Instant now) {
   KeyPace::Crowd& crowd = is_from_other_site() ? context_.keys_abroad : context_.keys_at_home;
-  const Duration queue = sender_.outward_queue() - context_.own_backlog.at(sender_.reached_at());
-  // The queue is of the keys' making and their pace answers it, so it must not slow the frames as well.
-  const Duration step = std::max<Duration>(context_.stream.stream_status.spine_period, 1ms);
-  const double for_frames = kFramesToSpine * context_.stream.cache.mean_spine_bytes() / to_seconds(step);
-  if (crowd.is_large() && crowd.queue > kTellingQueue && sender_.bytes_per_second() < for_frames)
-    sender_.set_need(now, for_frames);
-  const double share = key_pace_.share(now, queue, crowd, gate().report().begun_key != FrameId{});
+  const KeyPace::Key key{.queue = sender_.outward_queue() - context_.own_backlog.at(sender_.reached_at()),
+                         .frames_share = rate_of_frames() / KeyDelivery::kMembershipRate,
+                         .was_begun_elsewhere = gate().report().begun_key != FrameId{}};
+  const double share = key_pace_.share(now, key, crowd);
   if (is_from_other_site() || crowd.is_large())
     sender_.limit_key_rate(now, KeyDelivery::kMembershipRate * share);
+}
+
+double Seat::key_owed(Instant now) const {
+  if (feed_.sends_membership_key()) return sender_.key_left();
+  return has_lost_counter_ && !attendee_.is_keyed() && now < admitted_at_ + kKeyBegunWithin ? 1 : 0;
+}
+
+// From afar a move takes as long as the line.
+bool Seat::can_fetch_key_elsewhere(Instant now) const {
+  return key_owed(now) > kLeastKeyToMove && path().least_round_trip() < kFarRoundTrip;
+}
+
+// The fleet's figures waver, and one that is on its way would come back for nothing.
+void Seat::ask_to_leave(Instant now, bool leave) {
+  if (leave && !is_asked_to_leave_) asked_to_leave_at_ = now;
+  is_asked_to_leave_ = leave || (now < asked_to_leave_at_ + kMoveTakes && is_sent_for_key(now));
+}
+
+bool Seat::is_sent_for_key(Instant now) const {
+  return is_asked_to_leave_ && context_.stream.stream_status.fleet.overdrawn > 0 &&
+         can_fetch_key_elsewhere(now);
+}
+
+bool Seat::is_weak() const {
+  return path().whole_loss() > kWeakLoss;
 }
 
 bool Seat::is_from_other_site() const {
@@ -167,8 +218,7 @@ void Seat::on_feedback(Instant now, const wire::Feedback& feedback) {
 }
 
 bool Seat::is_link_full() const {
-  return path().whole_loss() > 1.5 * kOwnLoss ||
-         path().round_trip() - path().least_round_trip() >= kLongQueue;
+  return path().whole_loss() > kOverflowLoss || path().round_trip() - path().least_round_trip() >= kLongQueue;
 }
 
 // New sound leaves for all seats at once, so in a full queue that they share, the same ones would always lose
@@ -223,8 +273,7 @@ Instant Seat::notice_due() const {
 }
 
 bool Seat::needs_head_start() const {
-  return (path().whole_loss() > kWeakLoss || path().least_round_trip() > kFarRoundTrip) &&
-         !sender_.owes_only_key();
+  return (is_weak() || path().least_round_trip() > kFarRoundTrip) && !sender_.owes_only_key();
 }
 
 Seat::Ration Seat::ration(Instant now) const {
@@ -297,6 +346,7 @@ void Seat::notify(Instant now, bool is_idle) {
                       .starved = stream.may_lack_lecture(now),
                       .cut_off = stream.is_cut_off(now),
                       .leave = context_.admission->is_closed() || is_asked_to_leave_,
+                      .key_waits = is_sent_for_key(now),
                       .too_slow = feed_.is_too_slow(),
                       .keyed = attendee_.is_keyed(),
                       .member = attendee_.stage() == wire::Stage::kMember,

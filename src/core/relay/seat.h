@@ -68,6 +68,7 @@ class Seat final : private PieceSink {
   [[nodiscard]] bool is_pressed() const {
     return feed_.is_held_by_gate() || sender_.is_slowed_by(context_.round);
   }
+  [[nodiscard]] bool is_weak() const;
   // Its link is lossy or long, and it is owed frames.
   [[nodiscard]] bool needs_head_start() const;
 
@@ -97,16 +98,23 @@ class Seat final : private PieceSink {
   [[nodiscard]] Instant froze_at() const { return froze_at_; }
   void renew(SeatPass pass) { pass_ = pass; }
   // The viewer takes its frames from another relay as soon as one seats it.
-  void ask_to_leave(bool leave) { is_asked_to_leave_ = leave; }
+  void ask_to_leave(Instant now, bool leave);
+  [[nodiscard]] bool is_asked_to_leave() const { return is_asked_to_leave_; }
+  // The part of a key for membership that it has yet to be sent, also before its lost relay's lease is out.
+  [[nodiscard]] double key_owed(Instant now) const;
+  [[nodiscard]] bool can_fetch_key_elsewhere(Instant now) const;
   [[nodiscard]] Visit visit(Instant now, VisitEnd end) const;
   // Tells the records and the host.
   void end_visit(Instant now, VisitEnd end) const;
 
  private:
   [[nodiscard]] bool is_link_full() const;
+  [[nodiscard]] bool is_sent_for_key(Instant now) const;
   [[nodiscard]] bool is_from_other_site() const;
   [[nodiscard]] Duration round_trip_of_link() const;
+  [[nodiscard]] double rate_of_frames() const;
   void pace_key(Instant now);
+  void shield_frames(Instant now);
   void send_sound(Instant now);
   void on_burst(const CutFrame& frame, std::size_t bytes, bool is_repair) override;
   void send(ByteView head, ByteView body) override;
@@ -126,11 +134,13 @@ class Seat final : private PieceSink {
   Instant froze_at_ = kLongAgo;
   std::uint16_t home_site_;
   bool is_borrowed_;
+  bool has_lost_counter_;
   Attendee attendee_;
   Sender sender_;
   SoundSender sound_{{}};
   Feed feed_;
   bool is_asked_to_leave_ = false;
+  Instant asked_to_leave_at_ = kLongAgo;
   wire::Notice told_;
   Instant next_notice_at_ = kLongAgo;
   Instant news_until_ = kLongAgo;
@@ -139,6 +149,7 @@ class Seat final : private PieceSink {
   Term claimed_term_{};
   Instant claimed_at_ = kLongAgo;
   KeyPace key_pace_;
+  double shielded_rate_ = 0;
 };
 
 }  // namespace holdfast::inline core

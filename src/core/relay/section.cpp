@@ -64,14 +64,15 @@ void Section::add_load(Load& load) const {
   }
 }
 
-KeyQueue Section::key_queue() const {
+KeyQueue Section::key_queue(Instant now) const {
   const bool is_dense = context_.stream.stream_status.rate().is_dense();
-  const auto awaits_key = [&](const Seat* seat) {
-    const Feed& feed = seat->feed();
-    return is_dense ? feed.sends_key() || feed.wants_new_key() : feed.sends_membership_key();
-  };
-  return {static_cast<std::uint32_t>(std::ranges::count_if(seats(), awaits_key)),
-          viewers_.turns().key_waited_at()};
+  KeyQueue queue{.waited_at = viewers_.turns().key_waited_at()};
+  for (const Seat* seat : seats()) {
+    if (is_dense && (seat->feed().sends_key() || seat->feed().wants_new_key())) ++queue.keys;
+    queue.owed += seat->key_owed(now);
+    if (seat->can_fetch_key_elsewhere(now)) ++queue.movable;
+  }
+  return queue;
 }
 
 ThreadLoad Section::thread_load() const {

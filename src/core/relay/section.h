@@ -44,7 +44,7 @@ class Section {
   [[nodiscard]] const wire::Requests& requests() const { return viewers_.attendance().requests(); }
   // Adds what only the seats know.
   void add_load(Load& load) const;
-  [[nodiscard]] KeyQueue key_queue() const;
+  [[nodiscard]] KeyQueue key_queue(Instant now) const;
   [[nodiscard]] ThreadLoad thread_load() const;
   void describe(Instant now, RelayStatus& status) const;
 

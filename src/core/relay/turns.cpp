@@ -17,13 +17,17 @@ constexpr Duration kLull = 500ms;
 constexpr Duration kMembershipCanWait = 2s;
 // For a key's repairs, and then the invitation and its answer.
 constexpr int kRoundTripsToCount = 10;
+// A lossy link takes a key so much more slowly.
+constexpr Duration kWeakTail = 600ms;
 
-// A crowd's keys all begin together, and a far one that went last would leave the link idle while it ends.
+// A crowd's keys all begin together, and a far or lossy one that went last would leave the link idle while it
+// ends.
 Instant place_in_key_line(const Seat& seat) {
   const Instant begun_at = seat.feed().key_begun_at();
   if (!seat.feed().sends_membership_key()) return begun_at;
-  return begun_at +
-         std::max<Duration>(kMembershipCanWait - kRoundTripsToCount * seat.path().least_round_trip(), {});
+  const Duration tail =
+      kRoundTripsToCount * seat.path().least_round_trip() + (seat.is_weak() ? kWeakTail : Duration{});
+  return begun_at + std::max<Duration>(kMembershipCanWait - tail, {});
 }
 
 }  // namespace
@@ -42,8 +46,10 @@ void Turns::queue(Instant now, ViewerConnection& connection) {
   // By turns all would have a slide at the last moment, which leaves a weak link no time for repairs. If
   // those go first, the last viewer has it no later.
   // A dense lecture's link may be full for good, but is never overfull.
-  const bool is_rush =
-      now < link_busy_from_ + kLongestRush || context_.stream.stream_status.rate().is_dense();
+  // A far viewer's replay waits a round trip at each step as it is, and so takes little from the others'.
+  const bool is_rush = now < link_busy_from_ + kLongestRush ||
+                       (seat.feed().is_returning() && seat.feed().is_held_by_gate()) ||
+                       context_.stream.stream_status.rate().is_dense();
   (is_rush && seat.needs_head_start() ? early_turns_ : turns_).emplace(due, connection.id);
 }
 

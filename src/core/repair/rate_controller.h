@@ -38,12 +38,17 @@ class RateController {
   // of it, so those who share a link leave out frames before any of them falls behind.
   void set_need(double bytes_per_second);
 
+  // Something else answers the queue, so the rate stays as high as this. Zero ends that.
+  void hold(double bytes_per_second) { held_ = bytes_per_second; }
+
   [[nodiscard]] double bytes_per_second() const {
-    return std::min(rate_, std::max({overflow_.bytes_per_second(), need_ / 2, limits_.floor}));
+    return std::max(held_,
+                    std::min(rate_, std::max({overflow_.bytes_per_second(), need_ / 2, limits_.floor})));
   }
   // What to pace at just now: less, during a lull.
   [[nodiscard]] double pace() const {
-    return in_lull_ ? std::max(limits_.floor, std::min(rate_, usual_offered_) / 4) : bytes_per_second();
+    return in_lull_ && held_ == 0 ? std::max(limits_.floor, std::min(rate_, usual_offered_) / 4)
+                                  : bytes_per_second();
   }
   // On the way to the receiver, whatever its answers meet on their way back.
   [[nodiscard]] Duration queue() const { return queue_; }
@@ -89,6 +94,7 @@ class RateController {
   Duration previous_queue_{};
   Duration standing_queue_{};  // what has been answered with a cut already
   double need_ = 0;
+  double held_ = 0;
   double carried_ = rate_;  // when the rate was last in full use
   double proven_ = 0;       // the best speed of a burst since the last cut
   double resume_rate_ = 0;

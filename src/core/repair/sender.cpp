@@ -100,6 +100,11 @@ void Sender::set_need(Instant now, double bytes_per_second) {
   repace(now);
 }
 
+void Sender::hold_rate(Instant now, double bytes_per_second) {
+  rate_.hold(bytes_per_second);
+  repace(now);
+}
+
 void Sender::share_link(Instant now, bool is_shared) {
   if (std::exchange(is_link_shared_, is_shared) != is_shared) repace(now);
 }
@@ -116,6 +121,11 @@ void Sender::repace(Instant now) {
 bool Sender::owes_only_key() const {
   const auto next = std::ranges::find_if(transfers_, is_owed);
   return next != transfers_.end() && is_join_key(*next);
+}
+
+double Sender::key_left() const {
+  const auto key = std::ranges::find_if(transfers_, is_join_key);
+  return key == transfers_.end() ? 1 : key->part_missing();
 }
 
 void Sender::on_arrivals(Instant now, SourceTime fleet_time, const wire::Arrivals& arrivals) {

@@ -71,6 +71,8 @@ class Sender {
   // Probes take no more than this. Many thin streams may share a link, and all be unanswered at once.
   void set_stream_rate(double bytes_per_second) { stream_rate_ = bytes_per_second; }
   void set_need(Instant now, double bytes_per_second);
+  // As RateController::hold().
+  void hold_rate(Instant now, double bytes_per_second);
   // How long its last burst waited for the server's own link, which the receiver cannot tell.
   void set_own_queue(Duration queue) { own_queue_ = queue; }
   // Another sender may be using the same link for the same frames.
@@ -80,6 +82,8 @@ class Sender {
   // Many others may share the link, so it spends little on one that does not answer.
   void set_in_crowd(bool is_in_crowd) { is_in_crowd_ = is_in_crowd; }
   [[nodiscard]] bool owes_only_key() const;
+  // The part of its join key that is not known to have arrived, or else all.
+  [[nodiscard]] double key_left() const;
   // What has been learnt since the last call.
   Outcomes take_outcomes() { return std::exchange(outcomes_, {}); }
 

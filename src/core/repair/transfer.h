@@ -34,6 +34,9 @@ class Transfer {
   [[nodiscard]] const CutFrame& frame() const { return *frame_; }
   [[nodiscard]] std::size_t owed() const { return owed_; }
   [[nodiscard]] bool is_delivered() const { return missing_ == 0; }
+  [[nodiscard]] double part_missing() const {
+    return static_cast<double>(missing_) / static_cast<double>(frame_->layout().pieces());
+  }
   [[nodiscard]] bool is_repairing() const { return sent_ > frame_->layout().pieces(); }
 
  private:

@@ -20,7 +20,8 @@ struct MapRow {
   std::uint32_t open_seats = 0;    // those of them that a newcomer may take
   std::uint16_t from_root_ms = 0;  // the round trip, down the tree
   bool is_starved = false;
-  bool is_shut = false;  // it has no seats at all, or no viewer can connect to it
+  bool is_shut = false;            // it has no seats at all, or no viewer can connect to it
+  bool has_long_key_line = false;  // a lost relay's viewers would be members sooner elsewhere
   Drain drain{};
   std::uint32_t seated = 0;  // only in a drain
 
@@ -32,7 +33,7 @@ struct MapRow {
     io.number(self.free_seats);
     io.number(self.open_seats);
     io.number(self.from_root_ms);
-    io.flags(self.is_starved, self.is_shut);
+    io.flags(self.is_starved, self.is_shut, self.has_long_key_line);
     io.number(self.drain, Drain::kUnderWay);
     if (self.drain != Drain::kNone) io.number(self.seated);
   }

@@ -23,9 +23,10 @@ struct Notice {
   std::uint32_t kbps = 0;  // what the viewer's link carries
   SeatPass pass;
   Statement statement;
-  bool starved = false;  // nothing is coming from the encoder just now
-  bool cut_off = false;  // the relay is not being counted
-  bool leave = false;    // the viewer is to take its frames from another relay
+  bool starved = false;    // nothing is coming from the encoder just now
+  bool cut_off = false;    // the relay is not being counted
+  bool leave = false;      // the viewer is to take its frames from another relay
+  bool key_waits = false;  // and the rest of its key, which is at the end of a long line
   bool too_slow = false;
   bool keyed = false;  // the viewer has a tenure here, and needs no key for it
   bool member = false;
@@ -55,6 +56,7 @@ struct Notice {
     io.tagged(20, self.audience);
     io.tagged(40, self.batches);
     io.tagged(70, self.patience);
+    io.tagged(90, self.key_waits);
     io.tagged(120, self.sign, RecordingSign::kLit);
     io.tagged(130, self.paused);
   }

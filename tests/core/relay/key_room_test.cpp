@@ -6,48 +6,47 @@ namespace holdfast {
 namespace {
 
 // One of three relays that are left, which had 160 of its 250 seats taken.
-class RoomForKeys : public testing::Test {
- protected:
-  RoomForKeys() {
-    for (std::size_t seated = 160; seated < 240; ++seated) room_.on_arrival(kLoss, seated, true);
-  }
-
-  static KeyRoom::Link link(std::size_t seated) {
-    return {.seated = seated, .seats = 250, .key_seats = 1, .unused = 0.1};
-  }
-
-  static constexpr Instant kLoss = Instant{} + 10s;
-  static constexpr Load kRoomyFleet{.relays = 3, .free_seats = 300, .overdrawn = 100};
-  KeyRoom room_;
-};
-
-TEST_F(RoomForKeys, MovesNobodyWhileAllTheKeysFit) {
-  EXPECT_EQ(room_.to_move(kLoss + 1s, link(215), kRoomyFleet), 0U);
-  EXPECT_GT(room_.spare(kLoss + 1s, link(215), kRoomyFleet), 1);
+KeyRoom room_with(std::uint32_t rescued) {
+  return {.seated = 160 + rescued,
+          .seats = 250,
+          .keys = static_cast<double>(rescued),
+          .movable = rescued,
+          .key_seats = 1,
+          .unused = 0.1};
 }
 
-TEST_F(RoomForKeys, MovesAsManyAsLeaveRoomForTheOthersKeys) {
-  EXPECT_EQ(room_.to_move(kLoss + 1s, link(240), kRoomyFleet), 22U);
-  EXPECT_EQ(room_.overdrawn(kLoss + 1s, link(240)), 80U);
+const Load kRoomyFleet{.relays = 3, .members = 450, .free_seats = 300, .overdrawn = 100};
+
+TEST(RoomForKeys, MovesNobodyWhileAllTheKeysFit) {
+  EXPECT_EQ(room_with(45).to_move(kRoomyFleet), 0U);
+  EXPECT_GT(room_with(45).spare(kRoomyFleet), 1);
 }
 
-TEST_F(RoomForKeys, TakesNoNewcomerForOneWhoOwesAKey) {
-  room_ = {};
-  room_.on_arrival(kLoss, 100, true);
-  EXPECT_EQ(room_.overdrawn(kLoss + 1s, link(240)), 1U);
+TEST(RoomForKeys, MovesAsManyAsLeaveRoomForTheOthersKeys) {
+  EXPECT_EQ(room_with(80).to_move(kRoomyFleet), 31U);
+  EXPECT_EQ(room_with(80).overdrawn(), 80U);
 }
 
-TEST_F(RoomForKeys, MovesNobodyToRelaysThatAreAsShort) {
-  EXPECT_EQ(room_.to_move(kLoss + 1s, link(240), {.relays = 3, .free_seats = 30, .overdrawn = 240}), 0U);
+TEST(RoomForKeys, TakesNoNewcomerForOneWhoOwesAKey) {
+  KeyRoom room = room_with(80);
+  room.keys = 1;
+  EXPECT_EQ(room.overdrawn(), 1U);
 }
 
-TEST_F(RoomForKeys, MovesNobodyOnceTheKeysHaveBegunAndNeverItsOwnMembers) {
-  KeyRoom::Link sending = link(240);
-  sending.keys = 80;
-  EXPECT_EQ(room_.to_move(kLoss + wire::kLease, sending, kRoomyFleet), 0U);
-  sending = link(165);
-  sending.keys = 200;
-  EXPECT_EQ(room_.to_move(kLoss + 1s, sending, kRoomyFleet), 5U);
+TEST(RoomForKeys, MovesNobodyToRelaysThatAreAsShort) {
+  EXPECT_EQ(room_with(80).to_move({.relays = 3, .members = 720, .free_seats = 30, .overdrawn = 240}), 0U);
+}
+
+TEST(RoomForKeys, MovesTheEndOfItsLineOnceTheOthersHaveSentTheirs) {
+  KeyRoom room = room_with(85);
+  room.keys = 50;
+  EXPECT_EQ(room.to_move({.relays = 3, .members = 720, .free_seats = 30, .overdrawn = 50}), 16U);
+}
+
+TEST(RoomForKeys, MovesNobodyWhoseKeyIsFarAlongAndNeverItsOwnMembers) {
+  KeyRoom room = room_with(80);
+  room.movable = 5;
+  EXPECT_EQ(room.to_move(kRoomyFleet), 5U);
 }
 
 }  // namespace

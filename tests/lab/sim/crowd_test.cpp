@@ -34,6 +34,14 @@ TEST(AFullFleet, FeedsALostRelaysViewersFirstAndCountsThemAgainInTime) {
   EXPECT_EQ(run.report.violations(Rule::kLeftOut), 0);
 }
 
+// A third of the class needs keys, which fill the six links that are left for 3.7 s of the 4.7 that they
+// have.
+TEST(AFullFleet, ThatLosesASiteEndsAllItsLinesOfKeysInTime) {
+  Scenario scenario = load_scenario(HOLDFAST_SOURCE_DIR "/scenarios/crowd/site-lost.json");
+  scenario.duration_s = 23;
+  EXPECT_EQ(describe_failures(simulate_and_check(scenario, 501, {.threads = 1}), false), "");
+}
+
 // Its viewers are offline from 15 s to 18 s.
 TEST(AFullFleet, ThatBlinksShakesFewHandsSendsLittleIntoDeadLinksAndIsSoonLive) {
   const SimulatedRun run(quarter_of("blink"));
@@ -46,6 +54,11 @@ TEST(AFullFleet, ThatBlinksShakesFewHandsSendsLittleIntoDeadLinksAndIsSoonLive) 
       live.insert(event.viewer);
   }
   EXPECT_GT(live.size(), 179 * 3 / 4);
+  TrueTime stale_at{};
+  for (const auto& [at, event] : run.events(EventKind::kDisplayed)) {
+    if (at - capture_of(event.frame) * Duration{1s} / 30 > 1s) stale_at = std::max(stale_at, at);
+  }
+  EXPECT_LT(stale_at, 20s);
 }
 
 TEST(ACrowd, ThinsNoJoinerWhoseKeyMeetsABurstOfLoss) {
@@ -57,15 +70,30 @@ TEST(ACrowd, ThinsNoJoinerWhoseKeyMeetsABurstOfLoss) {
   EXPECT_GT(SimulatedRun(scenario).report.all.fps_min.value(), 27);
 }
 
-TEST(ABuilding, ThatLosesItsRelayIsSeldomFrozenByItsKeys) {
-  Scenario scenario = load_scenario(HOLDFAST_SOURCE_DIR "/scenarios/crowd/building-relay.json");
-  scenario.duration_s = 37;
+// With a fifth to spare, as in the file.
+Scenario building_of(std::uint32_t students, const std::string& name) {
+  Scenario scenario = load_scenario(HOLDFAST_SOURCE_DIR "/scenarios/crowd/" + name + ".json");
+  scenario.duration_s = std::min(scenario.duration_s, 37.0);
   CohortSpec& building = scenario.cohorts.front();
-  building.count = building.joins.front().count = building.shared->size = 150;
-  building.shared->mbps = {414, 414};
-  const SimulatedRun run(scenario);
+  building.count = building.joins.front().count = building.shared->size = students;
+  building.shared->mbps = {2.76 * students, 2.76 * students};
+  return scenario;
+}
+
+TEST(ABuilding, ThatLosesItsRelayIsNotFrozenByItsKeys) {
+  for (const std::uint32_t students : {40, 150}) {
+    const SimulatedRun run(building_of(students, "building-relay"));
+    run.expect_all_checks();
+    EXPECT_EQ(run.report.all.freezes, 0U) << students;
+  }
+}
+
+TEST(ABuilding, GoesBackByTurnsToARelayThatStoodStill) {
+  const SimulatedRun run(building_of(150, "building-hiccup"), 511);
   run.expect_all_checks();
-  EXPECT_LT(run.report.all.freezes, 16U);
+  EXPECT_LT(run.report.all.freezes, 4U);
+  const KnownIssue issue("crowded-building", "freezes", KnownIssue::kSometimes);
+  EXPECT_EQ(run.report.all.freezes, 0U);
 }
 
 SimulationFigures run_on_hosts(const std::string& hosts) {

@@ -59,11 +59,10 @@ std::optional<wire::Refusal> Admission::judge(Instant now, const wire::Hello& he
   if (is_owed_to_others && hello.borrows) return wire::Refusal{RefusalReason::kUnavailable};
   const bool is_owed = is_watcher && !hello.by_choice && !is_owed_to_others;
   const std::uint32_t closed = is_watcher ? reservations_.closed_to(pass.holder) : 0;
-  const bool has_lost_relay = is_watcher && hello.stalled && hello.has_seat && !hello.borrows;
-  const bool is_rescued = has_lost_relay && can_overfill(seated);
-  const bool is_sent_on =
-      is_watcher && has_seat_elsewhere(hello) && !hello.stalled && stream_.stream_status.fleet.overdrawn > 0;
-  if ((is_sent_on || !is_watcher) && leaves_keys_no_room(seated, is_watcher))
+  const bool is_lost = is_watcher && has_lost_relay(hello);
+  const bool is_rescued = is_lost && can_overfill(seated);
+  const bool is_moved = is_watcher && is_sent_on(hello, stream_.stream_status.fleet);
+  if ((is_moved || !is_watcher) && leaves_keys_no_room(seated, is_watcher))
     return turn_away(now, hello, is_watcher);
   if (is_rescued && seated >= capacity().seats) overfilled_at_ = now;
   // What other lectures hold for their lost viewers is a guess, and a moment old. This one is here.
@@ -82,7 +81,7 @@ std::optional<wire::Refusal> Admission::judge(Instant now, const wire::Hello& he
   } else {
     reservations_.on_admitted(now, pass.holder, is_watcher);
   }
-  if (has_lost_relay || is_sent_on) key_room_.on_arrival(now, seated_on_host(seated), has_lost_relay);
+  if (is_lost || is_moved) ++key_queue_.owed;
   booked_.on_admitted(now);
   post(seated + 1);
   return std::nullopt;
@@ -100,24 +99,31 @@ bool Admission::can_overfill(std::size_t seated) const {
          seated < capacity().seats + seats_elsewhere(&wire::MapRow::free_seats);
 }
 
-std::optional<KeyRoom::Link> Admission::link_for_keys(std::size_t seated) const {
+std::optional<KeyRoom> Admission::key_room(std::size_t seated) const {
   const Capacity host = host_capacity(seated);
   const SharedFrame& key = stream_.cache.newest_key();
   if (closed_ || !key || host.limit != RefusalReason::kEgress) return std::nullopt;
-  return KeyRoom::Link{.seated = seated_on_host(seated),
-                       .seats = host.seats,
-                       .keys = key_queue_.keys,
-                       .key_seats = key->bytes() / to_seconds(KeyRoom::kSending) /
-                                    static_cast<double>(seat_claim().bytes_per_s),
-                       .unused = rate().is_dense() ? 1 - kSeatInUse : kUnusedAtCap};
+  return KeyRoom{
+      .seated = seated_on_host(seated),
+      .seats = host.seats,
+      .seated_per_own = static_cast<double>(1 + seated_on_host(seated)) / static_cast<double>(1 + seated),
+      .keys = key_queue_.owed,
+      .movable = key_queue_.movable,
+      .key_seats =
+          key->bytes() / to_seconds(KeyRoom::kSending) / static_cast<double>(seat_claim().bytes_per_s),
+      .unused = rate().is_dense() ? 1 - kSeatInUse : kUnusedAtCap};
+}
+
+bool Admission::has_long_key_line(std::size_t seated) const {
+  const Load& fleet = stream_.stream_status.fleet;
+  if (fleet.overdrawn == 0) return false;
+  const std::optional<KeyRoom> room = key_room(seated);
+  return room && room->spare(fleet) < 1;
 }
 
 // And another relay has more.
 bool Admission::leaves_keys_no_room(std::size_t seated, bool is_watcher) const {
-  const Load& fleet = stream_.stream_status.fleet;
-  if (fleet.overdrawn == 0) return false;
-  const std::optional<KeyRoom::Link> link = link_for_keys(seated);
-  if (!link || key_room_.spare(reviewed_at_, *link, fleet) >= 1) return false;
+  if (!has_long_key_line(seated)) return false;
   if (is_watcher) return seats_elsewhere(&wire::MapRow::free_seats) > 0;
   // Were all to send a newcomer on, it would be refused.
   const wire::MapRow* own = map_.row(config_.id);
@@ -419,8 +425,8 @@ std::uint32_t Admission::excess(std::size_t seated) const {
   const std::size_t all = seated_on_host(seated);
   const std::uint32_t seats = host_capacity(seated).seats;
   const bool is_over = is_overfull(all, seats, overfilled_at_ != kLongAgo || deepest_level() < kDeepestLevel);
-  const std::optional<KeyRoom::Link> link = link_for_keys(seated);
-  const std::size_t for_keys = link ? key_room_.to_move(reviewed_at_, *link, stream_.stream_status.fleet) : 0;
+  const std::optional<KeyRoom> room = key_room(seated);
+  const std::size_t for_keys = room ? room->to_move(stream_.stream_status.fleet) : 0;
   return static_cast<std::uint32_t>(part_of(std::max(is_over ? all - seats : 0, for_keys), seated, all));
 }
 
@@ -470,10 +476,13 @@ std::uint32_t Admission::held_seats(std::size_t seated) const {
 wire::MapRow Admission::row(std::size_t seated) const {
   if (!is_reachable_ || config_.max_viewers == 0) return {.relay = config_.id, .is_shut = true};
   const std::uint32_t free = free_seats(seated);
-  return {.relay = config_.id, .free_seats = free, .open_seats = free - held_seats(seated)};
+  return {.relay = config_.id,
+          .free_seats = free,
+          .open_seats = free - held_seats(seated),
+          .has_long_key_line = has_long_key_line(seated)};
 }
 
-Load Admission::load(Instant now, std::size_t seated) const {
+Load Admission::load(std::size_t seated) const {
   const RefusalReason limit = capacity().limit;
   Load load{.relays = 1,
             .free_seats = is_reachable_ ? free_seats(seated) : 0,
@@ -485,8 +494,7 @@ Load Admission::load(Instant now, std::size_t seated) const {
             .missing = reservations_.missing(stream_.stream_status.fleet, seated)};
   // Those of the owed seats that are dealt to this relay may be out of their reach.
   if (reservations_.are_seats_silent()) load.missing += std::min(load.missing, load.free_seats);
-  if (const std::optional<KeyRoom::Link> link = link_for_keys(seated))
-    load.overdrawn = key_room_.overdrawn(now, *link);
+  if (const std::optional<KeyRoom> room = key_room(seated)) load.overdrawn = room->overdrawn();
   reservations_.add_load(load);
   return load;
 }

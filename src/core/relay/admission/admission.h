@@ -22,6 +22,15 @@ inline bool has_seat_elsewhere(const wire::Hello& hello) {
   return hello.has_seat && !hello.report.settled;
 }
 
+inline bool has_lost_relay(const wire::Hello& hello) {
+  return hello.stalled && hello.has_seat && !hello.borrows;
+}
+
+// By a relay that has taken too many of those.
+inline bool is_sent_on(const wire::Hello& hello, const Load& fleet) {
+  return has_seat_elsewhere(hello) && !hello.stalled && fleet.overdrawn > 0;
+}
+
 // Decides who gets one of a lecture's seats on this host, by the host's ledger and the fleet's map.
 class Admission {
  public:
@@ -80,7 +89,7 @@ class Admission {
   [[nodiscard]] std::size_t to_move(std::size_t seated) const;
   [[nodiscard]] std::uint8_t deepest_level() const { return cpu_.deepest_level; }
   // The relay's own, less what only its seats know.
-  [[nodiscard]] Load load(Instant now, std::size_t seated) const;
+  [[nodiscard]] Load load(std::size_t seated) const;
 
  private:
   [[nodiscard]] Capacity capacity_with(std::size_t children,
@@ -98,7 +107,8 @@ class Admission {
   [[nodiscard]] std::size_t lossy_seats() const;
   [[nodiscard]] std::int64_t key_bytes() const;
   // Nothing unless its link is what limits it.
-  [[nodiscard]] std::optional<KeyRoom::Link> link_for_keys(std::size_t seated) const;
+  [[nodiscard]] std::optional<KeyRoom> key_room(std::size_t seated) const;
+  [[nodiscard]] bool has_long_key_line(std::size_t seated) const;
   [[nodiscard]] bool leaves_keys_no_room(std::size_t seated, bool is_watcher) const;
   [[nodiscard]] Duration key_line(std::size_t seated) const;
   bool has_time_for_key(Instant now, const wire::Hello& hello, std::size_t seated);
@@ -136,8 +146,7 @@ class Admission {
   std::uint32_t crowded_ = 0;
   Instant reviewed_at_ = kLongAgo;
   Instant fitted_at_ = kLongAgo;
-  std::uint32_t open_seats_ = 0;  // to newcomers, when it last knew
-  KeyRoom key_room_;
+  std::uint32_t open_seats_ = 0;      // to newcomers, when it last knew
   Instant overfilled_at_ = kLongAgo;  // on purpose, so it does not wait for a tenth too many
   bool closed_ = false;
   bool is_last_to_serve_ = false;

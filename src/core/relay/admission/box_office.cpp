@@ -17,8 +17,8 @@ constexpr Duration kNothingToServeAfter = 3s;
 void BoxOffice::review(Instant now) {
   map_.add({config_.id, locate(config_.site, {}).site, config_.contact});
   close_if_permitted(now);
-  admission_.set_key_queue(sections_.key_queue());
-  admission_.review(now, seated(), own_load(now).lossy, tree_.children().list().size(), sections_.crowded());
+  admission_.set_key_queue(sections_.key_queue(now));
+  admission_.review(now, seated(), own_load().lossy, tree_.children().list().size(), sections_.crowded());
   update_welcome(now);
 }
 
@@ -56,7 +56,7 @@ void BoxOffice::tell_of_seats(Instant now) {
 
 void BoxOffice::fill_in(Instant now, wire::Report& report) const {
   report.load = tree_.children().load(now);
-  report.load += own_load(now);
+  report.load += own_load();
   keep_lowest(report.load.claims);
   const bool has_room = report.holdings.frames.size() <= wire::Report::kFramesBesideReleases;
   report.load.releases.resize(has_room ? std::min(report.load.releases.size(), Load::kReleasesOfAReport) : 0);
@@ -119,8 +119,8 @@ bool BoxOffice::is_last_to_serve(Instant now) const {
   return map_.known().size() > 1 && std::ranges::none_of(map_.rows(), serves);
 }
 
-Load BoxOffice::own_load(Instant now) const {
-  Load load = admission_.load(now, seated());
+Load BoxOffice::own_load() const {
+  Load load = admission_.load(seated());
   sections_.add_load(load);
   return load;
 }
@@ -130,7 +130,7 @@ void BoxOffice::describe(Instant now, RelayStatus& status) const {
   status.host_capacity = admission_.host_capacity(seated());
   status.slow_link_mbps = admission_.slow_link_mbps();
   status.may_be_viewers_link = admission_.may_be_viewers_link();
-  status.own = own_load(now);
+  status.own = own_load();
   status.held_seats = admission_.held_seats(seated());
   status.draining = is_draining();
   status.awaits_permit = is_draining() && !admission_.is_closed();

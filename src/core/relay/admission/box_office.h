@@ -38,7 +38,7 @@ class BoxOffice {
   void post_turn(Instant now, bool is_permitted);
   [[nodiscard]] bool is_last_to_serve(Instant now) const;
   [[nodiscard]] bool is_draining() const { return closes_at_ != kNever; }
-  [[nodiscard]] Load own_load(Instant now) const;
+  [[nodiscard]] Load own_load() const;
   [[nodiscard]] std::size_t seated() const { return sections_.seated(); }
 
   const RelayConfig& config_;

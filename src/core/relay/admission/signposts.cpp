@@ -29,6 +29,8 @@ std::vector<const MapRow*> Signposts::with_room(Seats seats) {
   }
   if (!std::ranges::all_of(found, &MapRow::is_starved))
     std::erase_if(found, [](const MapRow* row) { return row->is_starved; });
+  if (!std::ranges::all_of(found, &MapRow::has_long_key_line))
+    std::erase_if(found, [](const MapRow* row) { return row->has_long_key_line; });
   return found;
 }
 

@@ -67,7 +67,7 @@ void Feed::plan(Instant now, const Stream& stream, Attendee& attendee, Sender& s
                       .gate = gate,
                       .sender = sender,
                       .position = position};
-  is_held_by_gate_ = false;
+  is_held_by_gate_ = is_returning_ = false;
   sender.set_shifted(view.is_shifted());
   sender.set_in_crowd(stream.has_crowd());
   if (gate.report().sound_only) {
@@ -76,6 +76,7 @@ void Feed::plan(Instant now, const Stream& stream, Attendee& attendee, Sender& s
     return;
   }
   if (sender.is_unanswered(now)) away_at_ = now;
+  is_returning_ = hurries_back(view) && !sends_key();
   // What it needs is decided afresh once it answers again, or once the leader has reached a term that it can
   // follow.
   if (is_out_of_touch(view) ||

@@ -24,6 +24,8 @@ class Feed {
   [[nodiscard]] bool is_too_slow() const { return catch_up_.wants().faster_link; }
   // The viewer is far away and catching up, so each step of its picture takes a round trip.
   [[nodiscard]] bool is_held_by_gate() const { return is_held_by_gate_; }
+  // It is one of many who replay what an outage has cost them.
+  [[nodiscard]] bool is_returning() const { return is_returning_; }
 
  private:
   void cancel_useless(const FeedView& view);
@@ -48,6 +50,7 @@ class Feed {
   Instant thin_until_ = kLongAgo;
   bool is_replaying_ = false;
   bool is_held_by_gate_ = false;
+  bool is_returning_ = false;
 };
 
 }  // namespace holdfast::inline core

@@ -26,15 +26,31 @@ void Attendance::on_feedback(Instant now, ViewerConnection& connection, const wi
 
 void Attendance::replan(Instant now) {
   requests_ = {};
-  // The newest are the first to be asked to move.
-  const std::size_t staying = table_.seats.size() - admission_.to_move();
+  choose_leavers(now);
   for (std::size_t at = 0; at < table_.seated.size(); ++at) {
     if (at + 2 < table_.seated.size()) prefetch_bytes(table_.seated[at + 2], sizeof(ViewerConnection));
-    table_.seated[at]->seat->ask_to_leave(at >= staying);
-    // To pass on those whom it has only rescued is no overload, and must not stop its handovers.
-    if (at >= staying && table_.seated[at]->seat->attendee().is_member()) membership_.on_shedding(now);
     table_.seated[at]->seat->replan(now);
     after_plan(now, *table_.seated[at]);
+  }
+}
+
+// The newest are the first to be asked to move. Before them come those who would take a key's bytes along,
+// and of these, those who are on their way.
+void Attendance::choose_leavers(Instant now) {
+  const std::size_t count = admission_.to_move();
+  if (count == 0 && !has_leavers_) return;
+  has_leavers_ = false;
+  std::vector<Seat*> seats(table_.seats.rbegin(), table_.seats.rend());
+  if (context_.stream.stream_status.fleet.overdrawn > 0) {
+    std::ranges::stable_sort(seats, std::greater{}, [&](const Seat* seat) {
+      return seat->can_fetch_key_elsewhere(now) ? 1 + static_cast<int>(seat->is_asked_to_leave()) : 0;
+    });
+  }
+  for (std::size_t at = 0; at < seats.size(); ++at) {
+    seats[at]->ask_to_leave(now, at < count);
+    has_leavers_ = has_leavers_ || seats[at]->is_asked_to_leave();
+    // To pass on those whom it has only rescued is no overload, and must not stop its handovers.
+    if (at < count && seats[at]->attendee().is_member()) membership_.on_shedding(now);
   }
 }
 

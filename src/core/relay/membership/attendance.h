@@ -54,6 +54,7 @@ class Attendance {
   [[nodiscard]] const wire::Requests& requests() const { return requests_; }
 
  private:
+  void choose_leavers(Instant now);
   Attendee* find(ViewerId viewer);
 
   const ConnectionTable& table_;
@@ -65,6 +66,7 @@ class Attendance {
   std::map<ViewerId, Attendee> unseated_;
   Withdrawals withdrawals_;
   wire::Requests requests_;
+  bool has_leavers_ = false;
 };
 
 }  // namespace holdfast::inline core

@@ -132,7 +132,7 @@ void RemoteSection::answer(Instant now) {
   answer->view = section_.view();
   answer->hearing = section_.hearing();
   answer->link = link_sampler_.take(now, {}, seats());
-  answer->keys = section_.key_queue();
+  answer->keys = section_.key_queue(now);
   section_.describe(now, answer->status);
   section_.add_load(answer->status.own);
   answer->seats = section_.seated_connections();

@@ -237,10 +237,12 @@ std::size_t Sections::to_move_of(WorkerIndex worker, std::size_t own_seated) con
                                   part_of(moving - first, own_seated - own_crowded, seated() - all_crowded));
 }
 
-KeyQueue Sections::key_queue() const {
-  KeyQueue sum = own_.key_queue();
+KeyQueue Sections::key_queue(Instant now) const {
+  KeyQueue sum = own_.key_queue(now);
   for (const SectionLink& link : links_) {
     sum.keys += link.answer().keys.keys;
+    sum.owed += link.answer().keys.owed;
+    sum.movable += link.answer().keys.movable;
     sum.waited_at = std::max(sum.waited_at, link.answer().keys.waited_at);
   }
   return sum;

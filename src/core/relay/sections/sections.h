@@ -42,7 +42,7 @@ class Sections final : private AdmissionDesk {
   // Those of them for whom their own thread has no CPU. A seat never changes its thread.
   [[nodiscard]] std::size_t crowded() const;
   [[nodiscard]] std::vector<ConnectionId> seats() const;
-  [[nodiscard]] KeyQueue key_queue() const;
+  [[nodiscard]] KeyQueue key_queue(Instant now) const;
   // Adds what only the seats know.
   void add_load(Load& load) const;
   void describe(Instant now, RelayStatus& status) const;

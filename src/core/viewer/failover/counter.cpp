@@ -42,7 +42,7 @@ bool Counter::may_move() const {
   // It would take back its request for a key that is on its way.
   return is_keyed() || !links_.any([&](const Link& link) {
     return is_at(link) && link.state == Link::State::kSeated && link.seat.key_piece_at != kLongAgo &&
-           !link.seat.is_left_for_home;
+           !link.seat.gives_up_key();
   });
 }
 

@@ -12,6 +12,8 @@ constexpr Duration kTrial = 1500ms;
 // A relay that waits is preferred once it has answered this much sooner than the feeder, for this long.
 constexpr Duration kMuchNearer = 50ms;
 constexpr Duration kSteady = 1900ms;
+// The last is back before its counter hands it over.
+constexpr Duration kAllTurns = 2s;
 
 // It has not been heard since well before the other gave its seat.
 bool is_silent_beside(Instant now, const Link& link, const Link& other) {
@@ -98,7 +100,7 @@ bool FeederChoice::is_worth_its_seat(Instant now, const Link& link) {
   const Link& feeder = *set_.feeder();
   if (is_stalled(now, feeder)) return true;
   // The next counter would have to send another key.
-  if (counter_.is_at(link) && !counter_.is_keyed() && !link.seat.is_left_for_home &&
+  if (counter_.is_at(link) && !counter_.is_keyed() && !link.seat.gives_up_key() &&
       !alarm_.reached(now, link.seat.key_piece_at + Link::kPatience))
     return true;
   // One relay sends at a time. This one would send everything again when it woke.
@@ -143,10 +145,16 @@ void FeederChoice::ask_preferred(Instant now) {
   const bool is_settled =
       !set_.any([&](const Link& link) { return link.state >= State::kAsking && &link != set_.feeder(); });
   const auto preferred = std::ranges::find_if(set_.all(), [&](const Link& link) {
-    return link.state == State::kWaiting && is_preferred(link) && link.answers(now);
+    return link.state == State::kWaiting && is_preferred(link) && link.answers(now) && has_turn(link);
   });
   if (is_settled && preferred != set_.all().end() && alarm_.reached(now, set_.effort().next_at(now)))
     set_.ask(now, *preferred);
+}
+
+// Each who moves has two senders for a moment. A building that went back all at once would fill its link.
+bool FeederChoice::has_turn(const Link& preferred) const {
+  return !set_.is_in_crowd() ||
+         preferred.heard_at - preferred.no_better_at >= kSteady + from_seconds(turn_ * to_seconds(kAllTurns));
 }
 
 // The new connection takes the seat over once it has carried a message of full size. It is in most need of

@@ -9,8 +9,10 @@ namespace holdfast::inline core {
 // Judges a viewer's seats: which have stalled, which is the feeder, and whether a better one is to be had.
 class FeederChoice {
  public:
-  FeederChoice(const Playout& playout, LinkSet& set, Dialer& dialer, const Counter& counter, Alarm& alarm)
-      : playout_(playout), set_(set), dialer_(dialer), counter_(counter), alarm_(alarm) {}
+  // `turn`, from 0 to 1, is its place among the many who would all change their feeder at once.
+  FeederChoice(const Playout& playout, LinkSet& set, Dialer& dialer, const Counter& counter, Alarm& alarm,
+               double turn)
+      : playout_(playout), set_(set), dialer_(dialer), counter_(counter), alarm_(alarm), turn_(turn) {}
 
   void on_wait_ack(Instant now, Link& link, const wire::WaitAck& ack, Duration ping);
   void on_frame(Instant now, Link& link, const FrameHeader& frame);
@@ -31,12 +33,14 @@ class FeederChoice {
  private:
   bool is_better(Instant now, const Link& link, const Link& feeder);
   bool is_worth_its_seat(Instant now, const Link& link);
+  [[nodiscard]] bool has_turn(const Link& preferred) const;
 
   const Playout& playout_;
   LinkSet& set_;
   Dialer& dialer_;
   const Counter& counter_;
   Alarm& alarm_;
+  double turn_;
   bool is_restless_ = false;       // the last two changes of feeder were close together
   Instant changed_at_ = kLongAgo;  // the feeder
 };

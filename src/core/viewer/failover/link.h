@@ -14,6 +14,9 @@ struct Seating {
 
   [[nodiscard]] SourceTime source_now(Instant now) const { return notice.source_now + (now - noticed_at); }
 
+  // The next relay is to send the rest of a key that this one has begun.
+  [[nodiscard]] bool gives_up_key() const { return is_left_for_home || notice.key_waits; }
+
   wire::Notice notice;  // the newest
   Instant noticed_at = kLongAgo;
   Instant fed_at = kLongAgo;    // the last piece that was wanted, or the last word that none is to be had

@@ -71,7 +71,7 @@ class Links {
   Dialer dialer_;
   Counter counter_{set_, alarm_};
   Spares spares_{set_, dialer_, counter_};
-  FeederChoice choice_{playout_, set_, dialer_, counter_, alarm_};
+  FeederChoice choice_{playout_, set_, dialer_, counter_, alarm_, Random(config_.seed).fork(2).unit()};
   CarrierChoice carriers_{set_};
   Refusals refusals_;
   Search search_{playout_, set_, dialer_, counter_, choice_, refusals_, alarm_};
