@@ -99,8 +99,5 @@ shifts only if the other encoder's hello says that it can follow.
 
 ## Next
 
-1. **A standby that rests,** without which no host can be booked for more lectures. A standby decodes its whole input, which for a film is half a core, so 24 leaders and their standbys cannot all keep 20 frames a second on 32 cores.
-   It should keep its input's packets since the last key, with a bound on what they would take to decode, and wake after 50 ms of the leader's silence. The capturer's 16 pictures must then be filled from those packets, so that what the old leader never sent is still coded.
-2. **Then book by use:** 1.3 cores for a leader, which is what a film takes in the lowest gear, and 0.15 for a standby. Slides may also need a higher priority than films to keep 29.
-3. **Letters repeat.** A cell could be copied from a letter that is already sharp, which might halve a page. It needs smaller blocks, and so all of AV1's search for vectors.
-4. A window for each film, since the tiles allow several.
+1. **Letters repeat.** A cell could be copied from a letter that is already sharp, which might halve a page. It needs smaller blocks, and so all of AV1's search for vectors.
+2. A window for each film, since the tiles allow several.

@@ -35,3 +35,21 @@ Its MPEG-TS output has no AV1 or VP9, so such a caller is hung up on, and the lo
 
 A sender with two outputs. Two calls of one lecture are now two presenters, and the second is turned away.
 That was built later, with [the presenter's page](presenters-page.md).
+
+## Limits and figures
+
+- A lecture that has begun shows no newcomer for 1.5 s after an encoder starts. The order of presenters goes by the ingest hosts' clocks, and **Take over** displaces only whoever was on when it was pressed.
+- The page codes a picture of over 4.7 MB again, coarser, and sends fewer pictures beyond 38 Mbit/s to each host.
+- The encoders also turn from an output that loses packets, if the other has lost none for 5 s.
+- A call by WHIP is asked for a key only when an encoder joins it or has missed something. One whose machine has not been heard for 5 s is dropped.
+- A host takes one call for each 8 tasks and files that it may have, and four for one lecture or room. A room's call needs twice as many. Six calls of 20 Mbit/s took half a core, and a twelfth of one in the busiest thread.
+
+On loopback, `web/tests/presenter.test.js` and `bench/browser/restarts.mjs` gave these gaps, before second outputs rested.
+
+| the presenter has | the picture stands for |
+|---|---|
+| the page, and loses one of two hosts | 49 to 104 ms |
+| two outputs, and loses one | 100 to 172 ms |
+| the page, and its only host restarts | 0.7 to 0.8 s |
+| one SRT output, and its host restarts | 0.4 to 0.5 s |
+| one RTMP output, and its host restarts | 0.6 to 0.8 s |

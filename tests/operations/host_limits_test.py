@@ -38,7 +38,7 @@ class InAContainer(ControlTest):
         return int(found[1])
 
     def test_an_agent_offers_what_its_cgroup_holds(self):
-        self.assertEqual(self.leaders(cpu_max="390000 100000"), 3)
+        self.assertEqual(self.leaders(cpu_max="390000 100000"), 2)
         self.assertEqual(self.leaders(memory_max=1 << 30), 1)
         self.assertEqual(self.leaders(pids_max=100), 1)
 

@@ -300,10 +300,10 @@ void Track::cue(const std::stop_token& stop, const AVFrame& first) {
 // Converting pictures that no capture would take could slow the whole input down, and break up its sound.
 void Track::hold_picture(const std::stop_token& stop, Owned<AVFrame> frame, Instant at) {
   const Instant now = monotonic_now();
-  const Instant late_until = is_behind_ ? now - kOldestUseful : now;
-  const bool outdated = is_resting_ || (is_behind_ && at <= output_.shown_until()) ||
-                        at <= shown_at_ + kSameCapture ||
-                        (at <= late_until && now < shown_really_ + kMaxHurry);
+  const bool is_useless =
+      at <= output_.shown_until() || (at <= now - kOldestUseful && now < rested_until_ + kLongestCatchUp);
+  const bool outdated = is_resting_ || at <= shown_at_ + kSameCapture ||
+                        (is_behind_ ? is_useless : at <= now && now < shown_really_ + kMaxHurry);
   std::optional<Instant> start;
   if (kind_ == InputKind::kRecording) start = timeline_.started_at();
   if (!outdated) show_held_picture(stop, at);

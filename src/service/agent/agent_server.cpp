@@ -13,9 +13,9 @@
 namespace holdfast::inline service {
 namespace {
 
-// With these, a film at 1440p keeps 20 frames a second in its lowest gear, and slides beside a camera
-// keep 29. bench/pool/full_host.py shows it.
-constexpr double kCoresOfALeader = 1.18;
+// With so many, every lecture of a full host keeps 20 frames a second and slides keep 29. With 1.2 the first
+// still holds, and slides keep 28.5. See journal/full-encoder-host.md.
+constexpr double kCoresOfALeader = 1.75;
 // One has been seen to take 740 MB, a standby 330, and each about 30 threads. There are fewer pairs than
 // leaders.
 constexpr std::size_t kBytesOfALeader = 1'000'000'000;

@@ -12,7 +12,7 @@ std::vector<Key> bind_pool_keys(AgentSettings& agent, IngestSettings& ingest) {
        "HOST:PORT of this host, with the first of its encoders' ports"},
       {"agent", "ports", &agent.ports, kAny, "How many ports they may use, two for each", 8, 4096},
       {"agent", "max_leaders", &agent.max_leaders, kAny,
-       "How many lectures this host can encode at once; by default one for two cores and 900 MB", 1, 500},
+       "How many lectures this host can encode at once; by default one for 1.75 cores and 1 GB", 1, 500},
       {"agent", "threads", &agent.threads, kAny, "How many threads each encoder codes with", 1, 64},
       {"agent", "playout_ms", &agent.playout_ms, kAny, "", 0, kMaxPlayoutMs},
       {"agent", "least_mbps", &agent.least_mbps, kAny, "", kLowestAllowedMbps, 1000},

@@ -100,7 +100,7 @@ admin_token = "{admin_token}"
 
 # What all agents have in common. Each key may be set again under [agents.ID].
 [agent]
-# How many lectures a host can encode at once. By default it is one for two cores.
+# How many lectures a host can encode at once. By default it is one for 1.75 cores.
 # max_leaders = 8
 
 # What all relays have in common. Each key may be set again under [relays.ID].
