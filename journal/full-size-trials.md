@@ -5,7 +5,7 @@ And where does a relay of `lecture.json` spend its time on such a machine, where
 
 ## Runs
 
-All are on VMs with 32 vCPUs of AMD EPYC. On the first two the hypervisor took so much that they show only the test's own faults.
+All are on VMs with 32 vCPUs of AMD EPYC. Where the hypervisor took much, they show only the test's own faults.
 
 | build | machine | scenario | what happened |
 |---|---|---|---|
@@ -16,8 +16,9 @@ All are on VMs with 32 vCPUs of AMD EPYC. On the first two the hypervisor took s
 | 993075aa | idle, Zen 3 | `three-hosts` | 133 were refused for 16 s after the relay's death, so checks 7 and 12 failed, and check 4 once. The four threads that were left were 74% to 99% busy. |
 | | | `dense-campus` | Eight checks failed. At most 6,801 watched, and 9,028 were refused at some time. |
 | | | `door.py --threads 4 --max-mbps 1.6` | 3,665 of 4,000 were admitted, and 534 refused at some time. Pages took 0.46 s at most. The watchers had 8 freezes, and a worst gap of 261 ms. |
+| with the cures below | 16% to 36% stolen | `dense-campus` | Stopped after 40 s. At most 1,076 watched, and the first threads were full again, now with refused viewers asking. The encoders took over 5 cores. A relay had 0.6 GB. |
 
-`thread_scaling.py` had given no result because it lacked an option of the script that it builds on. That is mended.
+`thread_scaling.py` had given no result because it lacked an option of the script that it builds on. That is mended, but it has not been run since.
 
 ## The campus fills the first thread
 
@@ -28,6 +29,8 @@ At 20 s, with 5,400 viewers, each relay's first thread was 99% busy and its five
 - **Each lecture had a section on each thread.** That is 500 copies of a stream and some 45,000 letters a second. A relay had 2.3 GB.
 
 The gauge now counts the trunks, and keeps twice their time free. From ten lectures on, a class of under 150 tabs stays with one worker. The price is that five in six of such a class's packets are passed on between threads, and wait for one more round.
+
+**Neither cure has been seen to help at full size,** since no idle machine was left. Twelve of the campus's lectures, with 377 viewers on the same relays, held all twelve checks.
 
 With 16 lectures on an overloaded machine, the first thread spent 29% on reading other servers, 25% on sending to them, 9% on letters and 6% on receipts. What is left is to spread the trunks over threads.
 

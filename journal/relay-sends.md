@@ -72,6 +72,18 @@ A radio's bursts of loss last up to 100 ms, and only time protects against them.
 
 **The border of 100 seats stays,** so the miss of `empty-voters` is still only avoided. It is [a race that no viewer can resolve](conflicts.md#a-relay-that-is-lost-as-it-begins-to-count-a-viewer), and any new deal of its seeds may show it.
 
+## Against 0.7.0
+
+These are `side_by_side.py`, with both builds' profiles, on four vCPUs of a machine at a load of 70 to 240. Only the ratios mean anything. **Every aim is still missed,** and the lecture has not been run at full size since its rounds went back to 4 ms.
+
+| | CPU | aim | worst gap, ms: 0.7.0; now |
+|---|---|---|---|
+| `--slides --viewers 250` | 0.84, 0.82, 0.76 | 0.60 | 97, 123, 173; 96, 141, 176 |
+| `--relays 2 --viewers 130` | 1.04, 1.00 | 0.65 | 96, 206; 96, 216 |
+| `--lectures 1`, whose code has not changed | 0.63 | 0.35 | |
+
+conda-forge's newest MediaMTX is still 1.17.1, which [was measured before](relay-fixed-costs.md#on-an-idle-machine).
+
 ## Not built
 
 | idea | sends saved | why not |
