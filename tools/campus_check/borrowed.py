@@ -1,6 +1,7 @@
 """What this check takes from the operator's tests, and from the second checker."""
 
 import sys
+from functools import cache
 from pathlib import Path
 
 ROOT = Path(__file__).resolve().parents[2]
@@ -19,6 +20,9 @@ from manual_test import CERTIFICATES  # noqa: E402
 from rig import until  # noqa: E402
 from run import Run  # noqa: E402
 from verdict import Verdict  # noqa: E402
+
+# It searches the manual for each message.
+protocol.layout = cache(protocol.layout)
 
 __all__ = ["CERTIFICATES", "ROOT", "Run", "Verdict", "archive_file", "chain_checks", "fleet_checks", "member_checks",
            "picture_checks", "progress_checks", "protocol", "records", "seat_checks", "until"]

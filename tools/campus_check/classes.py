@@ -11,7 +11,7 @@ from borrowed import ROOT, until
 from campus import Campus
 from hosts import ROLES
 from network import dns_name
-from office import CONTROLS, HOUR, booking
+from office import HOUR, booking
 from record import Entry
 
 STREAMS = ("page", "hall", "test")
@@ -28,15 +28,15 @@ class Lecture:
 
 def book(campus: Campus, stream: str, length_s: int = HOUR, **more: object) -> Lecture:
     start = int(time.time())
-    lecture = campus.ask("open", CONTROLS[0], "/lectures", booking(stream, start, length_s, **more), who=stream,
-                         until=start + length_s)["answer"]["lecture"]
+    lecture = campus.ask("open", campus.controls[0], "/lectures", booking(stream, start, length_s, **more),
+                         timeout_s=10, who=stream, until=start + length_s)["answer"]["lecture"]
     return Lecture(stream, lecture, campus.output("ticket", "--bare", "--lecture", lecture),
-                   campus.ask("setup", CONTROLS[1], f"/lectures/{lecture}/keys", "")["answer"])
+                   campus.ask("setup", campus.controls[-1], f"/lectures/{lecture}/keys", "")["answer"])
 
 
 def until_live(campus: Campus, lecture: Lecture) -> None:
-    until(f"{lecture.stream} to be live",
-          lambda: campus.ask("setup", CONTROLS[0], f"/lectures/{lecture.id}")["answer"].get("state") == "live")
+    until(f"{lecture.stream} to be live", lambda: "live" == campus.ask(
+        "setup", campus.controls[0], f"/lectures/{lecture.id}")["answer"].get("state"))
 
 
 def open_pages(campus: Campus, page: Lecture, hall: Lecture) -> subprocess.Popen[str]:

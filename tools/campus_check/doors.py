@@ -10,6 +10,8 @@ from borrowed import protocol
 from campus import Campus
 from hosts import ROLES, role_of
 
+NAMES = [f"student-{number}" for number in range(300)]
+
 
 class Tickets:
     """Those that are tried, each with the name of its holder."""
@@ -46,11 +48,14 @@ def sit(campus: Campus, host: str, who: str, stream: str, ticket: str) -> None:
     campus.note("seat", sent=sent, host=host, who=who, frames=frames, last_frame=last_frame)
 
 
-def revoke_students(campus: Campus, random: Random, tickets: Tickets, stream: str, lecture: str) -> None:
+def enrol(campus: Campus, stream: str) -> list[str]:
+    return campus.output("ticket", "--bare", "--stream", stream, "--for", *NAMES).split()
+
+
+def revoke_students(campus: Campus, random: Random, tickets: Tickets, stream: str, lecture: str,
+                    links: list[str]) -> None:
     """Each takes a seat and is revoked. Every third is let in again later."""
-    names = [f"student-{number}" for number in range(500)]
-    links = campus.output("ticket", "--bare", "--stream", stream, "--for", *names).split()
-    for number, who, ticket in zip(campus.rounds(0), names, links):
+    for number, who, ticket in zip(campus.rounds(0), NAMES, links):
         tickets.add(who, lecture, ticket)
         door = campus.ask("door", random.choice(ROLES["relay"]), f"/join?ticket={ticket}", who=who, lecture=lecture)
         for contact in door["answer"].get("contacts", [])[:1]:
@@ -58,4 +63,4 @@ def revoke_students(campus: Campus, random: Random, tickets: Tickets, stream: st
         time.sleep(3)
         campus.command("revoke", "revoke", "--student", who, who=who)
         if number % 3 == 2:
-            campus.command("undo", "revoke", "--undo", "--student", names[number - 1], who=names[number - 1])
+            campus.command("undo", "revoke", "--undo", "--student", NAMES[number - 1], who=NAMES[number - 1])

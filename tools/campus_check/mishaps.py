@@ -4,9 +4,10 @@ import signal
 import time
 from collections.abc import Callable, Sequence
 from concurrent.futures import ThreadPoolExecutor
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from pathlib import Path
 from random import Random
+from threading import Timer
 
 from campus import Campus
 from hosts import DATABASE, NAMES, ROLES
@@ -16,7 +17,9 @@ from record import LOST_DISK
 WAYS = ("kill", "pause", "cut", *LOST_DISK)
 LENGTHS_S = (1, 3, 7, 9)
 CALM_S = 5
+NOTICED_S = 6
 CONTROLS = ROLES["control"]
+UPGRADE_ORDER = ("control", "agent", "ingest", "relay", "recorder")  # as the changelog asks
 
 
 @dataclass(frozen=True)
@@ -75,13 +78,16 @@ def strike(campus: Campus, fault: Fault, after_s: float, length_s: float) -> Non
         host.kill()
         if fault.how in LOST_DISK:
             host.restore_disk(fault.how)
+        if length_s > NOTICED_S + 2:
+            Timer(NOTICED_S, campus.command, ["status in a fault", "status"],
+                  {"host": host.name, "down_until": time.time() + length_s}).start()
         time.sleep(length_s)
         host.start()
     campus.note("fault", sent=sent, how=fault.how, host=host.name, peers=peers)
 
 
 def is_well(campus: Campus) -> bool:
-    return not campus.command("status", "status", "--wait", "60")["code"]
+    return not campus.command("status", "status", "--wait", str(campus.status_wait_s))["code"]
 
 
 def upgrade(campus: Campus, name: str, program: Path) -> None:
@@ -100,11 +106,29 @@ def revive(campus: Campus) -> None:
             host.start()
 
 
-def play(campus: Campus, random: Random, mixes: Sequence[str], next_program: Path) -> None:
+def upgrade_in_order(campus: Campus, program: Path) -> None:
+    """It goes on if `status` fails, which is judged all the same, since what follows needs the new release."""
+    campus.program = program
+    for name in (name for role in UPGRADE_ORDER for name in ROLES[role] if name in campus.hosts):
+        print("upgrade", name, flush=True)
+        upgrade(campus, name, program)
+        is_well(campus)
+
+
+def on_this_campus(campus: Campus, faults: list[Fault]) -> list[Fault]:
+    """With SQLite, the one control host takes the faults of the database and of the other."""
+    moved = [each if each.host in campus.hosts else replace(each, host=campus.controls[0]) for each in faults]
+    return list({each.host: each for each in moved}.values())
+
+
+def play(campus: Campus, random: Random, mixes: Sequence[str], next_program: Path | None) -> None:
     is_upgrading = True
-    for faults in draw(random, mixes):
+    for drawn in draw(random, mixes):
+        faults = on_this_campus(campus, drawn)
+        if faults[0].how == "upgrade" and (not next_program or faults != drawn):
+            continue
         print(", ".join(f"{each.how} {each.host}" for each in faults), flush=True)
-        if faults[0].how == "upgrade":
+        if faults[0].how == "upgrade" and next_program:
             # As in the manual, the upgrade stops for good if `status` fails.
             if is_upgrading := is_upgrading and is_well(campus):
                 upgrade(campus, faults[0].host, next_program)

@@ -18,6 +18,7 @@ from borrowed import ROOT
 from campus import Campus
 from hosts import ROLES
 from network import isolate
+from rooms import NOTICE_S, Rooms
 
 WARM_UP_S = 8
 
@@ -31,7 +32,8 @@ def note_stalls(campus: Campus) -> None:
         last = time.time()
 
 
-def start_clients(campus: Campus, random: Random, lectures: list[classes.Lecture]) -> list[Future[None]]:
+def start_clients(campus: Campus, random: Random, lectures: list[classes.Lecture],
+                  links: list[str]) -> list[Future[None]]:
     def own() -> Random:
         return Random(random.random())
 
@@ -40,7 +42,7 @@ def start_clients(campus: Campus, random: Random, lectures: list[classes.Lecture
         tickets.add(lecture.stream, lecture.id, lecture.ticket)
     return [start(note_stalls, campus), start(office.race_for_an_hour, campus),
             start(office.give_brief_lectures, campus, own(), tickets),
-            start(doors.revoke_students, campus, own(), tickets, lectures[0].stream, lectures[0].id),
+            start(doors.revoke_students, campus, own(), tickets, lectures[0].stream, lectures[0].id, links),
             *(start(office.keep_a_booking, campus, own(), desk) for desk in range(2)),
             *(start(doors.knock, campus, own(), tickets, host) for host in ROLES["relay"] + ROLES["recorder"]),
             *(start(classes.caption, campus, own(), lecture) for lecture in lectures[:2])]
@@ -48,6 +50,7 @@ def start_clients(campus: Campus, random: Random, lectures: list[classes.Lecture
 
 def teach(campus: Campus, options: argparse.Namespace) -> None:
     page = classes.book(campus, "page", class_size=options.class_size, record="yes")
+    links = doors.enrol(campus, page.stream)
     hall = classes.book(campus, "hall", class_size=options.class_size, record="yes")
     lectures = [page, hall, classes.book(campus, "test", class_size=options.class_size, input="test")]
     timed = classes.book(campus, "timed", 100, input="test")
@@ -55,24 +58,29 @@ def teach(campus: Campus, options: argparse.Namespace) -> None:
     Thread(target=classes.follow_pages, args=[campus, pages], daemon=True).start()
     for lecture in lectures:
         classes.until_live(campus, lecture)
-    campus.output("status", "--wait", "60")
+    mishaps.is_well(campus)
     swarm = classes.start_swarm(campus, lectures, options.class_size, options.seed)
     campus.note("start", seed=options.seed, lectures=[each.id for each in lectures])
-    clients = start_clients(campus, Random(-options.seed), [*lectures, timed])
+    clients = start_clients(campus, Random(-options.seed), [*lectures, timed], links)
     time.sleep(WARM_UP_S)
+    if options.earlier:
+        mishaps.upgrade_in_order(campus, options.program.resolve())
+    rooms = Rooms(campus, Random(options.seed))
     for host in campus.hosts.values():
         host.save_disk("old")
+    time.sleep(NOTICE_S)
 
-    mishaps.play(campus, Random(options.seed), options.mix, options.next.resolve())
+    mishaps.play(campus, Random(options.seed), options.mix, options.next and options.next.resolve())
 
     mishaps.is_well(campus)
     campus.closing.set()
     for client in clients:
         client.result()
+    rooms.finish()
     time.sleep(mishaps.CALM_S)
     campus.note("finish")
     for lecture in lectures:
-        campus.ask("end", office.CONTROLS[0], f"/lectures/{lecture.id}/end", "", who=lecture.stream, lecture=lecture.id)
+        campus.ask("end", campus.controls[0], f"/lectures/{lecture.id}/end", "", who=lecture.stream, lecture=lecture.id)
     time.sleep(mishaps.CALM_S)
     swarm.send_signal(signal.SIGINT)
     assert pages.stdin
@@ -81,6 +89,7 @@ def teach(campus: Campus, options: argparse.Namespace) -> None:
     swarm.wait()
     office.read_everything(campus)
     harvest.gather(campus, lectures, [page, hall])
+    rooms.read_all()
 
 
 def main() -> None:
@@ -88,13 +97,17 @@ def main() -> None:
     parser.add_argument("folder", type=Path, help="a new one, for the record, the logs and the hosts' disks")
     parser.add_argument("--seed", type=int, required=True)
     parser.add_argument("--program", type=Path, default=ROOT / "build/holdfast")
-    parser.add_argument("--next", type=Path, default=ROOT / "build/next-release/holdfast", help="what to upgrade to")
+    parser.add_argument("--next", type=Path, help="a later release, to which hosts are upgraded between the faults")
+    parser.add_argument("--earlier", type=Path, help="a release to begin with, and to upgrade from before the faults")
+    parser.add_argument("--sqlite", action="store_true", help="one control host, whose catalogue other hosts copy")
+    parser.add_argument("--status-wait", type=int, default=60, help="the seconds that `status` is given to turn green")
     parser.add_argument("--class-size", type=int, default=32, help="the simulated viewers of each of three lectures")
     parser.add_argument("--mix", nargs="+", choices=mishaps.MIXES, help="the mixes of faults, in place of five drawn")
     options = parser.parse_args()
     isolate()
     options.folder.mkdir(parents=True)
-    campus = Campus(options.folder.resolve(), options.program.resolve())
+    campus = Campus(options.folder.resolve(), (options.earlier or options.program).resolve(), not options.sqlite,
+                    options.status_wait)
     try:
         teach(campus, options)
     finally:

@@ -32,6 +32,24 @@ def thin_archive(archive: Entry) -> Entry:
     return {"held": [each for place, each in enumerate(archive["held"]) if place % 20]}
 
 
+def in_forum(part: str, change: Callable[[list[Entry]], list[Entry]]) -> Change:
+    return lambda read: {"answer": read["answer"] | {part: change(read["answer"].get(part, []))}}
+
+
+def with_counts(change: Callable[[int], int]) -> Change:
+    return in_forum("polls", lambda polls: [each | {"counts": list(map(change, each["counts"]))} for each in polls])
+
+
+def moved(field: str, rooms: int, seconds: float) -> Change:
+    return lambda got: {field: [[*shown, room + rooms, at + seconds] for *shown, room, at in got[field]]}
+
+
+def filled(play: Entry) -> Entry:
+    """A picture for each 0.2 s from its first to its last."""
+    times = [round(5 * at) for *_, at in play["pictures"]] or [0]
+    return {"pictures": [[0, play["pictures"][0][1], at / 5] for at in range(min(times) + 1, max(times))]}
+
+
 # By rule: the entries to spoil, and their new fields.
 DAMAGE: dict[str, tuple[str, Change]] = {
     "timetable.kept": ("read", in_lectures(lambda rows: [row | {"title": "first"} for row in rows])),
@@ -73,6 +91,35 @@ DAMAGE: dict[str, tuple[str, Change]] = {
     "recording.captions": ("archive", thin_archive),
     "recording.served": ("subtitles", swap_status(200, 404)),
     "recording.stays_deleted": ("archive", lambda archive: {"held": [*archive["held"], 1]}),
+    "rooms.own_picture": ("visit", moved("pictures", 0, -4)),
+    "rooms.own_sound": ("visit", moved("tones", 1, 0)),
+    "rooms.recorded_picture": ("last play", moved("pictures", 1, 0)),
+    "rooms.recorded_sound": ("last play", moved("tones", 0, 4)),
+    "rooms.own_recording": ("played", lambda play: {"listed": [*play["listed"], "0" * 16]}),
+    "rooms.one_at_a_time": ("clash", swap_status(409, 200)),
+    "rooms.turn": ("visit", cut_out("pictures", 0, 10_000)),
+    "takeover.forward": ("visit", lambda visit: {"pictures": visit["pictures"][:90] + visit["pictures"][80:]}),
+    "takeover.sound": ("viewer", lambda viewer: {"played": [each for each in viewer["played"] if each[2] % 100 > 30]}),
+    "record.off": ("last play", filled),
+    "record.cut": ("last play", filled),
+    "record.on": ("last play", lambda play: {"pictures": [each for each in play["pictures"] if each[2] % 10 > 3]}),
+    "record.hidden": ("played", lambda play: {"listed": [play["lecture"]]}),
+    "instructor.own_course": ("trespass", swap_status(403, 200)),
+    "instructor.let_in": ("poll", swap_status(200, 403)),
+    "forum.question_stored": ("forum", in_forum("questions", lambda rows: rows[1:])),
+    "forum.own_questions": ("forum", in_forum("questions", lambda rows: [row | {"student": "eve"} for row in rows])),
+    "forum.vote_stored": ("forum", with_counts(lambda count: max(count - 1, 0))),
+    "forum.counted_once": ("forum", with_counts(lambda count: count + (count > 0))),
+    "forum.poll_stored": ("forum", in_forum("polls", lambda rows: rows + rows[:1])),
+    "forum.answer_exported": ("answers", cut_out("rows", 0, 1)),
+    "forum.first_is_final": ("receipt", lambda receipt: {"choice": int(1000 * receipt["at"]) % 3}),
+    "forum.moderated": ("moderation", lambda _: {"word": "dismiss"}),
+    "forum.results_held": ("sheet", lambda _: {"counts": [1, 0, 0]}),
+    "forum.own_poll": ("sheet", lambda _: {"poll": "1" * 16}),
+    "forum.outlasts": ("forum", swap_status(200, 404)),
+    "limits.length": ("receipt", lambda _: {"outcome": 1}),
+    "limits.questions": ("receipt", lambda _: {"outcome": 1}),
+    "limits.not_green": ("status in a fault", lambda _: {"code": 0}),
 }
 
 

@@ -1,0 +1,85 @@
+"""Pictures and sound that say in which room and when they were made, and their readers."""
+
+import ctypes
+import re
+import struct
+import subprocess
+import tempfile
+from itertools import pairwise
+from pathlib import Path
+
+WIDTH, HEIGHT = 16, 8  # in squares. Each pair of rows has 16 bits, and the second pair of each half inverts the first.
+TONES, LOWEST_HZ, STEP_HZ, ROOM_HZ = 128, 400, 20, 2600
+RATE, WINDOW = 16000, 800
+SIGNS = bytes(byte >> 7 for byte in range(256))
+OPUS = ctypes.CDLL("libopus.so.0")
+OPUS.opus_decoder_create.restype = ctypes.c_void_p
+
+Picture = tuple[int, float]  # its room, and when it was made
+Tone = tuple[int, int]  # its room, and the second in which it was made
+
+
+def sender(room: int, origin: int, urls: list[str]) -> list[str]:
+    """FFmpeg as a room's encoder, which calls again by itself. The marks go by the wall clock."""
+    number = f"floor(100*T)+{room}*2^30"
+    squares = f"255*mod(floor(({number})/2^(X+16*floor(Y/4)))+floor(Y/2),2)"
+    picture = (f"settb=1/1000,setpts=RTCTIME/1000-{1000 * origin},format=gray,geq='{squares}',"
+               "setpts=N/30/TB,scale=256:144:flags=neighbor")
+    hertz = f"{LOWEST_HZ + ROOM_HZ * room}+{STEP_HZ}*mod(floor(time(0)-{origin}),{TONES})"
+    again = r"fifo_options=attempt_recovery=1\\:recover_any_error=1\\:recovery_wait_time=0.05\\:drop_pkts_on_overflow=1"
+    return ["ffmpeg", "-v", "error", "-nostdin", "-re", "-f", "lavfi", "-i", f"color=s={WIDTH}x{HEIGHT}:r=30", "-re",
+            "-f", "lavfi", "-i", f"aevalsrc='0.5*sin(2*PI*t*({hertz}))':s={RATE}:n=320", "-map", "0", "-map", "1",
+            "-filter_threads", "1", "-vf", picture, "-r", "30", "-c:v", "libx264", "-preset", "ultrafast", "-tune",
+            "zerolatency", "-threads", "1", "-pix_fmt", "yuv420p", "-g", "60", "-c:a", "aac", "-aac_coder", "fast",
+            "-f", "tee", "|".join(f"[f=mpegts:use_fifo=1:{again}]{url}" for url in urls)]
+
+
+def read_picture(squares: bytes, origin: int) -> Picture | None:
+    low, not_low, high, not_high = (sum((squares[row * WIDTH + bit] > 128) << bit for bit in range(WIDTH))
+                                    for row in range(0, HEIGHT, 2))
+    if low ^ not_low != 0xffff or high ^ not_high != 0xffff:
+        return None
+    return high >> 14, origin + ((high & 0x3fff) << 16 | low) / 100
+
+
+def read_tones(samples: bytes, origin: int, near: float) -> list[Tone]:
+    """Those that last 0.1 s. A tone comes again after 128 s, so its second is the one nearest to `near`."""
+    signs, pitches = samples[1::2].translate(SIGNS), []
+    for window in (signs[at:at + WINDOW] for at in range(0, len(signs) - WINDOW, WINDOW)):
+        cycles, span = window.count(b"\0\1") - 1, window.rfind(b"\0\1") - window.find(b"\0\1")
+        half = window[:WINDOW // 2].count(b"\0\1") * 2
+        is_steady = cycles > 10 and abs(half - cycles) <= 3 and span > WINDOW * 0.85
+        pitches.append(round((cycles * RATE / span - LOWEST_HZ) / STEP_HZ) if is_steady else -1)
+    steady = {divmod(one, ROOM_HZ // STEP_HZ) for one, other in pairwise(pitches) if one == other >= 0}
+    return sorted((room, origin + step + TONES * round((near - origin - step) / TONES)) for room, step in steady)
+
+
+def decode_opus(packets: list[bytes]) -> bytes:
+    decoder = ctypes.c_void_p(OPUS.opus_decoder_create(RATE, 1, None))
+    room, samples = ctypes.create_string_buffer(2 * RATE // 25), bytearray()
+    for packet in packets:
+        count = OPUS.opus_decode(decoder, packet, len(packet), room, RATE // 25, 0)
+        samples += room.raw[:2 * max(count, 0)]
+    OPUS.opus_decoder_destroy(decoder)
+    return bytes(samples)
+
+
+def as_ivf(frames: list[bytes]) -> bytes:
+    head = struct.pack("<4sHH4sHHIIII", b"DKIF", 0, 32, b"AV01", 256, 144, 30, 1, len(frames), 0)
+    return head + b"".join(struct.pack("<IQ", len(each), place) + each for place, each in enumerate(frames))
+
+
+def decode(film: bytes, origin: int, with_sound: bool) -> tuple[list[tuple[float, Picture]], bytes]:
+    """Gives each marked picture with its time from the film's first, and the samples of the sound."""
+    with tempfile.TemporaryDirectory() as name:
+        folder = Path(name)
+        (folder / "film").write_bytes(film)
+        sound = ["-vn", "-ac", "1", "-ar", str(RATE), "-f", "s16le", "sound"] if with_sound else []
+        done = subprocess.run(["ffmpeg", "-nostdin", "-threads", "1", "-i", "film", "-an", "-filter_threads", "1",
+                               "-vf", f"scale={WIDTH}:{HEIGHT}:flags=area,format=gray,showinfo=checksum=0", "-fps_mode",
+                               "passthrough", "-f", "rawvideo", "squares", *sound], cwd=folder, capture_output=True)
+        squares, samples = ((folder / each).read_bytes() if (folder / each).exists() else b""
+                            for each in ("squares", "sound"))
+    times, size = [float(each) for each in re.findall(rb"pts_time:([-\d.]+)", done.stderr)], WIDTH * HEIGHT
+    pictures = (read_picture(squares[at:at + size], origin) for at in range(0, len(squares), size))
+    return [(at - times[0], picture) for at, picture in zip(times, pictures) if picture], samples
