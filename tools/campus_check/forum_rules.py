@@ -38,7 +38,8 @@ class Forum:
         """Those whose vote may be that one."""
         return {key[0] for key, its in self.posts.items() if key[1:] == (topic, False)
                 and any(each["choice"] == choice and each["at"] < read["at"] for each in its)
-                and (not self.is_kept(read["at"]) or all(each["choice"] == choice for each in self.receipts[key]))}
+                and (not self.is_kept(read["at"])
+                     or all(each["choice"] == choice for each in self.receipts.get(key, ())))}
 
 
 def check_read(hearing: Hearing, forum: Forum, read: Entry) -> None:
@@ -90,7 +91,7 @@ def check_sheet(hearing: Hearing, forum: Forum, sheet: Entry) -> None:
 
 def check_receipts(hearing: Hearing, forum: Forum) -> None:
     for key, its in forum.receipts.items():
-        if its and forum.is_kept(its[-1]["at"]):
+        if forum.is_kept(its[-1]["at"]):
             choices = {each["choice"] for each in its}
             hearing.expect("forum.first_is_final", len(choices) == 1 and choices <= {
                 each["choice"] for each in forum.posts[key]}, its[0]["at"], f"{key} is told {choices}")

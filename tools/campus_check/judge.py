@@ -27,7 +27,8 @@ OF_TIMING = ("common.age", "join.", "membership.counted", "membership.member", "
 
 def judge(record: Record) -> Verdict:
     hearing = Hearing(record)
-    for rules in (timetable_rules, access_rules, watching_rules, recording_rules, room_rules, forum_rules):
+    of_long_lectures = (access_rules, watching_rules, recording_rules) if record.all("start")[0]["lectures"] else ()
+    for rules in (timetable_rules, room_rules, forum_rules, *of_long_lectures):
         rules.check(hearing, record)
     return hearing.verdict
 
@@ -41,7 +42,7 @@ def main() -> int:
     options = parser.parse_args()
     record = Record(options.folder)
     lectures = record.all("start")[0]["lectures"]
-    with ProcessPoolExecutor(len(lectures)) as pool:
+    with ProcessPoolExecutor(len(STREAMS)) as pool:
         of_frames = pool.map(partial(frame_rules.check, options.folder, options.program), lectures,
                              () if options.clients_only else STREAMS)
         verdict = judge(record)

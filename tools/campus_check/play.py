@@ -48,21 +48,7 @@ def start_clients(campus: Campus, random: Random, lectures: list[classes.Lecture
             *(start(classes.caption, campus, own(), lecture) for lecture in lectures[:2])]
 
 
-def teach(campus: Campus, options: argparse.Namespace) -> None:
-    page = classes.book(campus, "page", class_size=options.class_size, record="yes")
-    links = doors.enrol(campus, page.stream)
-    hall = classes.book(campus, "hall", class_size=options.class_size, record="yes")
-    lectures = [page, hall, classes.book(campus, "test", class_size=options.class_size, input="test")]
-    timed = classes.book(campus, "timed", 100, input="test")
-    pages = classes.open_pages(campus, page, hall)
-    Thread(target=classes.follow_pages, args=[campus, pages], daemon=True).start()
-    for lecture in lectures:
-        classes.until_live(campus, lecture)
-    mishaps.is_well(campus)
-    swarm = classes.start_swarm(campus, lectures, options.class_size, options.seed)
-    campus.note("start", seed=options.seed, lectures=[each.id for each in lectures])
-    clients = start_clients(campus, Random(-options.seed), [*lectures, timed], links)
-    time.sleep(WARM_UP_S)
+def go_through_faults(campus: Campus, options: argparse.Namespace, clients: list[Future[None]]) -> Rooms:
     if options.earlier:
         mishaps.upgrade_in_order(campus, options.program.resolve())
     rooms = Rooms(campus, Random(options.seed))
@@ -79,6 +65,33 @@ def teach(campus: Campus, options: argparse.Namespace) -> None:
     rooms.finish()
     time.sleep(mishaps.CALM_S)
     campus.note("finish")
+    return rooms
+
+
+def teach_in_rooms(campus: Campus, options: argparse.Namespace) -> None:
+    campus.note("start", seed=options.seed, lectures=[])
+    start = ThreadPoolExecutor().submit
+    clients = [start(note_stalls, campus), start(office.keep_a_booking, campus, Random(-options.seed), 0)]
+    go_through_faults(campus, options, clients).read_all()
+    office.read_everything(campus)
+
+
+def teach(campus: Campus, options: argparse.Namespace) -> None:
+    page = classes.book(campus, "page", class_size=options.class_size, record="yes")
+    links = doors.enrol(campus, page.stream)
+    hall = classes.book(campus, "hall", class_size=options.class_size, record="yes")
+    lectures = [page, hall, classes.book(campus, "test", class_size=options.class_size, input="test")]
+    timed = classes.book(campus, "timed", 100, input="test")
+    pages = classes.open_pages(campus, page, hall)
+    Thread(target=classes.follow_pages, args=[campus, pages], daemon=True).start()
+    for lecture in lectures:
+        classes.until_live(campus, lecture)
+    mishaps.is_well(campus)
+    swarm = classes.start_swarm(campus, lectures, options.class_size, options.seed)
+    campus.note("start", seed=options.seed, lectures=[each.id for each in lectures])
+    clients = start_clients(campus, Random(-options.seed), [*lectures, timed], links)
+    time.sleep(WARM_UP_S)
+    rooms = go_through_faults(campus, options, clients)
     for lecture in lectures:
         campus.ask("end", campus.controls[0], f"/lectures/{lecture.id}/end", "", who=lecture.stream, lecture=lecture.id)
     time.sleep(mishaps.CALM_S)
@@ -100,6 +113,7 @@ def main() -> None:
     parser.add_argument("--next", type=Path, help="a later release, to which hosts are upgraded between the faults")
     parser.add_argument("--earlier", type=Path, help="a release to begin with, and to upgrade from before the faults")
     parser.add_argument("--sqlite", action="store_true", help="one control host, whose catalogue other hosts copy")
+    parser.add_argument("--rooms-only", action="store_true", help="no long lectures, browsers or swarm: a lighter run")
     parser.add_argument("--status-wait", type=int, default=60, help="the seconds that `status` is given to turn green")
     parser.add_argument("--class-size", type=int, default=32, help="the simulated viewers of each of three lectures")
     parser.add_argument("--mix", nargs="+", choices=mishaps.MIXES, help="the mixes of faults, in place of five drawn")
@@ -109,7 +123,7 @@ def main() -> None:
     campus = Campus(options.folder.resolve(), (options.earlier or options.program).resolve(), not options.sqlite,
                     options.status_wait)
     try:
-        teach(campus, options)
+        (teach_in_rooms if options.rooms_only else teach)(campus, options)
     finally:
         campus.closing.set()
 

@@ -115,7 +115,7 @@ def check_course(hearing: Hearing, record: Record, course: Entry) -> None:
 def check_sound_of_takeovers(hearing: Hearing, record: Record) -> None:
     for fault in record.faults(ROLES["agent"], record.start, inf):
         start, end = fault["sent"] - 1, fault["at"] + 2
-        if len(record.faults(CARRIERS, start - 2, end)) == 1:
+        if record.all("viewer") and len(record.faults(CARRIERS, start - 2, end)) == 1:
             heard = sorted({number for viewer in record.all("viewer", stream="hall")
                             for at, _, number in viewer["played"] if start <= at <= end})
             hole = max((later - earlier - 1 for earlier, later in pairwise(heard)), default=inf)
