@@ -16,7 +16,7 @@ Each of 15 hosts has a network namespace: PostgreSQL, two control hosts, three a
 | the doors | Every 4 s a seated student is revoked, and some are let in again. Every relay and recorder is shown some link about ten times a second. |
 
 A fault is a kill, a pause, a cut, or a restart with an old or an empty disk, of 1 to 9 s. A seed draws eight single ones, and five of the nine mixes in `mishaps.py`, such as a split, a power cut and a restore.
-Between them it upgrades every host to the release that `tests/browser/next_release.py` builds, so most faults strike a fleet of two versions.
+With `--next` it upgrades every host between them, to the release that `tests/browser/next_release.py` builds, so most faults strike a fleet of two versions.
 
 ## The promises
 

@@ -64,3 +64,38 @@ A model that wrote none of the product extended `tools/campus_check`, from the b
 | [campus](../docs/campus.md#upgrade-under-live-lectures) | An upgrade from 0.7.0 loses nothing, reloads no page and leaves no gap. | With `--earlier`: `operator.upgrade`, `operator.status`, `page.*`, `viewers.*`, `recording.*`, `captions.*` |
 | access, captions | As in 0.7.0 | [The earlier rules](campus-check.md#the-promises) |
 | sign-in, capacity, monitoring, a fleet with no control service | | not judged here |
+
+**The judge can fail.** `spoil.py` has a damage for each of the 29 new rules, and each noticed its own.
+
+## The runs
+
+All shared five cores with builds, at a load of 70 to 400 on 32 cores. **Timing failed in every full run, and means nothing there.** "Rooms" is `--rooms-only`, which has no browser, swarm or long lecture. The servers' own records were judged only in runs 1 and 7.
+In no run did a class get another's picture, sound, recording or forum, an instructor reach another course, a vote count twice, or a confirmed booking vanish.
+
+| run | programs | seed and kind | faults | broken, timing aside |
+|---|---|---|---|---|
+| 1 | 51221f4e | 1, the earlier tool | 36 | none |
+| 2 | | 2, SQLite; stopped before its end | 22 | `old-disk-at-the-door`, presumably; and wrong guesses 1 to 3 |
+| 3 | | 3, from 0.7.0 | 19 | 44 of 18,631 packets of sound that some viewer played reached neither archive. Untraced. |
+| 4 | | 2, SQLite | 22 | Both recorders lost their disks within 7 s, before the first had refilled, and recordings went with them. Two students whose `revoke` exited 1 were admitted while control was cut off, as in `cut-off-relay`. |
+| 5 | e44ccd62 | 4, SQLite, rooms | 22 | find 03; wrong guess 4 |
+| 6 | | 5, rooms | 39 | wrong guesses 4 and 5 |
+| 7 | | 6, SQLite, from 0.7.0 | 29 | Finds 02 and 03. The 2.5 s before a power cut were not all recorded. `membership.key` four times and `lecture.stays_ended` once, untraced. |
+| 8 | | 7, SQLite, rooms | 40 | find 03; three stored questions lost for good, see wrong guess 6 |
+| 9 | | 8, rooms | 35 | none |
+| 10 | | 7, SQLite, rooms | 15 | find 02 |
+| 11 | | 10, SQLite, rooms | 22 | none |
+
+Four more were stopped early: three for faults of the tool or its set-up, and one to name the hosts. In both upgrades every host came back, no page reloaded, and the archives lacked nothing from that time.
+
+[The finds](../tests/finds/assessor/README.md) are a recorder that serves a cut or hidden recording (01), a forum that answers before its copy is back (02), and an older picture at a split (03).
+Control's TLS handshakes run at a low priority, and in run 2 hardly any finished for 100 s.
+
+## Wrong guesses
+
+1. **Sound seemed to be recorded off the record.** The instructor's 200 means only that the order is stored. The manual asks them to wait for the badge, and now the client does. The API's 200 needs no wait, and a repeat of its 504 under one key stays a 504.
+2. **A cut picture seemed to be served.** It was a still one, which stayed on the screen past the cut's end.
+3. **A room seemed to be booked twice.** The second booking arrived after the first lecture had ended.
+4. **Cut sound seemed to be served.** FFmpeg makes its sound 0.3 s before the picture of the same stamp. A cut's sound now goes by the player's times.
+5. **One student of four seemed to hear the next lecture.** A tone was misread as its neighbour, probably across lost packets. A window now counts only if its cycles are even.
+6. **Stored questions were lost with control's disk.** Until run 10 all hosts had one name, so control took the campus for one machine, where it waits only briefly for a copy. Each now has its own, and runs 10 and 11 lost nothing. That cause is likely, and not proved.

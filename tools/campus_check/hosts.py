@@ -28,9 +28,12 @@ class Host:
         self.disk.mkdir(parents=True)
 
     def launch(self, *command: str | Path) -> IO[bytes]:
+        # Servers tell machines apart by their names, and control waits for no copy on its own.
+        inside = ["nsenter", f"--net=/run/netns/{self.name}", "unshare", "--uts", "sh", "-c",
+                  'hostname "$0" && exec "$@"', self.name]
         with (self.folder / f"{self.name}.log").open("a") as log:
-            self.process = subprocess.Popen(["nsenter", f"--net=/run/netns/{self.name}", *command], cwd="/",
-                                            stdin=subprocess.DEVNULL, stdout=subprocess.PIPE, stderr=log)
+            self.process = subprocess.Popen([*inside, *command], cwd="/", stdin=subprocess.DEVNULL,
+                                            stdout=subprocess.PIPE, stderr=log)
         assert self.process.stdout
         return self.process.stdout
 

@@ -102,8 +102,8 @@ class Instructor:
         for pause_s in (20, 10, 10, 15, 10):
             if self.campus.closing.wait(pause_s):
                 return
-            pictures = self.replay()["pictures"]
-            if not pictures:
+            before = self.replay()
+            if not (pictures := before["pictures"]):
                 continue
             if self.random.random() < 0.4:
                 self.order("hiding", f"{self.recording}/hide")
@@ -113,7 +113,7 @@ class Instructor:
             else:
                 start = self.random.choice(pictures)[0]
                 span = {"from": start, "until": round(min(start + self.random.uniform(1, 4), pictures[-1][0]), 3)}
-                self.order("cut", f"{self.recording}/cut", span, span=span, pictures=pictures)
+                self.order("cut", f"{self.recording}/cut", span, span=span, pictures=pictures, tones=before["tones"])
             for host in ROLES["recorder"]:
                 self.replay(host)
 

@@ -42,16 +42,24 @@ def read_picture(squares: bytes, origin: int) -> Picture | None:
     return high >> 14, origin + ((high & 0x3fff) << 16 | low) / 100
 
 
-def read_tones(samples: bytes, origin: int, near: float) -> list[Tone]:
-    """Those that last 0.1 s. A tone comes again after 128 s, so its second is the one nearest to `near`."""
-    signs, pitches = samples[1::2].translate(SIGNS), []
-    for window in (signs[at:at + WINDOW] for at in range(0, len(signs) - WINDOW, WINDOW)):
-        cycles, span = window.count(b"\0\1") - 1, window.rfind(b"\0\1") - window.find(b"\0\1")
-        half = window[:WINDOW // 2].count(b"\0\1") * 2
-        is_steady = cycles > 10 and abs(half - cycles) <= 3 and span > WINDOW * 0.85
-        pitches.append(round((cycles * RATE / span - LOWEST_HZ) / STEP_HZ) if is_steady else -1)
-    steady = {divmod(one, ROOM_HZ // STEP_HZ) for one, other in pairwise(pitches) if one == other >= 0}
-    return sorted((room, origin + step + TONES * round((near - origin - step) / TONES)) for room, step in steady)
+def read_pitch(signs: bytes) -> int | None:
+    """A lost packet or a change of tone makes the cycles uneven."""
+    rises = [each.start() for each in re.finditer(b"\0\1", signs)]
+    if len(rises) < 10 or rises[-1] - rises[0] < 0.85 * WINDOW:
+        return None
+    cycle = (rises[-1] - rises[0]) / (len(rises) - 1)
+    is_even = all(abs(at - rises[0] - place * cycle) < 1.5 for place, at in enumerate(rises))
+    pitch = (RATE / cycle - LOWEST_HZ) / STEP_HZ
+    return round(pitch) if is_even and abs(pitch - round(pitch)) < 0.3 else None
+
+
+def read_tones(samples: bytes, origin: int, near: float) -> list[tuple[float, Tone]]:
+    """Each 0.1 s of one, with its time. A tone comes again after 128 s, so its second is the one nearest to `near`."""
+    signs = samples[1::2].translate(SIGNS)
+    pitches = [read_pitch(signs[at:at + WINDOW]) for at in range(0, len(signs) - WINDOW, WINDOW)]
+    steady = [(place * WINDOW / RATE, *divmod(one, ROOM_HZ // STEP_HZ))
+              for place, (one, other) in enumerate(pairwise(pitches)) if one is not None and one == other]
+    return [(at, (room, origin + step + TONES * round((near - origin - step) / TONES))) for at, room, step in steady]
 
 
 def decode_opus(packets: list[bytes]) -> bytes:

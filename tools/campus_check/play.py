@@ -54,7 +54,7 @@ def go_through_faults(campus: Campus, options: argparse.Namespace, clients: list
     rooms = Rooms(campus, Random(options.seed))
     for host in campus.hosts.values():
         host.save_disk("old")
-    time.sleep(NOTICE_S)
+    time.sleep(NOTICE_S + 2 * mishaps.CALM_S)  # one lecture begins in peace
 
     mishaps.play(campus, Random(options.seed), options.mix, options.next and options.next.resolve())
 

@@ -138,6 +138,7 @@ class Pupil:
         for host, sent, viewer in visits:
             pictures = marks.decode(marks.as_ivf(viewer.payloads), origin, False)[0] if viewer.payloads else []
             samples = marks.decode_opus([viewer.packets[each] for each in sorted(viewer.packets)])
+            tones = marks.read_tones(samples, origin, self.course["from"] + 30)
             self.campus.note("visit", sent=sent, host=host, frames=len(viewer.payloads),
                              pictures=[picture for _, picture in pictures],
-                             tones=marks.read_tones(samples, origin, self.course["from"] + 30), **self.names)
+                             tones=sorted({tone for _, tone in tones}), **self.names)

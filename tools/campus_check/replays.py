@@ -3,6 +3,7 @@
 import http.client
 import re
 import time
+from collections.abc import Sequence
 from functools import cache
 
 import marks
@@ -10,9 +11,11 @@ from campus import Campus
 from network import dns_name
 from record import Entry
 
+Marks = Sequence[tuple[float, tuple[int, float]]]
+
 
 @cache
-def read_segment(film: bytes, origin: int, near: float) -> tuple[list[tuple[float, marks.Picture]], list[marks.Tone]]:
+def read_segment(film: bytes, origin: int, near: float) -> tuple[Marks, Marks]:
     pictures, samples = marks.decode(film, origin, True)
     return pictures, marks.read_tones(samples, origin, near)
 
@@ -45,7 +48,7 @@ def download(campus: Campus, host: str, folder: str) -> list[tuple[float, bytes]
 
 
 def play(campus: Campus, course: Entry, host: str, ticket: str) -> Entry:
-    """Its `pictures` have their times in the player, their rooms and when they were made."""
+    """Its `pictures` and `tones` have their times in the player, their rooms and when they were made."""
     sent = time.time()
     listing = campus.ask("listing", host, f"/recordings?ticket={ticket}", lecture=course["lecture"])
     listed = listing["answer"].get("recordings", [])
@@ -60,4 +63,4 @@ def play(campus: Campus, course: Entry, host: str, ticket: str) -> Entry:
     return campus.note("played", sent=sent, at=at, host=host, lecture=course["lecture"], is_whole=is_whole,
                        listed=[each["lecture"] for each in listed],
                        pictures=[(round(start + since, 3), *each) for start, its, _ in read for since, each in its],
-                       tones=sorted({tone for _, _, tones in read for tone in tones}))
+                       tones=[(round(start + since, 3), *each) for start, _, its in read for since, each in its])

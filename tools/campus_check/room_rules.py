@@ -2,7 +2,7 @@
 
 from bisect import bisect_left
 from itertools import pairwise
-from math import inf
+from math import ceil, floor, inf
 
 from hearing import Hearing
 from hosts import NAMES, ROLES
@@ -15,7 +15,7 @@ Span = tuple[float, float]
 TURN_S = 2.5 + 2 + 3.5  # a room's margin, its next key, and J
 BEGINS_S = 2 + 3  # from an order to record until its first picture
 NEAR_S = 1  # a copy has fewer pictures than the lecture
-PICTURE_S = 0.07
+PICTURE_S, TONE_S = 0.07, 0.1
 LONGEST_HOLE = 25  # packets of 20 ms
 
 
@@ -34,9 +34,9 @@ def check_own(hearing: Hearing, course: Entry, got: Entry, rule: str) -> None:
                        f"{got['what']} of {course['stream']} at {got['host']} goes back {earlier - later:.2f} s")
 
 
-def check_unserved(hearing: Hearing, rule: str, play: Entry, span: Span) -> None:
+def check_unserved(hearing: Hearing, rule: str, play: Entry, span: Span, seconds: set[int]) -> None:
     pictures = [at for at in made(play) if span[0] <= at <= span[1]]
-    tones = [at for _, at in play["tones"] if span[0] <= at and at + 1 <= span[1]]
+    tones = seconds & {at for *_, at in play["tones"]}
     hearing.expect(rule, not pictures and not tones, span[0],
                    f"{play['host']} serves {len(pictures)} pictures and {len(tones)} s of sound of {play['lecture']}, "
                    f"{play['sent'] - span[0]:.1f} s later")
@@ -56,6 +56,13 @@ def cut_span(cut: Entry, margin_s: float) -> Span:
     return min(inside, default=inf), max(inside, default=-inf)
 
 
+def cut_seconds(cut: Entry) -> set[int]:
+    """Those whose whole tone the instructor's player had in the span. A sender's sound may lag its picture."""
+    start, end = cut["span"]["from"] - TONE_S + PICTURE_S, cut["span"]["until"] - PICTURE_S
+    heard = [second for at, _, second in cut["tones"] if start <= at <= end]
+    return set(range(min(heard, default=0) + 1, max(heard, default=0)))
+
+
 def binds(order: Entry, play: Entry) -> bool:
     """A recorder that has not confirmed an order follows when it is back."""
     confirmed = order["answer"].get("confirmed", [])
@@ -66,12 +73,13 @@ def binds(order: Entry, play: Entry) -> bool:
 def check_left_out(hearing: Hearing, record: Record, lecture: str, play: Entry) -> None:
     resumed = [each["sent"] for each in record.all("switch", lecture=lecture, word="record")]
     for off in record.all("off", lecture=lecture):
-        check_unserved(hearing, "record.off", play, (off["at"], min(at for at in [*resumed, inf] if at > off["at"])))
+        end = min(at for at in [*resumed, off["at"] + 100] if at > off["at"])
+        check_unserved(hearing, "record.off", play, (off["at"], end), set(range(ceil(off["at"]), floor(end))))
     for cut in record.all("cut", lecture=lecture):
         first, last = cut_span(cut, -PICTURE_S)
         # The last picture is still on the screen when the cut ends.
         if binds(cut, play) and first < last:
-            check_unserved(hearing, "record.cut", play, (first, last - 0.005))
+            check_unserved(hearing, "record.cut", play, (first, last - 0.005), cut_seconds(cut))
     for order, later in pairwise([*record.all("hiding", lecture=lecture), {"sent": inf}]):
         if order["word"] == "hide" and binds(order, play) and play["at"] < later["sent"]:
             hearing.expect_of("record.hidden", not play["listed"], play)

@@ -154,8 +154,11 @@ def main() -> int:
     options = parser.parse_args()
     record = Record(options.folder)
     before = judge(record)
-    unnoticed = set(before.judged) | set(DAMAGE)
-    for rule, (what, change) in DAMAGE.items():
+    lectures = record.all("start")[0]["lectures"]
+    # A run of the rooms alone has no case for many rules.
+    damage = {rule: DAMAGE[rule] for rule in DAMAGE if lectures or rule in before.judged}
+    unnoticed = set(before.judged) | set(damage)
+    for rule, (what, change) in damage.items():
         whole = record.entries[what]
         record.entries[what] = [each | change(each) for each in whole]
         more = len(judge(record).broken[rule]) - len(before.broken[rule])
@@ -163,7 +166,8 @@ def main() -> int:
         print(f"{rule}: {more} more violations", flush=True)
         if more > 0:
             unnoticed.remove(rule)
-    unnoticed |= unnoticed_keys(options.folder, options.program, record.all("start")[0]["lectures"][0])
+    for lecture in lectures[:1]:
+        unnoticed |= unnoticed_keys(options.folder, options.program, lecture)
     print("Unnoticed:", ", ".join(sorted(unnoticed)) or "none")
     return 1 if unnoticed else 0
 
