@@ -88,7 +88,7 @@ In no run did a class get another's picture, sound, recording or forum, an instr
 
 Four more were stopped early: three for faults of the tool or its set-up, and one to name the hosts. In both upgrades every host came back, no page reloaded, and the archives lacked nothing from that time.
 
-[The finds](../tests/finds/assessor/README.md) are a recorder that serves a cut or hidden recording (01), a forum that answers before its copy is back (02), and an older picture at a split (03).
+The finds, in `tests/finds/assessor`, are a recorder that serves a cut or hidden recording (01), a forum that answers before its copy is back (02), and an older picture at a split (03).
 Control's TLS handshakes run at a low priority, and in run 2 hardly any finished for 100 s.
 
 ## Wrong guesses
