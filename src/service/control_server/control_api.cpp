@@ -228,6 +228,9 @@ HttpResponse ControlApi::pass_to_clerk(HttpRequest request, InstructorGate::Ques
       if (monotonic_now() >= hosts_deadline) return plain(503, "it is taking its catalogue back from a copy");
       std::this_thread::sleep_for(10ms);
     }
+    if (is_about_forum(asked) && copies_ != nullptr &&
+        copies_->may_lack(CopyPart::kStudents, board_.view().hosts))
+      return plain(503, "it is taking its questions and polls back from a copy");
     // Whoever has been let in can be found by name.
     while (!is_from_host(asked) && is_about_students(asked) && board_.unstored_since() <= came_at &&
            monotonic_now() < came_at + kLongestCatchingUp)

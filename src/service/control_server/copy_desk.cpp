@@ -153,8 +153,9 @@ bool CopyDesk::may_lack(CopyPart part, const HeardHosts& hosts) const {
                                          now < started_at_ + kCallLasts);
     }
     const Caller& keeper = caller->second;
-    return (part == CopyPart::kTimetable ? keeper.hands_in_timetable : keeper.hands_in) &&
-           keeper.heard_at > now - kCallLasts;
+    // Counts would be short, so a keeper that falls silent is awaited until it is retired.
+    if (part == CopyPart::kStudents) return keeper.hands_in && !each.second.is_retired;
+    return keeper.hands_in_timetable && keeper.heard_at > now - kCallLasts;
   });
 }
 
@@ -220,6 +221,15 @@ std::optional<CopyTask> CopyDesk::next_to_remove(HostId host, const Caller& call
   return std::nullopt;
 }
 
+// One keeper may have handed in all that a silent one has. Only this thread changes the callers.
+void CopyDesk::note_who_is_read_out() {
+  for (auto& [id, caller] : callers_) {
+    if (!caller.hands_in || next_to_take(caller)) continue;
+    const std::scoped_lock lock(mutex_);
+    caller.hands_in = false;
+  }
+}
+
 CopyTask CopyDesk::serve(const CopyCall& call) {
   // Only this thread changes a caller.
   std::unique_lock lock(mutex_);
@@ -235,6 +245,7 @@ CopyTask CopyDesk::serve(const CopyCall& call) {
   std::optional<CopyTask> task = next_to_take(caller);
   caller.hands_in = task.has_value();
   caller.hands_in_timetable = task && task->piece.file.starts_with(kCopyParts[0]);
+  if (!task) note_who_is_read_out();
   const Parts parts = copy_->parts();
   const std::vector<CatalogueCopy::File> wanted = files_of(parts);
   const auto lacked = std::ranges::find_if(wanted, [&](const auto& file) { return !has(call.files, file); });

@@ -56,6 +56,7 @@ class CopyDesk {
   [[nodiscard]] bool is_awaited(const HeardHost& host) const;
   std::string fault(Instant now);
   [[nodiscard]] bool is_kept(const CatalogueCopy::Parts& since) const;
+  void note_who_is_read_out();
   CopyTask serve(const CopyCall& call);
   // False if no key opens it.
   bool take_back(const CopyCall& call);

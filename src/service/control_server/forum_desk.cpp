@@ -78,6 +78,12 @@ std::vector<ForumDesk::Caller> ForumDesk::next_callers() {
   return callers;
 }
 
+// A catalogue that was restored would not know a poll, its counts, or a student's first answer.
+bool ForumDesk::may_lack_rows() const {
+  return copies_ != nullptr && (monotonic_now() < started_at_ + 2 * kHostReportPeriod ||
+                                copies_->may_lack(CopyPart::kStudents, board_.view().hosts));
+}
+
 void ForumDesk::store(std::vector<Caller>& callers) {
   const std::shared_ptr<const Bulletin> bulletin = board_.bulletin();
   const auto is_revoked = [&](std::uint64_t id) { return bulletin->revocations.shuts_out(RevocationId{id}); };
@@ -94,10 +100,7 @@ void ForumDesk::store(std::vector<Caller>& callers) {
     }
   }
   if (posts.empty()) return;
-  // A catalogue that was restored would not know the poll, or a student's first answer.
-  if (copies_ != nullptr && (monotonic_now() < started_at_ + 2 * kHostReportPeriod ||
-                             copies_->may_lack(CopyPart::kStudents, board_.view().hosts)))
-    throw std::runtime_error("it may have yet to take its catalogue back from a copy");
+  if (may_lack_rows()) throw std::runtime_error("it may have yet to take its catalogue back from a copy");
   std::vector<wire::ForumReceipt> receipts;
   catalogue_.transact(
       [&] { receipts = catalogue_.forums(board_.time()).take_posts(posts, bulletin->takes_attendance); });
@@ -131,6 +134,7 @@ void ForumDesk::read_sheets() try {
   for (const auto& [id, revision] : tables.shown_revisions()) {
     if (!bulletin->lectures.contains(id)) continue;
     const bool is_known = last->contains(id) && last->at(id)->head.revision == revision;
+    if (!is_known && may_lack_rows()) return;
     (*next)[id] = is_known ? last->at(id) : std::make_shared<Sheet>(tables.sheet(id));
   }
   sheets_.publish(std::move(next));

@@ -38,6 +38,7 @@ class ForumDesk {
   void work(const std::stop_token& stop);
   std::vector<Caller> next_callers();
   void serve(std::vector<Caller> callers);
+  [[nodiscard]] bool may_lack_rows() const;
   void store(std::vector<Caller>& callers);
   void read_sheets();
 
