@@ -119,6 +119,8 @@ class ForumTest(ForumRig):
         self.assertEqual([(row["answer"], row["link"], row["student"]) for row in self.table("answers")],
                          [("'+a", "shared", ""), ("b", "personal", "ada")])
         self.assertEqual([(row["answer"], row["count"]) for row in self.table("polls")], [("'+a", "1"), ("b", "1")])
+        self.api(f"{self.forum}/polls/{poll}/remove", {})
+        self.assertEqual(self.table("answers") + self.table("polls"), [])
 
     def test_an_answer_waits_while_control_is_down_and_counts_though_the_poll_then_closes(self):
         [ticket] = self.tickets("ada")
@@ -241,9 +243,12 @@ class ForumCopyTest(ForumRig):
         self.database()
         self.controls[0] = self.serve_control()
         confirmed = until("all receipts", lambda: len(found := stored()) == len(names) and found)
-        until("the copy", lambda: self.call(self.forum)[0] == 200 and len(self.table("answers")) >= len(names))
-        self.assertEqual({row["student"]: row["choice"] for row in self.table("answers")}, confirmed)
-        self.assertEqual(self.api(self.forum)["polls"][0]["answers"], len(names))
+
+        def once_it_is_back(path):
+            return until("the copy", lambda: (answer := self.call(self.forum + path))[0] == 200 and answer)[1]
+        rows = csv.DictReader(io.StringIO(once_it_is_back("/answers.csv")))
+        self.assertEqual({row["student"]: row["choice"] for row in rows}, confirmed)
+        self.assertEqual(json.loads(once_it_is_back(""))["polls"][0]["answers"], len(names))
 
 
 if __name__ == "__main__":

@@ -193,10 +193,9 @@ class ForumExchange {
     return csv_response("asked,state,question,votes,shared_link_votes,link,student,name", rows);
   }
 
-  // Those that the class was asked, even if they were removed afterwards.
   std::vector<CountedTopic> asked_polls() {
     std::vector<CountedTopic> polls = tables_.polls(lecture_.id);
-    std::erase_if(polls, [](const Topic& poll) { return poll.shown_in == 0; });
+    std::erase_if(polls, [](const Topic& poll) { return poll.shown_in == 0 || poll.state == kRemoved; });
     return polls;
   }
 
