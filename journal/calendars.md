@@ -61,3 +61,11 @@ Of 67 variants of a CSV file with rooms and 12 of a calendar, as spreadsheets an
 
 - A feed's `ETag` could spare its download.
 - `RANGE=THISANDFUTURE`, and a list of a term's holidays.
+
+## What a moved lecture lost
+
+A tester's calendar moved a lecture, or gave an open one another room, and both got a new id. The instructor's draft polls stayed under the old one. A later end was lost even with the same start:
+the new booking was made with that end already, so ordering it again changed nothing and was not noted, and the next reading shortened it. The new booking now keeps the old one's orders, and its drafts are copied.
+Drafts count when dates are paired, but unlike an order they do not keep a cancelled lecture.
+
+The instructor's page lists a removed lecture once its start has passed, since it may have left a recording. A calendar's removal is dated, so a move no longer shows there. One that the operator removed beforehand still does, as cancelled.

@@ -28,6 +28,10 @@ bool are_akin(const std::string& stream, const std::string& other) {
   return (stream + '-').starts_with(other + '-') || (other + '-').starts_with(stream + '-');
 }
 
+bool has_orders(const BookedLecture& booking) {
+  return booking.orders.size() > booking.orders.count(Ordered::kLateRoom);
+}
+
 // What a calendar says of events, by the keys of their UIDs.
 struct Mentions {
   explicit Mentions(const Calendar& calendar) {
@@ -47,7 +51,7 @@ struct Mentions {
 // The lectures that an event no longer has.
 struct Losses {
   std::set<sys_seconds> dates;
-  std::vector<BookedLecture> ordered;  // those of them that orders have changed
+  std::vector<BookedLecture> ordered;  // those of them that have orders or draft polls
 };
 
 using NewDates = std::map<std::string, std::map<sys_seconds, std::string>>;
@@ -165,28 +169,31 @@ class CalendarChange {
            (booking.orders.contains(Ordered::kUntil) || std::ranges::any_of(calendar_.lectures, is_its_date));
   }
 
+  void withdraw(const BookedLecture& booking) {
+    catalogue_.withdraw(view_.now, booking);
+    ++removed_;
+  }
+
   // Gives the origins that it knew.
   std::map<LectureId, CalendarOrigin> withdraw_the_rest(ordered_json& answer) {
     const Mentions events(calendar_);
     std::map<LectureId, CalendarOrigin> known =
         catalogue_.calendars().coming(view_.now - kLongestLecture, feed_, events.all);
-    std::size_t removed = 0;
     std::map<std::string, Losses> losses;
     for (const auto& [id, origin] : known) {
       if (!drops(origin, events)) continue;
       const std::optional<BookedLecture> booking = catalogue_.find(id);
       if (!booking || booking->is_over(view_.now) || goes_on(*booking, origin)) continue;
       losses[origin.event].dates.insert(origin.from);
-      if (booking->orders.size() == booking->orders.count(Ordered::kLateRoom)) {
-        catalogue_.withdraw(view_.now, *booking);
-        ++removed;
-      } else {
+      if (has_orders(*booking) || !drafts_of(catalogue_, id).empty()) {
         losses[origin.event].ordered.push_back(*booking);
+      } else {
+        withdraw(*booking);
       }
     }
     std::erase_if(losses, [](const auto& each) { return each.second.ordered.empty(); });
     move_or_keep(losses, new_dates(losses, known), answer);
-    answer["removed"] = removed + moved_.size();
+    answer["removed"] = removed_;
     return known;
   }
 
@@ -216,8 +223,12 @@ class CalendarChange {
       const std::map<sys_seconds, sys_seconds> moves = pair_dates(lost.dates, come);
       for (const BookedLecture& booking : lost.ordered) {
         if (const auto move = moves.find(booking.from); move != moves.end()) {
-          catalogue_.withdraw(view_.now, booking);
+          withdraw(booking);
           moved_[{dates[event][move->second], move->second}] = booking;
+          continue;
+        }
+        if (!has_orders(booking)) {
+          withdraw(booking);
           continue;
         }
         if (!booking.room.empty()) kept.push_back(booking);
@@ -245,6 +256,7 @@ class CalendarChange {
   Calendar calendar_;
   std::map<Start, CalendarLecture> firsts_;
   std::map<Start, BookedLecture> moved_;  // with orders, by where they have gone
+  std::size_t removed_ = 0;
   Remarks refused_;
 };
 

@@ -10,8 +10,16 @@ BookingOutcome book_one(Catalogue& catalogue, const CampusView& view, const Book
 
 }  // namespace
 
+std::vector<CountedTopic> drafts_of(Catalogue& catalogue, LectureId lecture) {
+  std::vector<CountedTopic> polls = catalogue.forums().polls(lecture);
+  std::erase_if(polls, [](const Topic& poll) { return poll.state != Topic::State::kDraft; });
+  return polls;
+}
+
 void carry_orders(Catalogue& catalogue, const CampusView& view, const BookedLecture& replaced,
                   BookedLecture next) {
+  for (const Topic& draft : drafts_of(catalogue, replaced.id))
+    catalogue.forums(view.now).add_poll(next.id, draft.text, draft.choices);
   const sys_seconds until = next.until;
   std::vector<std::string> stated{"stream", "from"};
   for (const std::string_view field : keep_ordered(replaced, next)) stated.emplace_back(field);
@@ -29,7 +37,8 @@ std::optional<BookedLecture> book_again_with_no_room(Catalogue& catalogue, const
                                                      const BookedLecture& withdrawn) {
   BookedLecture plain = withdrawn;
   plain.room.clear();
-  plain.orders.clear();
+  // An order for a value that it has already would not count as one.
+  std::erase_if(plain.orders, [](const auto& order) { return order.first > Ordered::kRecord; });
   const BookingOutcome anew = book_one(catalogue, view, plain, {}, Asker::kFile);
   if (!anew.refusal.empty()) return std::nullopt;
   carry_orders(catalogue, view, withdrawn, anew.booking);

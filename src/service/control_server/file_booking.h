@@ -19,8 +19,10 @@ void leave_rooms(Catalogue& catalogue, const CampusView& view, std::span<const B
 std::optional<BookedLecture> book_again_with_no_room(Catalogue& catalogue, const CampusView& view,
                                                      const BookedLecture& withdrawn);
 
-// Orders for `next` what was ordered for the booking that it replaces. An end counts only if the start is the
-// same.
+std::vector<CountedTopic> drafts_of(Catalogue& catalogue, LectureId lecture);
+
+// Gives `next` the orders and draft polls of the booking that it replaces. An end counts only if the start is
+// the same.
 void carry_orders(Catalogue& catalogue, const CampusView& view, const BookedLecture& replaced,
                   BookedLecture next);
 

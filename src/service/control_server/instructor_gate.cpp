@@ -44,6 +44,13 @@ ordered_json contacts_of(const Bulletin& bulletin, HostKind kind) {
   return contacts;
 }
 
+// One that was removed after its start may have left a recording. Only a calendar's removals are dated.
+bool is_gone(const BookedLecture& booking, sys_seconds now) {
+  const auto withdrawal = booking.orders.find(Ordered::kWithdrawal);
+  const sys_seconds removed_by = withdrawal == booking.orders.end() ? now : withdrawal->second;
+  return booking.state == BookedLecture::State::kRemoved && removed_by < booking.shown_from();
+}
+
 HttpResponse describe_course(const ControlSettings& settings, const Ticket& instructor, Catalogue& catalogue,
                              const CampusView& view) try {
   const Bulletin& bulletin = *view.bulletin;
@@ -56,8 +63,7 @@ HttpResponse describe_course(const ControlSettings& settings, const Ticket& inst
   const Descriptions describe(view.now, view);
   ordered_json lectures = ordered_json::array();
   for (const BookedLecture& booking : bookings) {
-    // One that was removed after its start may have left a recording.
-    if (booking.state == BookedLecture::State::kRemoved && booking.shown_from() > view.now) continue;
+    if (is_gone(booking, view.now)) continue;
     const auto open = bulletin.lectures.find(booking.id);
     const bool is_open = open != bulletin.lectures.end();
     lectures.push_back({{"lecture", format_lecture_id(booking.id)},
