@@ -136,10 +136,11 @@ class CalendarTest(ControlTest):
     def serve_feed(self, answer):
         class Feed(http.server.BaseHTTPRequestHandler):
             def do_GET(self):
-                self.send_response_only(302 if self.path == "/secret" else answer["status"])
+                said = dict(answer)
+                self.send_response_only(302 if self.path == "/secret" else said["status"])
                 self.send_header("Location", "/moved")
                 self.end_headers()
-                self.wfile.write(answer["text"].encode())
+                self.wfile.write(said["text"].encode())
         server = self.enterContext(http.server.HTTPServer(("127.0.0.1", 0), Feed))
         threading.Thread(target=server.serve_forever, daemon=True).start()
         self.addCleanup(server.shutdown)

@@ -175,6 +175,8 @@ class RoomsTest(ChangeTest):
             self.assertEqual([each for each in self.got(lecture, 0).pictures if left_at < each < back_at - 3], [])
 
         def move_both():
+            bulletin = self.folder / "hosts.toml.state/relay-1.bulletin"
+            until("control to have the pause", lambda: '"pause_turns":1' in bulletin.read_text())
             for number in (1, 2):
                 self.serve_agent(number + 2)
                 self.kill_host(self.agents[number])
