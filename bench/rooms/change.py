@@ -68,9 +68,8 @@ def crossings(room: int, early: Any, late: Any) -> dict[str, list[str]]:
 class Change(RoomRig):  # type: ignore[misc]
     AGENTS = 2 + ROOMS // 24
 
-    def crossed_captions(self, tokens: list[str], hour: int) -> int:
-        """One that is not answered by then proves nothing, since it may have been read after the hour."""
-        return sum(self.caption(each, "Of the other class.") == 202 and time.time() < hour for each in tokens)
+    def crossed_captions(self, tokens: list[str]) -> int:
+        return sum(self.caption(each, "Of the other class.") == 202 for each in tokens)
 
     def test_change(self) -> None:
         with ThreadPoolExecutor() as pool:
@@ -88,13 +87,13 @@ class Change(RoomRig):  # type: ignore[misc]
         students = [self.seat(late, room) for room, (_, late) in enumerate(turns)]
         print(f"set up {hour - time.time():.0f} s before the hour")
         time.sleep(hour - 1.5 - time.time())
-        too_soon = [callers.submit(self.crossed_captions, [late], hour) for _, late in tokens]
+        too_soon = [callers.submit(self.crossed_captions, [late]) for _, late in tokens]
         time.sleep(max(hour - 0.2 - time.time(), 0))
         for name, server in (("ingest", self.ingests[1]), ("control", self.control)):
             if FAULT in (name, "both"):
                 server.kill()
         time.sleep(max(hour - time.time(), 0))
-        too_late = [callers.submit(self.crossed_captions, [early], hour + 3600) for early, _ in tokens]
+        too_late = [callers.submit(self.crossed_captions, [early]) for early, _ in tokens]
 
         live_s: dict[int, float] = {}
         busy = busy_seconds()

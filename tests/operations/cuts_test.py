@@ -12,6 +12,7 @@ import recording_test as base
 from archive_file import FRAME, contents, entries
 from control_rig import in_seconds
 from doors_rig import Doors
+from known_issue import known_issue
 from off_the_record_test import WithOneCourse
 from rig import HOLDFAST, until
 
@@ -65,6 +66,17 @@ class OnACampus(WithOneCourse):
 
     def until_ready(self):
         until("both copies", lambda: " ready " in self.holdfast("recording", "list"))
+
+    @known_issue("order-on-one-recorder", "it was hidden")
+    def test_a_recorder_that_was_away_hides_it_though_the_other_is_away_now(self):
+        self.until_long(2, 2)
+        self.holdfast("lecture", "end", self.lecture)
+        self.until_ready()
+        self.kill(self.recorders[2])
+        self.assertEqual(self.call(f"/recordings/{self.lecture}/hide", "")[0], 202)
+        self.kill(self.recorders[1])
+        self.serve_recorder(2)
+        self.assertEqual(self.recordings(2, self.link), [], "it was hidden")
 
     def test_one_recorder_codes_and_the_other_goes_on_from_there_when_that_hangs(self):
         def coder():

@@ -191,6 +191,17 @@ TEST(DenseLectures, KeepTheirPictureAsTheirClassesFill) {
 }
 
 TEST(DenseLectures, KeepTheirPictureAsTheirClassesFillWhereAnswersLimitTheLoan) {
+  Json json = five_lectures(90);
+  const SimulatedRun of_all = play(json);
+  leave_most_seats_empty(json);
+  const SimulatedRun of_few = play(json);
+  EXPECT_NEAR(made_bytes(of_few) / made_bytes(of_all), 1, 0.035);
+  const double full = of_all.report.picture_share.value();
+  const double empty = of_few.report.picture_share.value();
+  EXPECT_NEAR(empty, full, 0.02);
+}
+
+TEST(DenseLectures, AreLentAsMuchWhenFullOnceTheirKeysAreOver) {
   const auto is_after_the_keys = [](const LogOwner& /*owner*/, const StampedEvent& stamped) {
     return stamped.event.kind != EventKind::kDisplayed || stamped.at > 9s;
   };

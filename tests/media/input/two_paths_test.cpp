@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "kits/known_kit/known_issue.h"
 #include "media/input/outlet.h"
 #include "media/input/page_joiner.h"
 #include "media/input/playback.h"
@@ -162,6 +163,12 @@ Duration first_picture_is_dated_back_by(std::optional<Duration> backlog) {
 // Recorders drop what may have been made in a pause.
 TEST(ARestartedEncodersFirstPicture, IsNotDatedBackIntoAPause) {
   EXPECT_LT(first_picture_is_dated_back_by(600ms), 8s) << "recording was turned on 8 s ago";
+}
+
+TEST(ARestartedEncodersFirstPicture, IsNotDatedBackIntoAPauseThatHasJustEnded) {
+  const Duration dated_back = first_picture_is_dated_back_by(600ms);
+  const KnownIssue issue("restart-after-a-pause", "dated_back");
+  EXPECT_LT(dated_back, 2s) << "recording was turned on 2 s ago";
 }
 
 TEST(ARestartedEncodersFirstPicture, IsDatedBackIfItsSenderHasStalledOrItsCopierCannotTell) {

@@ -167,8 +167,10 @@ TEST_F(Restore, IsNotWhatADeletionThatTheDiskRefusedHasLeft) {
 TEST_F(Restore, IsNotWhatRelease060LeftBetweenTwoUpgrades) {
   RecordingNote old = note();
   old.format = 0;
+  const auto deleted_at = std::chrono::floor<std::chrono::seconds>(fs::file_time_type::clock::now());
   const auto go_back_and_return = [&] {
     std::ofstream(folder / kNoteFile) << write_notes({old});
+    fs::last_write_time(folder / kNoteFile, deleted_at);
     std::ofstream(library->folder() / "ages") << format_lecture_id(id) << " 600\n";
     restart();
   };
@@ -182,7 +184,8 @@ TEST_F(Restore, IsNotWhatRelease060LeftBetweenTwoUpgrades) {
   old.is_deleted = true;
   fs::remove(folder / "1.hfa");
   go_back_and_return();
-  EXPECT_GE(note().life, 7U) << "its deletion must hold at a twin that has that life";
+  const auto written = std::chrono::file_clock::to_sys(deleted_at).time_since_epoch();
+  EXPECT_EQ(note().life, written / 1ms) << "its deletion must hold at a twin that has an earlier life";
   record(twin, {frame_at(1)})->revive({.life = 7});
   twin.obey(library->book().all());
   EXPECT_TRUE(twin.note_of(id).is_deleted);
