@@ -112,8 +112,9 @@ They went home, and were sent the key from both ends. The rest was order: the fi
 
 ## Two later cures
 
-**A building goes back by turns.** After its relay's pause, all found that relay well again in the same half second, and each had two senders for a moment. Each now waits its own part of 2 s more.
-A building of 150 had 11 and 14 gaps of over 183 ms on two seeds of eight, and now has 1 and 2. Those come before anyone goes back.
+**A building goes back by turns.** After its relay's pause, all found that relay well again in the same half second, and each had two senders for a moment. Their turns are now spread until 3.8 s after they left.
+A building of 150 had 11 and 14 gaps of over 183 ms on two seeds of eight, and now has none. The table above is of a first version, in which each waited up to 2 s more whenever it would have gone.
+Some then missed the 4.3 s after which their counter hands them over. In `twitchy-hubs` five such handovers held the common frame back for 2.5 s, and a hub that paused next was left out.
 
 **Far viewers after a blink.** We blamed their rate, which the outage's losses cut, and held it: no figure moved. They were waiting at the relay's own link, where weak links go first only for 0.5 s, and each of their steps lost 50 ms.
 They now go first for as long as the gate holds their replay. A quarter of `blink` is live in 1.9 s on eight seeds, where it took 2.4. The whole of it still takes 2.4 s on the worst of ten, which is not traced.

@@ -12,8 +12,8 @@ constexpr Duration kTrial = 1500ms;
 // A relay that waits is preferred once it has answered this much sooner than the feeder, for this long.
 constexpr Duration kMuchNearer = 50ms;
 constexpr Duration kSteady = 1900ms;
-// The last is back before its counter hands it over.
-constexpr Duration kAllTurns = 2s;
+// After it left its counter. Any later it would be handed over, which holds the common frame back.
+constexpr Duration kLastTurn = 2 * kSteady;
 
 // It has not been heard since well before the other gave its seat.
 bool is_silent_beside(Instant now, const Link& link, const Link& other) {
@@ -153,8 +153,9 @@ void FeederChoice::ask_preferred(Instant now) {
 
 // Each who moves has two senders for a moment. A building that went back all at once would fill its link.
 bool FeederChoice::has_turn(const Link& preferred) const {
-  return !set_.is_in_crowd() ||
-         preferred.heard_at - preferred.no_better_at >= kSteady + from_seconds(turn_ * to_seconds(kAllTurns));
+  const Instant first_at = preferred.no_better_at + kSteady;
+  const Duration all_turns = std::max(changed_at_ + kLastTurn, first_at) - first_at;
+  return !set_.is_in_crowd() || preferred.heard_at >= first_at + from_seconds(turn_ * to_seconds(all_turns));
 }
 
 // The new connection takes the seat over once it has carried a message of full size. It is in most need of
