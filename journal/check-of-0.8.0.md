@@ -1,7 +1,7 @@
 # The independent check of 0.8.0
 
 **Problem.** 0.8.0 promises rooms, cuts, an instructor's page, questions and polls, a resting standby and copies of the catalogue. Each has tests with one fault of their own, and [the campus's check](campus-check.md) knew none of them.
-A model that wrote none of the product extended `tools/campus_check`, from the brief and the manual.
+A model that wrote none of the product extended `tools/campus_check`, from the promises and the manual.
 
 ## What was added
 
@@ -15,7 +15,7 @@ A model that wrote none of the product extended `tools/campus_check`, from the b
 
 ## The promises, and what judges them
 
-### The brief
+### The promises
 
 | promise | rules |
 |---|---|

@@ -61,3 +61,17 @@ No test failed for want of CPU. The sanitized simulations ran only 13 at once, w
 One failure is not traced. In `monitoring`, a relay that the test had stopped got SIGHUP and ran on, just as the shell that had started ctest in the background ended. We suspect the kernel's signals to an orphaned process group.
 
 **Next.** Only cheaper simulations can gain much. A C++ test that fails still removes its own folder.
+
+## Failures by chance, by cause
+
+Two passes of the browser tests and two of the operator's, at a load of about 100, showed none. A whole run beside a cold linter then showed four.
+
+| test | cause | now |
+|---|---|---|
+| `browser.recording` | It read the first range of a buffer that was empty for a moment. | It waits for one. |
+| `names`, a swarm's return | It read the encoder's count of members after 8 s. The relay had them after 4 s, but that count follows up to 4 s later, in 0.7.0 too. | It reads the relay's count, at the same moment. |
+| `browser.far_and_thin` | It counted frames from the next clap on, which may come before those that were on their way. | It waits the whole second that a clap can take. |
+| `trial`, lectures that come and go | It named the leader, but the standby had taken over during a stall. | It takes either. |
+| `booked_start`, a latency of 4 s | FFmpeg's call ended after 6 s, and it logged nothing. Six more runs passed. | Not traced. |
+
+The mixer's tests also needed PulseAudio, which nothing installed. Only a new machine showed that.

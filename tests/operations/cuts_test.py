@@ -5,6 +5,7 @@ import json
 import re
 import shutil
 import signal
+import time
 import unittest
 from pathlib import Path
 
@@ -76,7 +77,9 @@ class OnACampus(WithOneCourse):
         self.assertEqual(self.call(f"/recordings/{self.lecture}/hide", "")[0], 202)
         self.kill(self.recorders[1])
         self.serve_recorder(2)
-        self.assertEqual(self.recordings(2, self.link), [], "it was hidden")
+        for _ in range(50):
+            self.assertEqual(self.recordings(2, self.link), [], "it was hidden")
+            time.sleep(0.2)
 
     def test_one_recorder_codes_and_the_other_goes_on_from_there_when_that_hangs(self):
         def coder():

@@ -4,6 +4,7 @@ import contextlib
 import csv
 import io
 import json
+import os
 import shutil
 import signal
 import socket
@@ -66,6 +67,10 @@ class ForumRig(CourseTest):
         self.serve_course(with_picture=True)
         self.forum = f"/lectures/{self.lecture}/forum"
         self.viewers = iter(range(1, 100))
+
+    def once_it_is_back(self, path=""):
+        """A control service that has just started gives no forum until it has looked for copies."""
+        return until("the forum", lambda: (answer := self.call(self.forum + path))[0] == 200 and answer)[1]
 
     def student(self, relay, ticket, browser=0):
         person = self.person(relay, ticket, next(self.viewers))
@@ -134,7 +139,7 @@ class ForumTest(ForumRig):
         self.controls[0] = self.serve_control()
         until("the close", lambda: self.call(f"{self.forum}/polls/{poll}/close", {})[0] == 200)
         self.relays[1].send_signal(signal.SIGCONT)
-        until("its answer", lambda: self.api(self.forum)["polls"][0]["counts"] == [0, 0, 1])
+        until("its answer", lambda: json.loads(self.once_it_is_back())["polls"][0]["counts"] == [0, 0, 1])
 
 
 class PostgresqlForumTest(WithPostgresql, ForumTest):
@@ -170,7 +175,7 @@ class ForumLimitsTest(ForumRig):
         self.until_door(ticket, "revoked", 2)
         self.relays[1].send_signal(signal.SIGCONT)
         until("control's word on both", lambda: self.metric(1, "posts_refused_total") == 1)
-        self.assertEqual(self.api(self.forum)["polls"][0]["counts"], [0, 0, 1])
+        self.assertEqual(json.loads(self.once_it_is_back())["polls"][0]["counts"], [0, 0, 1])
 
     def test_bad_orders_are_refused_and_change_nothing(self):
         good = {"text": "Which?", "choices": ["a", "b"]}
@@ -209,6 +214,7 @@ class SecondThreadTest(ForumRig):
         self.assertEqual(ada.post(poll, 1), (STORED, 1))
 
 
+@unittest.skipUnless(os.geteuid() == 0, "it needs root to name hosts")
 class ForumCopyTest(ForumRig):
     def database(self):
         (self.folder / "control").mkdir(exist_ok=True)
@@ -244,11 +250,9 @@ class ForumCopyTest(ForumRig):
         self.controls[0] = self.serve_control()
         confirmed = until("all receipts", lambda: len(found := stored()) == len(names) and found)
 
-        def once_it_is_back(path):
-            return until("the copy", lambda: (answer := self.call(self.forum + path))[0] == 200 and answer)[1]
-        rows = csv.DictReader(io.StringIO(once_it_is_back("/answers.csv")))
+        rows = csv.DictReader(io.StringIO(self.once_it_is_back("/answers.csv")))
         self.assertEqual({row["student"]: row["choice"] for row in rows}, confirmed)
-        self.assertEqual(json.loads(once_it_is_back(""))["polls"][0]["answers"], len(names))
+        self.assertEqual(json.loads(self.once_it_is_back())["polls"][0]["answers"], len(names))
 
 
 if __name__ == "__main__":

@@ -258,10 +258,11 @@ class NamesTest(ProcessTest):
         relay = self.serve("relay", "--id", 1)
         self.start(HOLDFAST, "swarm", write_small_scenario(self.folder, 600), "--ticket", ticket,
                    "--relay", f"{NAME}:443,{NAME}:443")
-        status = (HOLDFAST, "status", "--config", self.config, "--json")
+        status = (HOLDFAST, "status", "--config", self.config, "--json", "--id", 1)
 
         def members():
-            return json.loads(self.start(*status).communicate()[0])["fleet"]["members"]
+            """The relay's own count, since the encoder's follows it by some seconds."""
+            return json.loads(self.start(*status).communicate()[0])["load"]["members"]
 
         for _ in range(3):
             until("members", members)

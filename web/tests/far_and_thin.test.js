@@ -4,6 +4,7 @@ import { assertFaithful, sideBySide } from "./rig/checks.js";
 import { lossyLink, startFleet } from "./rig/fleet.js";
 import { clapOffsets, makeClapper, percentile, watchClaps } from "./rig/media.js";
 import { hashPictures, keepStream, takeHashes, wrongPictures } from "./rig/pixels.js";
+import { sleep } from "./rig/processes.js";
 
 const scopedTest = sideBySide(3);
 const satellite = ["--loss-pct", 0.5, "--rtt-ms", 600];
@@ -29,7 +30,8 @@ scopedTest(
     await tab.page.keyboard.press("a");
     await tab.untilState("listening");
     await tab.until("the relay to stop counting it", async () => !(await tab.status()).member);
-    await hear(1);
+    // The next clap comes within a second, but may come before the frames that were on their way.
+    await Promise.all([hear(1), sleep(1000)]);
     const before = await tab.status();
     const from = Date.now();
     await hear(3);

@@ -40,14 +40,14 @@ for (const hasStorage of [true, false]) {
   test(`a new link keeps the seat and drops the pass, ${hasStorage ? "with" : "without"} storage`, () => {
     const tab = openTab(hasStorage);
     const page = tab.load();
-    page.remember({ seat, pass: "for the first" });
+    page.remember({ seat, pass: "for the first", forum: { of: "the first" } });
     tab.location.hash = "#ticket=second";
     tab.history.state = null;
     page.fire("hashchange");
     page.remember({ pass: "for the first, renewed" });
     page.fire("pagehide");
     const { tab: key, ...kept } = structuredClone(tab.load().recall());
-    assert.deepEqual(kept, { seat, pass: undefined });
+    assert.deepEqual(kept, { seat, pass: undefined, forum: undefined });
     assert.equal(key, page.recall().tab);
   });
 }

@@ -169,7 +169,8 @@ TEST_F(RealProcesses, CarryLecturesThatComeAndGo) {
   result = run_trial(world_of(scenario), options, progress).value();
   expect_safe(result.report);
   EXPECT_THAT(result.crashes, IsEmpty());
-  EXPECT_THAT(progress.str(), HasSubstr("kill of algebra-encoder-1"));
+  // On a busy machine the standby may have taken over by then.
+  EXPECT_THAT(progress.str(), testing::ContainsRegex("kill of algebra-encoder-[12]\n"));
   ASSERT_EQ(result.report.lectures.size(), 3U);
   for (const auto& [name, figures] : result.report.lectures) EXPECT_GT(figures.frames_displayed, 0U) << name;
   EXPECT_EQ(result.report.violations(Rule::kEarlyEnd), 0U);
