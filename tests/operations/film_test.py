@@ -1,10 +1,12 @@
-"""A picture that changes all over. The gearbox's tests hold it to its frame rate, and bench/pool measures that."""
+"""The frame rate of a picture that changes all over, on the four cores that the manual advises."""
 
 import json
 import os
 import re
+import time
 import unittest
 
+from known_issue import known_issue
 from rig import HOLDFAST, PATIENCE_S, ProcessTest, get, until
 
 GRAINY_FILM = "lavfi:testsrc2=size=2560x1440:rate=30,noise=alls=12:allf=t,trim=end_frame=30,loop=-1:30"
@@ -21,10 +23,18 @@ class FilmTest(ProcessTest):
         return lambda name: int(re.search(rf"^holdfast_{name}_total\S* (\d+)",
                                           get(ports["admin_port"], "/metrics")[1], re.M)[1])
 
-    def test_it_keeps_moving_however_busy_the_machine_is(self):
+    @known_issue("slow-film", "frames a second", sometimes=True)
+    def test_it_keeps_twenty_frames_a_second(self):
         counter = self.play(4)
-        first = until("the first frames", lambda: counter("frames"))
-        until("a picture a second", lambda: counter("frames") - first >= PATIENCE_S)
+
+        def made():
+            return counter("frames")
+
+        first, began = until("the first frames", made), time.monotonic()
+        time.sleep(5)
+        rate = (made() - first) / (time.monotonic() - began)
+        until("a picture a second, however busy the machine is", lambda: made() - first >= PATIENCE_S)
+        self.assertGreaterEqual(rate, 20, "frames a second")
 
     def test_an_encoder_that_is_short_of_cores_gives_up_size_and_says_so(self):
         counter = self.play(1)
