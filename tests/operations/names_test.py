@@ -272,6 +272,8 @@ class NamesTest(ProcessTest):
             relay = self.serve("relay", "--id", 1)
             time.sleep(8)
             self.assertGreater(members(), 0, "the viewers are not back")
+            until("the encoder's count",
+                  lambda: json.loads(self.start(*status[:-2]).communicate()[0])["fleet"]["members"])
 
     def test_doctor_shows_its_ticket_to_a_relay_with_no_certificate_over_webtransport_alone(self):
         heard = self.eavesdrop(80)
