@@ -112,9 +112,10 @@ Bytes write_frame(FrameSize size, const EncodeRequest& request, const FrameTools
   flag(size.own != size.stream);
   const unsigned refreshed = request.refresh_slot == kNoSlot ? 0 : 1U << request.refresh_slot;
   header.put(is_key(request.kind) ? (1U << kSlotCount) - 1 : refreshed, kSlotCount);
-  for (int reference = 0; reference < kReferences; ++reference)
+  for (int reference = 0; reference < kReferences; ++reference) {
     header.put(reference == 2 ? tools.slot_of_moves.value_or(request.read_slot) : request.read_slot,
                kSlotBits);
+  }
   if (size.own != size.stream) {
     side(size.own.width, size.stream.width);
     side(size.own.height, size.stream.height);
