@@ -3,7 +3,7 @@ import assert from "node:assert/strict";
 import { execFileSync } from "node:child_process";
 import { readFileSync } from "node:fs";
 import { auditSizes, spoken } from "./rig/audit.js";
-import { launch, Tab } from "./rig/browser.js";
+import { launch, observe, Tab } from "./rig/browser.js";
 import { startCampus } from "./rig/campus.js";
 import { postCaption } from "./rig/captions.js";
 import { sideBySide } from "./rig/checks.js";
@@ -51,7 +51,7 @@ async function recordingsFor(campus, link) {
 }
 
 async function check(tab, browserName, name) {
-  assert.deepEqual(await tab.frame.evaluate(() => window.seen?.errors ?? []), []);
+  assert.deepEqual(await tab.frame.evaluate(() => window.seen.errors), []);
   if (browserName === "chromium") await auditSizes(tab, `instructor-${name}`);
 }
 
@@ -141,6 +141,7 @@ for (const name of ["chromium", "firefox"]) {
     await tab.page.setViewport({ width: 1280, height: 800 });
     await tab.page.bringToFront();
     await tab.untilShown("#recorded", /^Recording$/);
+    await tab.page.evaluate(observe);
     assert.deepEqual(await tab.texts("#title, nav .name"), [title, title, "Energy"]);
     assert.equal(await tab.page.evaluate(() => location.hash), "");
 
