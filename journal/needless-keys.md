@@ -61,3 +61,8 @@ So the cures, each of which holds in its own scenario, hardly show in the totals
 A viewer waits for a live frame before it accepts, even when it has just verified its key. Accepting at once would not shorten the doubt, but would count it about 30 ms sooner.
 Hand a viewer over sooner than after 4.3 s, while both relays are well, in place of sending it back. That shortens the time in which its counter's fault goes unnoticed, and needs no new rule.
 It costs a probation for each viewer that a hiccup moves, and the load then stays where the hiccup put it.
+
+## A relay that dies just after a handover
+
+In `felled-tree` a relay was killed 0.4 s after it had let a viewer go whom the next already counted. Its release never came, so that tenure stayed open. After a stall 13 s later the viewer asked for a key on its account.
+A viewer that was a member elsewhere is not dropped with a relay. So it now forgets such a tenure once it gives that relay up. It still waits for the release of one that lives, which a drain needs.

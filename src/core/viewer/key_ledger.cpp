@@ -12,6 +12,8 @@ using wire::Stage;
 
 // Longer than a relay can stand still and keep its session.
 constexpr Duration kSurelyLapsed = 2s;
+// A relay repeats its statement sooner than this, and tells of a change at once.
+constexpr Duration kNewsOfMembership = 600ms;
 
 }  // namespace
 
@@ -107,6 +109,8 @@ void KeyLedger::on_statement(Instant now, std::string_view contact, const wire::
          {.tenure = former->number, .stage = Stage::kReleased, .credit = statement.former.credit});
   }
   hear(now, contact, statement);
+  // That relay was lost after it had let the viewer go, so only its release is missing, and no key is due.
+  std::erase_if(tenures_, [](const Tenure& each) { return each.is_succeeded && each.is_given_up; });
 }
 
 void KeyLedger::hear(Instant now, std::string_view contact, const wire::Statement& statement) {
@@ -122,6 +126,9 @@ void KeyLedger::hear(Instant now, std::string_view contact, const wire::Statemen
   if (statement.stage >= Stage::kReleased) {
     settle(now, *tenure);
   } else if (statement.stage == Stage::kClosing) {
+    const bool is_counted_next = current() != nullptr && current()->statement.stage == Stage::kMember &&
+                                 now - current()->stated_at < kNewsOfMembership;
+    tenure->is_succeeded = tenure->is_succeeded || (tenure->claim == Claim::kLeft && is_counted_next);
     tenure->claim = Claim::kLeft;
     tenure->counts_until = std::min(tenure->counts_until, now + wire::kReportTakes);
   }

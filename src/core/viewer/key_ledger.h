@@ -32,6 +32,7 @@ class KeyLedger {
     Instant stated_at = kLongAgo;
     Instant counts_until = kLongAgo;  // from then on the relay's loss is not the viewer's
     bool is_given_up = false;         // no release is expected
+    bool is_succeeded = false;        // its relay let the viewer go while the next one counted it
     // These three are for whoever decides that.
     Instant able_at = kLongAgo;
     bool is_cut_off = false;
