@@ -76,5 +76,26 @@ So the benchmark was the cause. It now hashes one picture in fifteen, and prints
 
 ## Live
 
-The class of 750 has not yet been run with these keys. A class of 30 shared four busy cores with the encoder and four browsers. Its keys were 159 to 348 kB, and no picture differed between two browsers of a kind.
+**The smaller keys have not cured the refusals: two runs of three hold, as before, and the third refused 58.** These are all the runs of `bench/av1/dense_class.py --seed N` at 996fc1ee, on an idle VM with 32 vCPUs of AMD EPYC.
+The last has `--viewers 1000 --least-mbps 0.6`. The seeds were fresh, and no simulated viewer froze in any run.
+
+| seed | 9301 | 9302 | 9303 | 9304 |
+|---|---|---|---|---|
+| asked | 750 | 750 | 750 | 1,000 |
+| admitted; refused | 750; 0 | 750; 0 | **692; 58** | **842; 158** |
+| checks that fail, with their violations | none | none | 7 (59) | 7 (159), 8 (11) |
+| lowest frame rate | 28.9 | 29.0 | 29.6 | 25.9 |
+| raw gap p99; worst, ms | 67; 133 | 66; 158 | 51; 100 | 79; 115 |
+| delay p50; p99; worst, ms | 500; 676; 3,130 | 500; 680; 3,277 | 501; 671; 3,185 | 500; 686; 3,406 |
+| first picture p50; p99; worst, ms | 242; 1,053; 1,515 | 265; 989; 1,399 | 246; 773; 1,488 | 267; 1,804; 2,450 |
+| join keys, kB | 135 to 291 | 152 to 334 | 164 to 331 | not kept |
+| the two Chromiums, frames a second | 29.5; 29.8 | 29.4; 29.6 | 29.4; 29.8 | not kept |
+| the two Firefoxes | 29.4; 29.4 | 29.6; 29.4 | 26.8; 26.5 | not kept |
+| worst gap in Chromium; in Firefox, ms | 100; 107 | 100; 108 | 101; 172 | not kept |
+| pictures that differ between twins, of those compared | 0 of 159 | 0 of 161 | 0 of 158 | not kept |
+
+The refusals are not traced. Seed 9303's keys were hardly larger than 9302's, and those who were refused were never admitted later. `sim` had refused nobody with keys of 330 kB, so it misses something here.
+The next run should keep the relay's reasons for refusing, which would show whether its link or its CPU set the limit.
+
+Before that, a class of 30 shared four busy cores with the encoder and four browsers. Its keys were 159 to 348 kB, and no picture differed between two browsers of a kind.
 The encoder made only about 10 frames a second there, and checks 5, 7 and 8 failed, so that run says nothing of timing.

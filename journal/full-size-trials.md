@@ -17,8 +17,11 @@ All are on VMs with 32 vCPUs of AMD EPYC. Where the hypervisor took much, they s
 | | | `dense-campus` | Eight checks failed. At most 6,801 watched, and 9,028 were refused at some time. |
 | | | `door.py --threads 4 --max-mbps 1.6` | 3,665 of 4,000 were admitted, and 534 refused at some time. Pages took 0.46 s at most. The watchers had 8 freezes, and a worst gap of 261 ms. |
 | with the cures below | 16% to 36% stolen | `dense-campus` | Stopped after 40 s. At most 1,076 watched, and the first threads were full again, now with refused viewers asking. The encoders took over 5 cores. A relay had 0.6 GB. |
+| 996fc1ee | idle | `dense-campus`, seed 9301 | **Eight checks failed.** At most 8,101 watched. Of 12,000, 10,198 were admitted and 8,209 refused at some time. There were 126,669 freezes, and a viewer-second took 1.61 ms. |
+| | | `three-hosts`, seed 9302 | **All twelve checks held,** in this one run. None of 3,000 was refused. There were 5 freezes, a worst raw gap of 303 ms and a lowest frame rate of 28.6. A viewer-second took 0.95 ms. The threads were 21% to 33% busy at 25 s, and the four that had the class 70% to 78% at 52 s. |
+| | | `thread_scaling.py 1 8 --seed 9303` | One thread took 0.158 cores for 200 viewers. Eight took 1.477 for 1,600, each 0.161 to 0.211. Scaled to a full busiest thread that is 1,282 and 7,568 viewers, or 5.9 times. Both held all checks, with no freeze. |
 
-`thread_scaling.py` had given no result because it lacked an option of the script that it builds on. That is mended, but it has not been run since.
+A scenario's run is `holdfast trial scenarios/NAME.json --seed=N`. At 996fc1ee a thread's load is its CPU time in `/proc` over 3 s.
 
 ## The campus fills the first thread
 
@@ -30,7 +33,19 @@ At 20 s, with 5,400 viewers, each relay's first thread was 99% busy and its five
 
 The gauge now counts the trunks, and keeps twice their time free. From ten lectures on, a class of under 150 tabs stays with one worker. The price is that five in six of such a class's packets are passed on between threads, and wait for one more round.
 
-**Neither cure has been seen to help at full size,** since no idle machine was left. Twelve of the campus's lectures, with 377 viewers on the same relays, held all twelve checks.
+**With the cures the first thread has room, but the campus still fails on one machine.** This is the run at 996fc1ee:
+
+| from, s | watching, at the nearest count | first threads, % busy | the five workers of each, % | machine idle, % |
+|---|---|---|---|---|
+| 20 | 4,919 | 60 to 77 | 27 to 48 | 19 |
+| 32 | 4,408 | 50 to 76 | 28 to 58 | 13 |
+| 46 | 3,077 | 52 to 62 | 42 to 48 | 6 |
+| 100 | 8,101 | 45 to 68 | 41 to 48 | 15 |
+
+Nobody was refused up to 20 s. At 24.7 s the swarm was 846 ms late, and at 25 s only 1,159 watched. The class never came back whole, and 2,839 watched at the end.
+The swarm took up to 14.6 cores, and its sockets overflowed and lost 19,794 batches that no link did. So this run cannot part the relays' faults from the swarm's. The next needs a larger `net.core.rmem_max`, or [the viewers on other hosts](lecture-on-real-hosts.md).
+
+Twelve of the campus's lectures, with 377 viewers on the same relays, held all twelve checks.
 
 With 16 lectures on an overloaded machine, the first thread spent 29% on reading other servers, 25% on sending to them, 9% on letters and 6% on receipts. What is left is to spread the trunks over threads.
 

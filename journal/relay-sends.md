@@ -74,7 +74,7 @@ A radio's bursts of loss last up to 100 ms, and only time protects against them.
 
 ## Against 0.7.0
 
-These are `side_by_side.py`, with both builds' profiles, on four vCPUs of a machine at a load of 70 to 240. Only the ratios mean anything. **Every aim is still missed,** and the lecture has not been run at full size since its rounds went back to 4 ms.
+These are `side_by_side.py`, with both builds' profiles, on four vCPUs of a machine at a load of 70 to 240. Only the ratios mean anything. **Every aim is still missed.**
 
 | | CPU | aim | worst gap, ms: 0.7.0; now |
 |---|---|---|---|
@@ -83,6 +83,30 @@ These are `side_by_side.py`, with both builds' profiles, on four vCPUs of a mach
 | `--lectures 1`, whose code has not changed | 0.63 | 0.35 | |
 
 conda-forge's newest MediaMTX is still 1.17.1, which [was measured before](relay-fixed-costs.md#on-an-idle-machine).
+
+## The lecture at full size
+
+These are all the runs of `bench/relay/trial_figures.py scenarios/lecture.json --seed N`, for 0.7.0 (88df3d68) and 996fc1ee in turn, each built by `./run.sh`. The VM had 32 vCPUs of AMD EPYC and did nothing else. Under 2 s of CPU were stolen in a run.
+Each cell has the seeds 9301, 9302 and 9303, which were fresh. In every run all 3,000 were admitted, and all twelve checks held.
+
+| figure | 0.7.0 | 996fc1ee |
+|---|---|---|
+| relay CPU for a viewer-second, µs | 1,122; 1,031; 1,089 | 1,096; 1,073; 1,131 |
+| worst gap, raw and net alike, ms | 130; 151; 131 | 169; 136; 239 |
+| viewers with a raw gap over 150 ms | 0; 0.03%; 0 | 0.03%; 0; 0.07% |
+| freezes | 0; 0; 0 | 0; 0; 1 |
+| uneven, % | 0.59; 0.60; 0.59 | 0.59; 0.60; 0.59 |
+| delay p99, ms | 422; 430; 426 | 422; 431; 425 |
+| age p99, ms | 441; 450; 445 | 442; 450; 444 |
+| first picture p50, ms | 405; 397; 401 | 399; 400; 404 |
+| first picture p99, ms | 984; 1,028; 972 | 985; 1,042; 995 |
+| lowest frame rate | 29.6; 29.6; 29.7 | 29.7; 29.6; 29.7 |
+| bytes | 1.696; 1.701; 1.699 | 1.698; 1.699; 1.698 |
+| GB between servers | 2.68; 2.62; 2.63 | 2.64; 2.64; 2.63 |
+| the swarm's worst lateness, ms | 27; 28; 21 | 25; 25; 26 |
+
+**The lecture's relays have gained nothing:** they take 0.98, 1.04 and 1.04 of the CPU, where the aim is 0.65. The medians differ by less than 0.7.0's own range.
+The worst gap was longer on two seeds of three, and one viewer froze. That rests on one or two viewers of 3,000 in a run, so three runs cannot tell it from chance. We did not trace it.
 
 ## Not built
 
