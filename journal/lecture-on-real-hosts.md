@@ -110,3 +110,13 @@ This is 74f3eda7, seed 7131, laid out as before, but with four cores and four th
 1. Trace the campus's 30, and why a viewer there opens eight connections where three would do.
 2. Choose the viewers' hosts by `fitness.py`, from a third more than are needed. Try one thread for each 125 viewers against one a core.
 3. The rig runs no control, so it cannot yet run the change of the hour.
+
+## Chosen hosts, and the campus twice
+
+The questions, written before the runs:
+
+1. Does `lecture.json` hold on three seeds, with nine in ten viewers on hosts that kept up, if each host's 100 viewers share one thread, and their 30 hosts are the best of 40 by `fitness.py`? The relays' hosts are taken as they come.
+2. Does the campus, with its faults, hold all twelve checks on two seeds? If not, by what chain of events?
+3. If there is time: what do the relays cost beside 0.7.0's, on the same hosts?
+
+One machine cannot answer these, since its relays share no tunnel and lose no CPU. The fleet is the campus's, with one more relay, and a host that only judges.
