@@ -105,12 +105,6 @@ This is 74f3eda7, seed 7131, laid out as before, but with four cores and four th
 | seats; handshakes, for each viewer | 2.3; 10 | 1.2; 8.4 | |
 | `picture_share` | 0.84 | 0.86 | |
 
-## What is next
-
-1. Trace the campus's 30, and why a viewer there opens eight connections where three would do.
-2. Choose the viewers' hosts by `fitness.py`, from a third more than are needed. Try one thread for each 125 viewers against one a core.
-3. The rig runs no control, so it cannot yet run the change of the hour.
-
 ## Chosen hosts, and the campus twice
 
 The questions, written before the runs:
@@ -120,3 +114,83 @@ The questions, written before the runs:
 3. If there is time: what do the relays cost beside 0.7.0's, on the same hosts?
 
 One machine cannot answer these, since its relays share no tunnel and lose no CPU. The fleet is the campus's, with one more relay, and a host that only judges.
+
+These runs are of 1c01b6a8, on one set of AMD EPYC virtual machines, joined by tunnels at an MTU of 1500. `host.py` has no flag for threads, so a copy of it set them. All nine runs are below.
+
+### The lecture meets the aim in one run of four
+
+The viewers' hosts were the 30 that had lost the least CPU in `fitness.py`, just before each seed. 0.7.0's servers had the same hosts and the new swarm. They ran second, but first on seed 7224, which was added to turn the order.
+
+| seed | 7221: now | 7222: now | 0.7.0 | 7223: now | 0.7.0 | 7224: now | 0.7.0 |
+|---|---|---|---|---|---|---|---|
+| checks that fail | 5, 6 | 4, 5, 6, 8 | none | none | 4, 5, 6, 8 | 4 to 8 | 5 |
+| viewers with a raw gap over 250 ms | 1.2% | 8.1% | 0.13% | 0.83% | 3.2% | 12.3% | 5.6% |
+| worst gap, ms | 769 | 1,115 | 312 | 458 | 1,510 | 4,267 | 786 |
+| viewers whose host kept up | 97% | 90% | 93% | 97% | 93% | 73% | 73% |
+| of those: checks that fail | none | 4, 5, 6, 8 | none | none | none | 4 | none |
+| of those: over 250 ms | 0 | 4.7% | 0.04% | 0.86% | 0 | 1.0% | 0.18% |
+| **meets the aim** | **yes** | no | **yes** | no | **yes** | no | no |
+| relay CPU for a viewer's second, ms | 2.03 | 2.26 | 2.06 | 2.07 | 2.03 | 2.66 | 2.27 |
+| stolen CPU: the median relay; the worst | 8%; 64% | 10%; 64% | 10%; 64% | 7%; 64% | 7%; 62% | 20%; 68% | 12%; 63% |
+| the same: the encoder; the median viewers' host | 33%; 6% | 52%; 6% | 39%; 3% | 22%; 7% | 10%; 6% | 11%; 14% | 14%; 12% |
+
+- **Relays take 1.02 to 1.17 of 0.7.0's CPU,** where the aim is 0.5. The pair whose hosts were most alike gave 1.02, so the earlier 0.9 is gone, or was the hosts'.
+- **Among those who kept up, the new code did worse in all three pairs.** In each, its encoder or its relays lost more CPU, so that shows no fault of ours, and rules none out.
+- Nine in ten kept up in five runs of seven, and in none before. The choice and the single thread were not tried apart. A choice is soon stale: five of the ten worst hosts were others after one run.
+
+Of the 173 viewers who count as kept up and had a long gap, 163 were on four hosts that had fallen behind and were not excused. Those lost half to two thirds of their CPU just then, and their swarms ran 125 to 238 ms late. Their gaps are spread over 13 to 34 relays. All the failures of seed 7222 that the report names are theirs.
+The rule refuses them since they were sent over 1.3 times their own median packets. But they were sent only 1.02 to 1.13 times what the calm hosts were: two were latest at 48 s, in the lecture's video, and two while viewers were joining. The rule was not changed.
+
+Of the other ten, at least eight were at a relay that was losing 36% to 64% of its CPU, with gaps of 259 to 334 ms.
+Seed 7224 left one viewer out. Its relay was losing 51% to 76%, and the encoder heard all its reports but cited none for over 2 s. We did not find why.
+
+### The campus holds six checks, and refuses a fifth or more
+
+This is `dense-campus.json` through `small_relays.py --relays-per-site 13`, laid out as before. No host was chosen.
+
+| | 74f3eda7, seed 7131 | seed 7211 | seed 7212 |
+|---|---|---|---|
+| checks that fail | 4 | 4 to 8, 12 | 4 to 8, 12 |
+| refused; never admitted | 0 | **2,027; 1,716** | **2,585; 1,573** |
+| left out; stuck | 30; 0 | 302; 6 | 792; 9 |
+| viewers with a raw gap over 250 ms | 0.22% | 6.5% | 8.2% |
+| viewers whose host kept up; of those, over 250 ms | all | 80%; 6.6% | 93%; 6.1% |
+| worst raw gap, ms | 376 | 5,476 | 6,215 |
+| seats; handshakes, for each viewer | 1.2; 8.4 | 1.4; 11.0 | 1.5; 11.5 |
+| `picture_share` | 0.86 | 0.79 | 0.78 |
+| elections with no fault | | 1 | 18 |
+| stolen CPU: the median relay; the worst | 7%; 23% | 10%; 53% | 9%; 66% |
+| the same, of encoders' hosts | | 11%; 45% | 22%; 52% |
+
+The hosts were worse than last time, so this is no pair. Checks 1, 2, 3, 9, 10 and 11 held.
+
+**The refusals come from what a relay keeps for its trunks.** The fleet's seats fell from 11,794 to about 9,000 by 20 s, and ended at 8,155 and 8,372. By then 23 and 24 relays were limited by their CPU. One that lost 7% of it offered 113 seats while 55% busy.
+Since e736500a, `CpuGauge::seats` keeps twice the trunks' work, times the host's slowness. With one thread, 13 to 22 lectures and a slowness of about 3, that is nearly half of the thread. These are reckoned from each relay's last metrics, and were not run:
+
+| kept for the trunks | seats, seed 7211 | 7212 |
+|---|---|---|
+| twice their work, as now | 8,165 | 8,447 |
+| once | 10,268 | 10,675 |
+| nothing | 11,256 | 11,424 |
+
+**Most long gaps follow from the full fleet.** They gather at the paused relay and at relays 3 and 13, which were losing 30% and 57% of their CPU. Viewer 4323 of seed 7212 was turned away ten times during the pause, for want of CPU or link. It went back to its own relay, and needed a key: 6.2 s in all. The worst viewer of relay 13 was turned away in the same way. While there were seats, a killed relay cost at most 95 ms (seed 7211).
+Seed 7211's longest-stuck joiner had a seat at relay 3, and waited 5.5 s there for the first piece of a key. Five of seed 7212's nine were on one excused host.
+
+**Viewers were left out in two ways** that we traced. The report names only the first twelve, so we cannot say how many each explains.
+
+- At 65.15 s of seed 7212, standbys took over six lectures at once, while one encoders' host was losing 60% of its CPU. In one, the old leader declared a frame 294 ms later that cited one relay, and not 22. It stepped down 61 ms after that. Last time's 30 may have been the same, but that was not traced.
+- At 84.1 s of seed 7211, relay 36 sent no report for 1.35 s, and lost 16 sessions. It still counted viewers whom it had not fed since 24 s. They needed keys, which fails checks 4 and 5. `Membership::has_moved_away` hands nobody over who left during an overload, which is the likely cause.
+
+In seed 7212 one lecture's encoders also took the lead from each other five times in 3 s, on starved hosts. Its joiners waited 4 s for a key.
+
+**Handshakes follow the fleet's fullness.** A viewer who was never refused opened 4 to 5 connections in its first 3 s, whatever its lecture's size, and about 7.5 later. The later ones rose from under 200 a second, before 60 s, to 1,300 and 1,800 at 80 to 90 s.
+A relay that is nearly full tells those who wait that it is not `ready`, so they dial another. That is the likely cause, but the records do not say why a connection was opened.
+
+## What is next
+
+1. On one thread, keep the trunks' work once and not twice, and see whether those admitted still hold. `trial` can show that on slowed cores.
+2. A leader whom nearly all relays have left should declare nothing until it knows that it still leads.
+3. Hand over a viewer whom an overloaded relay has not fed for long.
+4. Stop looking for a better spare when no relay is ready, and record why each connection is opened.
+5. Before any further run, decide whether a host's own median is the right measure of a flood in a lecture whose rate varies. In seed 7224, 18 of 21 calm hosts passed it too while viewers joined.
+6. The rig runs no control, so it cannot yet run the change of the hour.

@@ -55,8 +55,8 @@ Up to 64 relays attach to the encoder. In a larger fleet the encoder feeds 10 to
 more than 48, so the tree grows deeper and not wider. A hub passes on the relays that its link has no room for. [The sizing table](../docs/capacity.md#sizing) already allows for the streams between relays, but a hub seats fewer viewers than the rest.
 A link of 1 Gbit/s is enough for any server, unless the fleet has over 30 sites or grows by dozens of relays while the others are full. In `sim`, trees of up to 10,000 relays [held all checks](figures-of-0.7.0.md#large-fleets) while hubs failed.
 
-**On virtual machines the promises hold only while the hosts keep their CPU.** The lecture held all checks in two runs on 71 calm hosts, and failed one or two in three runs on hosts that lost up to two thirds of theirs.
-A campus of 100 lectures and 10,000 viewers on 39 small relays failed one check in its last run, and 0.22% had a raw gap over 250 ms. [The journal](lecture-on-real-hosts.md) has every run.
+**On virtual machines the promises hold only while the hosts keep their CPU.** The lecture held all checks in two runs on 71 calm hosts, and failed up to five in seven runs on hosts that lost up to two thirds of theirs.
+A campus of 100 lectures and 10,000 viewers on 39 small relays failed six checks in each of its last two runs, which refused 20% and 26% of them. [The journal](lecture-on-real-hosts.md) has every run.
 
 **100,000 viewers have not yet held the promises on real hosts.** In a run of [`bench/fleet`](../bench/fleet/README.md) on 236 relays, while seven relays and the leader were broken, 3.2% of the viewers had a raw gap over 250 ms, and checks 4 to 8 failed.
 In a second run it was 4.7% of those whose records were kept. The aim is 0.1%. The frames were a fifth of the lecture's size, and every gap over 2 s was on a host that could not run its simulated viewers in time.

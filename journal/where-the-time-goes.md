@@ -166,3 +166,60 @@ Relays still mostly wait: they compute for 5% of a core, and are in the kernel f
 The last relays were not the robbed ones, so their last viewers' own hosts are the likely cause. On calm hosts (15daf5b2, seed 7102) a small frame was held at 56 and 256 ms, as on one machine.
 
 **What stands in the way of the CPU** is the kernel, which has over half of it, mostly [to send packets](relay-fixed-costs.md).
+
+## 1c01b6a8, on 71 hosts
+
+This is seed 7223, the only one of [four runs](lecture-on-real-hosts.md#the-lecture-meets-the-aim-in-one-run-of-four) that held all twelve checks for everyone. Each host's 100 viewers had one thread. The hypervisor took 7% of the viewers' hosts, 22% of the encoder's, and up to 64% of a relay's.
+
+| 6620405 frames under 40 kB, ms | half | 90% | 99% | last | limit: half | 90% | 99% | last | phase alone: half | 99% | mean in the slowest 1% |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| made | 12 | 18 | 25 | 43 |  |  |  |  | 12 | 25 | 13 |
+| at the relay | 14 | 20 | 27 | 46 |  |  |  |  | 1 | 3 | 2 |
+| gate open | 20 | 77 | 218 | 701 | 14 | 20 | 27 | 46 | 0 | 202 | 248 |
+| first piece sent | 35 | 80 | 221 | 701 | 14 | 20 | 27 | 46 | 4 | 47 | 4 |
+| last piece sent | 39 | 92 | 230 | 732 | 14 | 20 | 27 | 46 | 0 | 80 | 12 |
+| **held** | 61 | 123 | 287 | 821 | 26 | 44 | 82 | 120 | 20 | 76 | 68 |
+| shown | 239 | 242 | 432 | 834 | 26 | 44 | 81 | 120 | 179 | 236 |  |
+| held, for 34251 more in a fault | 55 | 167 | 592 | 2034 |  |  |  |  | | | |
+
+The slowest 1% spent longest before "gate open", and 70% of them were on far links.
+
+| 15062 frames from 40 kB, ms | half | 90% | 99% | last | limit: half | 90% | 99% | last | phase alone: half | 99% | mean in the slowest 1% |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| made | 57 | 66 | 66 | 66 |  |  |  |  | 57 | 66 | 58 |
+| at the relay | 59 | 67 | 69 | 69 |  |  |  |  | 1 | 3 | 2 |
+| gate open | 59 | 69 | 154 | 382 | 59 | 67 | 69 | 69 | 0 | 93 | 39 |
+| first piece sent | 101 | 148 | 174 | 391 | 59 | 67 | 69 | 69 | 40 | 106 | 52 |
+| last piece sent | 147 | 232 | 342 | 561 | 59 | 67 | 69 | 69 | 27 | 210 | 225 |
+| **held** | 176 | 259 | 370 | 572 | 85 | 115 | 157 | 194 | 26 | 85 | 41 |
+| shown | 241 | 336 | 456 | 628 | 85 | 115 | 157 | 194 | 76 | 173 |  |
+| held, for 79 more in a fault | 166 | 414 | 924 | 924 |  |  |  |  | | | |
+
+The slowest 1% spent longest before "last piece sent", and 32% of them were on home links.
+
+| 3000 joins, ms | half | 90% | 99% | last | limit: half | 90% | 99% | last | phase alone: half | 99% | mean in the slowest 1% |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| seated | 119 | 282 | 531 | 1112 | 36 | 110 | 257 | 280 | 119 | 531 | 548 |
+| key begun | 104 | 293 | 567 | 1182 | 27 | 82 | 193 | 210 | 0 | 333 | 84 |
+| key held | 403 | 673 | 993 | 1623 | 142 | 336 | 493 | 629 | 270 | 522 | 507 |
+| **first picture** | 447 | 741 | 1114 | 1842 | 142 | 336 | 493 | 629 | 42 | 158 | 133 |
+| member | 781 | 1358 | 2503 | 4118 | 156 | 353 | 538 | 699 | 320 | 1518 |  |
+
+The slowest 1% spent longest before "seated", and 61% of them were on far links.
+
+| a relay's last viewer holds a frame, ms | half | 90% | 99% | last | frames a second | faults | busy | kept from a core | stolen |
+|---|---|---|---|---|---|---|---|---|---|
+| all 40 relays | 234 | 380 | 503 | 821 | | | | | |
+| relay-37, the middle one | 246 | 379 | 446 | 596 | 1333 | 0 | 10.7% | 3.3% | 9.4% |
+| relay-3, among the last | 302 | 458 | 567 | 704 | 1030 | 0 | 13.7% | 21.6% | 57.6% |
+| relay-32, among the last | 284 | 451 | 540 | 592 | 1223 | 0 | 16.3% | 18.5% | 32.2% |
+| relay-13, among the last | 302 | 442 | 528 | 680 | 402 | 0 | 11.7% | 25.5% | 63.9% |
+
+| % of a core: median (most) | computing | in the kernel | kept from a core | on disk | its machine's stolen | wake-ups a second |
+|---|---|---|---|---|---|---|
+| encoder (1) | 7.8 (7.8) | 7.7 (7.7) | 5.5 (5.5) | 0.0 (0.0) | 22.1 (22.1) | 842 (842) |
+| relay (40) | 4.9 (8.8) | 5.9 (10.2) | 3.6 (25.5) | 0.0 (0.0) | 7.3 (63.9) | 292 (379) |
+| viewers (1) | 601.7 (601.7) | 320.8 (320.8) | 60.0 (60.0) | 0.0 (0.0) | 6.9 (6.9) | 24595 (24595) |
+
+The tail is still the gate, mostly on far links. With the viewers' hosts keeping up, the last relays are now the robbed ones.
+A page turn waits 40 ms for its first piece, against 18 on one machine. That follows the encoder's stolen CPU, in 0.7.0 too: about 19 ms in the three runs in which it lost under 15%, and 37 to 54 in the four in which it lost more.
