@@ -72,6 +72,7 @@ Two passes of the browser tests and two of the operator's, at a load of about 10
 | `names`, a swarm's return | It read the encoder's count of members after 8 s. The relay had them after 4 s, but that count follows up to 4 s later, in 0.7.0 too. | It reads the relay's count, at the same moment. |
 | `browser.far_and_thin` | It counted frames from the next clap on, which may come before those that were on their way. | It waits the whole second that a clap can take. |
 | `trial`, lectures that come and go | It named the leader, but the standby had taken over during a stall. | It takes either. |
+| `browser.presenter_words`, in the next run | A bug of the page: just after the end a host may not know the booking, and the header lost its time. | The page keeps it. |
 | `booked_start`, a latency of 4 s | FFmpeg's call ended after 6 s, and it logged nothing. Six more runs passed. | Not traced. |
 
 The mixer's tests also needed PulseAudio, which nothing installed. Only a new machine showed that.

@@ -126,3 +126,13 @@ test("a link is bad only if no host takes it", async () => {
     assert.equal(lecture.trouble, other === "https://new" ? undefined : "bad-link");
   }
 });
+
+test("the booked end outlasts a host that knows only that the lecture is over", async () => {
+  const answers = [{ state: "open", until: 3600 }, { state: "ended" }];
+  const fetch = async () => Response.json({ hosts: [], time_ms: 0, ...answers.shift() });
+  const { Lecture } = runInNewContext(`${bundle("lecture.ts")}; exported`, { fetch, AbortSignal });
+  const lecture = new Lecture(`#${"a".repeat(16)}.${"b".repeat(48)}`);
+  await Object.assign(lecture, { news: {}, hosts: ["https://host"] }).refresh();
+  await lecture.refresh();
+  assert.deepEqual([lecture.news.state, lecture.news.until], ["ended", 3600]);
+});

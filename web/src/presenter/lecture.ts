@@ -105,7 +105,8 @@ export class Lecture {
       this.trouble = "revoked";
       return undefined;
     }
-    this.news = (await response.json()) as News;
+    // A host leaves the booking out from the lecture's end until it has asked control.
+    this.news = { until: this.news?.until, ...((await response.json()) as News) };
     // Of a lecture that has just ended, a host may still tell the booking from before it opened.
     if (this.news.state !== "ended" || this.until === Infinity) this.until = this.news.until ?? this.until;
     this.title = this.news.title ?? this.title;
