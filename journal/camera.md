@@ -18,16 +18,22 @@ The first version kept one flag for a pause, and took a pause with no picture fo
 
 ## Figures
 
-`bench/browser/presenting.mjs camera`, from a hidden tab, with a 1440p desktop and Chromium's test camera, three runs on 16 vCPUs of an idle AMD EPYC:
+`bench/browser/presenting.mjs camera`, from a hidden tab, with a 1440p desktop and Chromium's test camera, on an idle AMD EPYC:
 
-| | 346ba882 |
-|---|---|
-| the camera's pictures a second, over a still screen | 28.3, 27.3, 27.4 |
-| the screen's, while both move | 20, 20, 19 |
-| delay at the median, ms | 402, 401, 409 |
-| a page of code after 2 s, dB | 46.1, 46.0, 46.0 |
+| | 346ba882, three runs on 16 vCPUs | a4281070, two runs on 32 |
+|---|---|---|
+| the camera's pictures a second, over a still screen | 28.3, 27.3, 27.4 | 29.7, 29.7 |
+| the screen's, while both move | 20, 20, 19 | 26, 25 |
+| coded, whether the screen moves or not | | 30.0, 30.0 |
+| delay at the median, ms | 402, 401, 409 | 383, 391 |
+| delay for 99%, ms | | 461, 467 |
+| the longest gap between the screen's pictures, ms | | 134, 147 |
+| holes in the sound | | none |
+| a page of code after 2 s, dB | 46.1, 46.0, 46.0 | 45.6, 45.7 |
 
-There each new screen got a new canvas, and was painted only once the encoder was free. No real camera has been tried.
+The page now codes 30 a second, but a student sees 25 or 26 of a moving screen's. The machines differ, so not all of the gain need be the code's.
+
+At 346ba882 each new screen got a new canvas, and was painted only once the encoder was free. No real camera has been tried.
 
 ### Where the time went
 

@@ -38,7 +38,7 @@ None of these was measured.
 
 ## Figures
 
-All are from four cores of a 32-core machine whose load average was 100 to 400, with every process on those four.
+Except for [the large classes](#large-classes), all are from four cores of a 32-core machine whose load average was 100 to 400, with every process on those four.
 
 **Control alone** (`bench/control/forum.py`). Forty callers act as relays, a tenth of the posts come twice, and every count is checked against what was sent. The waits include the callers' 0.2 s between calls.
 
@@ -65,6 +65,23 @@ With SQLite, at 10,000 answers a second, the storing thread computed or waited f
 Four shared cores do not hold 1,000: the swarm ran over 2 s late in both runs, so their freezes say nothing of the forum. At 400 and 700, the slowest 1% fit a lost post or receipt, which costs the 0.6 s until the repeat.
 A poll raised the relays' CPU over its 20 s from 6.0 to 7.1 s at 400, and from 8.3 to 9.1 s at 700, in one pair of phases each.
 Half of a class is shown a poll within 0.4 to 0.9 s, most of which is the wait for the next reading of the sheet and the next report.
+
+### Large classes
+
+`bench/control/poll.py` with its five relays of five threads, at a4281070, on 32 vCPUs of an AMD EPYC that ran nothing else. One run of each size.
+
+| 10,000 students | watching at its start | froze | swarms late, summed | an answer's wait: half, 99%, last | receipt from the opening: 99%, last | counted once |
+|---|---|---|---|---|---|---|
+| no poll, no fault | 10,000 | 0 | 0 | | | |
+| a poll | 10,000 | 0 | 1.4 s | 0.18, 0.87, 6.88 s | 8.96, 10.77 s | all |
+| a poll and the kills | 10,000 | 2 | 10.8 s | 0.62, 4.46, 9.84 s | 9.78, 16.16 s | all |
+| no poll, the kills again | **3,373** | **9,925** | 43.8 s | | | |
+
+It passed, since freezes and the 10 s are not asserted. The first poll raised control's CPU over 20 s from 0.9 to 1.9 s, and the relays' from 93.8 to 96.0 s. 99% were shown each poll within 1.53 s.
+Two thirds of the class had stopped watching before the last phase's kills, in about the 10 s after the first killed relay was started again. That is untraced. The swarms ran late, and the vCPUs waited 259 s for their host over this run and two others, but neither clears the relays.
+
+**20,000 failed:** 10 students had a receipt in the first poll, and none in the second. Only the end of the output was kept, which was logs, so how many watched or froze, and whether the swarms ran late, is unknown.
+The machine was mostly idle: this run and one of the camera's took 2,340 CPU seconds in 254 s, and the load average ended at 9. A restarted relay offered 4,656 seats, limited by CPU. So the class may never have been seated, or have been lost early. Run it again with all output kept.
 
 ## What went wrong
 

@@ -37,7 +37,7 @@ Its first version had the same errors. Under load a connection on loopback is no
 | 2,500, whose one process of load was short of CPU | 5.5, as they caught up | 1.6 | 237 | 0 | green |
 | 5,000 | 4.2 of 9.4 | 1.5, which was all that it got | 24,075 | 0 | overload |
 
-So 5,000 are not shown. They need an idle machine, where the benchmark gives the recorder three cores of its own.
+So 5,000 are not shown. [On an idle machine](replay.md#what-a-recorder-bears), with three cores of the recorder's own, they stalled too.
 
 The server's time is 52% kernel, 18% OpenSSL's copy into its record and 15% AES. One lecture is played, from the page cache. A library that does not fit in memory has not been measured, and a door waits for its disk.
 

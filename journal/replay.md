@@ -41,6 +41,19 @@ In the first two rows, the last two columns counted from the viewer's first pict
 
 The copy has the lowest priority, so on a machine with no idle core it falls behind, and the 10 s were missed in both runs. Exporting those 75 minutes took 149 CPU seconds.
 
+## What a recorder bears
+
+`bench/recorder/library.py` at a4281070, with `make_lecture.py --seed 1`, on 32 vCPUs of an AMD EPYC that ran nothing else. One run of each, and all three miss [their aims](recorder-costs.md).
+
+| case | aim | result |
+|---|---|---|
+| `test_record`, 92 s | 0.20 cores | 0.221 + 0.019 = 0.240 |
+| `test_replay`, 5,000 students on three cores | no stall | 11.14 of the 11.92 Gbit/s wanted, on 2.98 cores; 8,178 stalls in 30 s, and 1,430 while they joined |
+| `test_refill` | 500 MB/s | 411: 9,069 MB in 22.1 s, with 19.5 and 24.8 CPU seconds, and nothing coded again |
+
+In the replay a segment took 0.6 s at the median, and 8.0 s for the slowest 1%. There were no errors, and `status` told of overload. Each student wanted 2.4 Mbit/s, where the starved encoder's copy of earlier runs needed 1.9.
+The vCPUs waited for their host for 18% of their CPU time in the batch with recording and refill, and 8% in that with the replay. Each batch also held a benchmark that filled the machine, so how much fell on these is unknown.
+
 ## The segments
 
 A moment is offered after the archive's 2 s, the rest of its segment, and a player's wait for the next playlist, which is one more segment. So segments are 3 s, though keys are most of the bytes and 10 s would halve them.

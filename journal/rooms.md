@@ -79,7 +79,13 @@ These are single runs after the second version's cures, on 3 cores that other wo
 | 10 | 10,746 | 3.83 s | 4.05 s |
 | 12, which starved: one early recording ends 40 s short | 8,452 | 4.78 s | 5.52 s |
 
-The encoders take three quarters of the servers' CPU, since a room has four at the hour. 100 rooms would need about 25 idle cores.
+The encoders take three quarters of the servers' CPU, since a room has four at the hour. We guessed that 100 rooms would need about 25 idle cores.
+
+### A hundred rooms
+
+One run of `ROOMS=100` at a4281070, with both kills, on 32 vCPUs of an AMD EPYC that ran nothing else, **failed: 7 crossings, and 4 of the 200 lectures with no picture or no sound.** It took 252 s and ended at a load average of 73, so the guess was probably too low. The vCPUs also waited 945 s for their host, beside 5,160 s of CPU, over this run and two of the recorder's.
+
+Only the end of the output was kept, and a failed case prints its logs after its figures. So the time until live is unknown, and so is whether pictures, sounds or captions crossed. The cause is untraced. Run it again with all output kept, and at 25 and 50 rooms.
 
 ## Next
 
