@@ -337,7 +337,8 @@ void RelayServer::measure_cpu(Instant now, const RelayStatus& status) {
                         status.stream_cap_mbps,
                         ports_->websocket_cpu_time(),
                         meter_.governor().gauge().planned_slowness(),
-                        core_share_};
+                        core_share_,
+                        !workers_.empty()};
   meter_.measure(ports_->of(0), host_->load(), state);
   all_threads_ = meter_.figures();
   for (WorkerIndex index = 1; index <= workers_.size(); ++index) {

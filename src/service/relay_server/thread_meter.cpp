@@ -32,7 +32,8 @@ void ThreadMeter::measure(WorkerPorts& ports, const ThreadLoad& own, const HostS
                          .has_sound = own.has_sound,
                          .connections = quic.sessions,
                          .core_share = host.core_share,
-                         .trunks = own.trunks};
+                         .trunks = own.trunks,
+                         .feeds_other_threads = host.has_several_threads};
   // The relay's seats and its link are this thread's in proportion to its viewers, and to their caps.
   const double part = std::min((own.seated + 1.0) / (host.seated + 1.0), 1.0);
   const double dearness = std::min(sample.stream_cap_mbps, host.stream_cap_mbps) > 0

@@ -13,6 +13,7 @@ struct HostState {
   Duration websocket_cpu{};
   double slowness = 1;  // as the first thread finds it, from which another starts
   double core_share = 1;
+  bool has_several_threads = false;
 };
 
 // Of one thread at its last measurement, or of several together.

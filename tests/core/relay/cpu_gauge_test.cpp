@@ -59,10 +59,21 @@ struct Machine {
 TEST(CpuGauge, TakesNoTrunksForSlownessAndLeavesThemTheThread) {
   Machine machine{.waiting = 100'000};
   machine.sample.trunks = 100;
+  machine.sample.feeds_other_threads = true;
   machine.run(60s);
   EXPECT_LT(machine.gauge.planned_slowness(), 2) << "the other threads start from it";
   EXPECT_LT(machine.demand(kCap), 0.1);
   EXPECT_GT(machine.gauge.seats_lost_to_trunks(), 250U);
+}
+
+TEST(CpuGauge, GivesViewersWhatTheTrunksLeaveOfASlowHostsOnlyThread) {
+  Machine machine{.viewer_cost = 750e-6, .byte_cost = 3e-9, .trunk_cost = 0.012, .waiting = 100'000};
+  machine.sample.trunks = 22;
+  machine.run(60s);
+  machine.sample.viewers = machine.gauge.seats();
+  const double busy = machine.demand(kCap) + machine.sample.trunks * machine.trunk_cost;
+  EXPECT_GT(busy, kTargetBusy * 0.9);
+  EXPECT_LT(busy, 1);
 }
 
 class CpuGaugeAtSpeed : public testing::TestWithParam<std::tuple<double, double>> {

@@ -154,8 +154,10 @@ double CpuGauge::stream_cap_mbps() const {
 }
 
 std::uint32_t CpuGauge::seats() const {
-  // The viewers of every thread wait for the trunks, which therefore keep twice the time that they take.
-  const double left = std::max(threads_ - 2 * trunks_work(last_) * planned_slowness_ / kTargetBusy, 0.0);
+  // The viewers of other threads would wait behind this one's, so trunks that feed them keep twice their
+  // time.
+  const double kept = (last_.feeds_other_threads ? 2 : 1) * trunks_work(last_) * planned_slowness_;
+  const double left = std::max(threads_ - kept / kTargetBusy, 0.0);
   return cpu_seats(left, stream_cap_mbps(), last_.has_sound, planned_slowness_);
 }
 

@@ -22,6 +22,7 @@ struct CpuSample {
   std::uint32_t connections = 0;  // with those that only wait, as spares
   double core_share = 1;  // what a quota leaves the thread, which runs at full speed until that is spent
   std::uint32_t trunks = 0;
+  bool feeds_other_threads = false;
 };
 
 // How many viewers a relay's CPU can carry with the stream at its cap. It knows the usual costs of a viewer,
