@@ -1,6 +1,7 @@
 // Real browsers among a trial's simulated viewers, all on one AV1 stream of a real X desktop, or of a file.
 //   node bench/browser/crowd.mjs SCENARIO [INPUT [TRIAL_OPTION...]]
 // Prints the trial's table, then a line for each browser. Exits 1 if a browser showed a wrong picture.
+// RECORDS names a folder that keeps the records and the servers' logs.
 import { launch, Tab } from "../../web/tests/rig/browser.js";
 import { assertFaithful, longestGapMs } from "../../web/tests/rig/checks.js";
 import { startDesktop } from "../../web/tests/rig/desktop.js";
@@ -28,7 +29,7 @@ function compare(mine, twins) {
 }
 
 await withScope(async (scope) => {
-  const records = makeFolder(scope);
+  const records = process.env.RECORDS ?? makeFolder(scope);
   const input = process.argv[3] ? ["--input", process.argv[3]] : (await startDesktop(scope)).encoderArgs;
   const browsers = [];
   for (const name of names) browsers.push(await launch(scope, name));
