@@ -51,6 +51,7 @@ The price of the first cure is that an ingest host whose clock is up to 5 s fast
 | A sender that is 14 s late turns to its other output. | 10 s of the last class. | The bulletin lists each output's queue, with when it was last on time. A call that began since then starts from that queue. |
 | A sender stalls for over 12.5 s around the hour. | Reasoned, and tested at the gate alone: what the ingest host passes before it sees a late stamp. | The gate doubts a room with no limit. |
 | A presenter pauses and leaves, and both encoders are replaced. | The room, at once. | Encoders count the turns of pause and go. Agents and the bulletin keep the highest count, which needs no clock. |
+| A presenter comes back from a pause, while the room's second output still calls. | Up to 0.5 s of the room, made in the pause, before the encoder hung up on it. A test showed it in about one run of three on a busy machine. | A room's call that has lasted through a pause shows nothing more, and is hung up on. |
 
 | how to share a queue | verdict |
 |---|---|

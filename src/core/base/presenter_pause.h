@@ -12,13 +12,12 @@ class PresenterPause {
  public:
   void hear(bool is_paused) {
     const std::scoped_lock lock(mutex_);
-    has_heard_it_ = is_paused;
-    if (is_paused != (turns_ % 2 == 1)) ++turns_;
+    become(is_paused, turns_ + (is_paused == (turns_ % 2 == 1) ? 0 : 1));
   }
 
   void take_turns(std::uint32_t turns) {
     const std::scoped_lock lock(mutex_);
-    turns_ = std::max(turns_, turns);
+    become(has_heard_it_, std::max(turns_, turns));
   }
 
   [[nodiscard]] std::uint32_t turns() const {
@@ -29,12 +28,28 @@ class PresenterPause {
   // No count ends a pause that it has heard itself, since the other encoder's call may lag.
   [[nodiscard]] bool is_on() const {
     const std::scoped_lock lock(mutex_);
-    return has_heard_it_ || turns_ % 2 == 1;
+    return lasts();
+  }
+
+  // How many pauses have ended here.
+  [[nodiscard]] std::uint32_t ends() const {
+    const std::scoped_lock lock(mutex_);
+    return ends_;
   }
 
  private:
+  [[nodiscard]] bool lasts() const { return has_heard_it_ || turns_ % 2 == 1; }
+
+  void become(bool has_heard_it, std::uint32_t turns) {
+    const bool was_on = lasts();
+    has_heard_it_ = has_heard_it;
+    turns_ = turns;
+    if (was_on && !lasts()) ++ends_;
+  }
+
   mutable std::mutex mutex_;
   std::uint32_t turns_ = 0;
+  std::uint32_t ends_ = 0;
   bool has_heard_it_ = false;
 };
 

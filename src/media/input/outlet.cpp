@@ -124,6 +124,7 @@ void Outlet::set_paused(bool is_paused) {
 void Outlet::note_sender(bool is_page, bool is_room) {
   gate_->note_sender(is_page, is_room);
   is_room_ = is_room;
+  ends_at_call_ = pause_->ends();
 }
 
 void Outlet::disconnect() {

@@ -98,6 +98,8 @@ class Outlet {
   void hear(Instant sent_at);
   void note_call(Instant at);
   void note_sender(bool is_page, bool is_room);
+  // A room's call is then of no more use, since what is on its way was made in that pause.
+  [[nodiscard]] bool has_outlasted_a_pause() const { return is_room_ && pause_->ends() != ends_at_call_; }
   [[nodiscard]] bool is_held_back(Instant now) const { return gate_->is_holding(now); }
   void note_damage();
   SenderStamps& stamps() { return source_.stamps(); }
@@ -115,7 +117,7 @@ class Outlet {
 
  private:
   // A room does not stand in for a presenter who has paused the lecture.
-  [[nodiscard]] bool is_shut_out() const { return is_room_ && pause_->is_on(); }
+  [[nodiscard]] bool is_shut_out() const { return (is_room_ && pause_->is_on()) || has_outlasted_a_pause(); }
 
   Av1Source& source_;
   std::shared_ptr<StartGate> gate_;
@@ -124,6 +126,7 @@ class Outlet {
   std::size_t output_ = 0;
   Instant off_air_at_ = kLongAgo;  // when it last rested in an encoder that led
   std::shared_ptr<PresenterPause> pause_;
+  std::uint32_t ends_at_call_ = 0;
   bool is_room_ = false;
 };
 

@@ -150,6 +150,7 @@ tl::expected<void, std::string> Playback::read_to_end(const std::stop_token& sto
     auto packet = read(stop);
     if (!packet) return tl::unexpected(packet.error());
     if (*packet == nullptr) return {};
+    if (output_.has_outlasted_a_pause()) return tl::unexpected<std::string>("the presenter is back");
     notice_own_pause();
     if (wanted_.pictures && place_.kind == InputKind::kNetwork && !demuxer_->was_held())
       output_.hear(demuxer_->heard_until().value_or(monotonic_now() - latency_));

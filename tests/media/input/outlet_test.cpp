@@ -23,6 +23,30 @@ TEST(ARoom, StandsInForAPresenterWhoHasLeftButNotForOneWhoHasPaused) {
   }
 }
 
+TEST(ARoom, ShowsNothingOfACallThatLastedThroughAPause) {
+  for (const bool is_told : {false, true}) {
+    Av1Source source(8, [] {});
+    const auto pause = std::make_shared<PresenterPause>();
+    Outlet first(source, {}, pause);
+    Outlet backup = first.for_backup();
+    const auto shows_room = [&] {
+      backup.show(std::make_shared<Picture>(PictureSize{64, 64}), monotonic_now());
+      return source.state() == SourceState::kLive;
+    };
+    pause->take_turns(1);
+    backup.note_sender(/*is_page=*/false, /*is_room=*/true);
+    if (is_told) {
+      pause->take_turns(2);
+    } else {
+      first.note_sender(/*is_page=*/true, /*is_room=*/false);
+      first.set_paused(false);
+    }
+    EXPECT_FALSE(shows_room());
+    backup.note_sender(/*is_page=*/false, /*is_room=*/true);
+    EXPECT_TRUE(shows_room());
+  }
+}
+
 TEST(APause, FollowsTheHighestCountButForOneThatItsEncoderHasHeard) {
   PresenterPause told;
   PresenterPause heard;
