@@ -33,6 +33,10 @@ class ThePresenter : public testing::Test, protected ViewerHost {
       if (id % 2 != 0) spine = frame;
       arrivals.emplace(arrival(id), frame);
     }
+    play(frames, std::move(arrivals));
+  }
+
+  void play(std::uint64_t frames, std::multimap<Instant, Frame> arrivals) {
     Playout playout(ViewerId{}, *this, recorder, decode_time);
     playout.set_asked_at(asked_at, holds_refusal);
     for (now = captured_at(1); now < captured_at(frames) + 100ms; now += 1ms) {
@@ -229,6 +233,20 @@ TEST_F(ThePresenter, KeepsAnOldKeyForTheDeadlineInCaseNothingFollowsIt) {
   ASSERT_EQ(shown.size(), 1U);
   EXPECT_GT(shown[0].at, asked_at + 2400ms);
   EXPECT_LE(shown[0].at, asked_at + 2500ms + 3 * round_trip);
+}
+
+TEST_F(ThePresenter, DoesNotShowTheOlderPictureOfAKeyThatMergesTwoLines) {
+  std::multimap<Instant, Frame> arrivals;
+  Frame spine = shared_key(1);
+  arrivals.emplace(captured_at(1), spine);
+  for (std::uint64_t capture = 2; capture <= 60; ++capture) {
+    const std::uint64_t term = raw(frame_id(Term{capture < 40 ? 0U : 1U}, 0));
+    if (capture == 40) arrivals.emplace(captured_at(40), spine = shared_key(term + 30));
+    arrivals.emplace(captured_at(capture), spine = predicted(term + capture, FrameKind::kSpine, spine, 0));
+  }
+  play(60, arrivals);
+  EXPECT_TRUE(std::ranges::is_sorted(shown, {}, [](const Shown& each) { return captured_at(each.id); }));
+  EXPECT_GT(captured_at(shown.back().id), captured_at(50));
 }
 
 TEST_F(ThePresenter, OrdersEachDecodeAheadOfItsPicture) {

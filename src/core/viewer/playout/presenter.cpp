@@ -30,6 +30,7 @@ void Presenter::set_clock(Instant now, Epoch epoch, SourceTime reading) {
     clock_ = {};
     newest_captured_ = {};
     displayed_ = {};
+    displayed_captured_ = {};
   }
   clock_.observe(now, reading);
 }
@@ -51,6 +52,7 @@ void Presenter::on_arrival(Instant now, const FrameHeader& header, std::size_t b
 std::optional<Duration> Presenter::on_displayed(Instant at, const FrameHeader& header) {
   const Duration gap = at - std::exchange(displayed_at_, at);
   displayed_ = header.id;
+  displayed_captured_ = header.captured;
   absence_.on_displayed(at);
   if (gap_counts_ && !is_replayed(at, header)) usual_gap_ += (std::min(gap, kFreeze) - usual_gap_) / 64;
   return std::exchange(gap_counts_, true) ? std::optional(gap) : std::nullopt;
@@ -105,7 +107,10 @@ Presenter::Action Presenter::action(Instant now, bool may_never_catch_up) const 
   const auto first_kept = not_due - std::min(reserve, not_due - queue.begin());
   const bool is_worth_showing =
       first_kept == queue.begin() || !is_replayed(now, first()) || (may_never_catch_up && first().on_spine());
-  if (visible_ && !is_unseen(now) && first().id > displayed_ && is_worth_showing) return Action::kDisplay;
+  // The key that merges two lines was coded while both played on.
+  const bool is_new =
+      first().id > displayed_ && !(is_key(first().kind) && first().captured < displayed_captured_);
+  if (visible_ && !is_unseen(now) && is_new && is_worth_showing) return Action::kDisplay;
   if (first().is_leaf()) return Action::kPassOver;
   const auto spine =
       std::ranges::find_if(queue, [](const auto& each) { return each.frame.header().on_spine(); });

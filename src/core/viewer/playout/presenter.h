@@ -75,6 +75,7 @@ class Presenter {
   Instant welcomed_at_ = kNever;
   Absence absence_;
   FrameId displayed_{};
+  SourceTime displayed_captured_{};
   Instant displayed_at_ = kLongAgo;
   Duration usual_gap_{};
   double still_to_come_ = 0;
