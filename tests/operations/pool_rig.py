@@ -22,6 +22,13 @@ def runs(pid):
     return ""
 
 
+def writes_to(pid, log):
+    """On a busy machine, the id of one that has ended is soon another test's process, or anyone's thread."""
+    with contextlib.suppress(OSError):
+        return f"\nTgid:\t{pid}\n" in Path(f"/proc/{pid}/status").read_text() and log.samefile(f"/proc/{pid}/fd/2")
+    return False
+
+
 def worst_gap_ms(displayed, since, before=float("inf")):
     """A viewer whose picture stops for good has a gap up to the last that anyone saw."""
     times = defaultdict(list)
@@ -64,9 +71,9 @@ class PoolRig(ControlTest):
 
     def processes(self, lecture):
         """The agent of each running encoder, by its process id."""
-        events = [(number, json.loads(line)) for number, log in self.logs for line in log.read_text().splitlines()
+        events = [(number, log, json.loads(line)) for number, log in self.logs for line in log.read_text().splitlines()
                   if '"encoder launched"' in line and lecture in line]
-        return {event["pid"]: number for number, event in events if runs(event["pid"])}
+        return {event["pid"]: number for number, log, event in events if writes_to(event["pid"], log)}
 
     def pid_of(self, lecture, agent):
         [pid] = [pid for pid, number in self.processes(lecture).items() if number == agent]
@@ -78,7 +85,7 @@ class PoolRig(ControlTest):
     def kill_encoder(self, lecture, agent):
         pid = self.pid_of(lecture, agent)
         os.kill(pid, signal.SIGKILL)
-        until("its end", lambda: not runs(pid))
+        until("its end", lambda: pid not in self.processes(lecture))
 
     def until_pair(self, lecture, leader=None, without=None):
         """Gives the agents of its leader and its standby, once that could take over."""
