@@ -1,6 +1,7 @@
 """Checks 1 and 2: nothing is sent before its reference is confirmed, and every picture verifies along a chain."""
 
 from collections import defaultdict
+from itertools import pairwise
 
 from records import KEYS, NEVER, FrameId
 from run import Run
@@ -64,6 +65,16 @@ def check_pictures(run: Run, viewer: Viewer, verdict: Verdict) -> None:
                            each.at, describe)
 
 
+def check_capture_order(run: Run, viewer: Viewer, verdict: Verdict) -> None:
+    """A later term makes a higher id, and need not make a later picture."""
+    shown = [each for each in viewer.events if each.name == "displayed"]
+    for earlier, later in pairwise(shown):
+        if earlier.frame[0] == later.frame[0]:
+            back = earlier.frame[2] - later.frame[2]
+            verdict.expect("checksums.capture_order", back <= 0, later.at,
+                           lambda: f"{viewer.name} goes back {back} captures to {later.frame[1:3]}")
+
+
 def check_takeovers(run: Run, verdict: Verdict) -> None:
     known: dict[int, set[FrameId]] = defaultdict(set)
     verified: dict[int, set[FrameId]] = defaultdict(set)
@@ -92,3 +103,4 @@ def check(run: Run, verdict: Verdict) -> None:
     for viewer in run.viewers.values():
         check_references(run, viewer, verdict)
         check_pictures(run, viewer, verdict)
+        check_capture_order(run, viewer, verdict)

@@ -61,6 +61,7 @@ def safety_damage(damage: Damage, run: Run, viewer: str) -> Iterator[tuple[str, 
     yield "checksums.chain", add(replace(shown, name="withdrew"))
     yield "checksums.takeover", drop(lambda each: each.name == "verified")
     yield "checksums.run_order", add(replace(first("displayed", 0, viewer=viewer), at=CALM))
+    yield "checksums.capture_order", add(replace(shown, at=CALM + 100 * MS))
     yield "common.confirmed", drop(of(viewer, "confirmed", CALM, SECOND))
     yield "common.cited", change(first("cited"), report=1 << 30)
     yield "common.slots", change(spine, count=9)
