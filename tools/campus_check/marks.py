@@ -10,7 +10,7 @@ from pathlib import Path
 
 WIDTH, HEIGHT = 16, 8  # in squares. Each pair of rows has 16 bits, and the second pair of each half inverts the first.
 TONES, LOWEST_HZ, STEP_HZ, ROOM_HZ = 128, 400, 20, 2600
-RATE, WINDOW = 16000, 800
+FPS, RATE, WINDOW = 30, 16000, 800
 SIGNS = bytes(byte >> 7 for byte in range(256))
 OPUS = ctypes.CDLL("libopus.so.0")
 OPUS.opus_decoder_create.restype = ctypes.c_void_p
@@ -19,13 +19,19 @@ Picture = tuple[int, float]  # its room, and when it was made
 Tone = tuple[int, int]  # its room, and the second in which it was made
 
 
+def made_at(clock: str, stamp: str) -> str:
+    """By the stamps, set to the clock when they were least behind it. So a starved sender is a camera with a queue."""
+    return f"(st(0,if(ld(1),min(ld(0),{clock}-{stamp}),{clock}-{stamp}+0*st(1,1)))+{stamp})"
+
+
 def sender(room: int, origin: int, urls: list[str]) -> list[str]:
     """FFmpeg as a room's encoder, which calls again by itself. The marks go by the wall clock."""
     number = f"floor(100*T)+{room}*2^30"
     squares = f"255*mod(floor(({number})/2^(X+16*floor(Y/4)))+floor(Y/2),2)"
-    picture = (f"settb=1/1000,setpts=RTCTIME/1000-{1000 * origin},format=gray,geq='{squares}',"
+    made = made_at(f"(RTCTIME/1e6-{origin})", f"N/{FPS}")
+    picture = (f"settb=1/1000,setpts='1000*{made}',format=gray,geq='{squares}',"
                "setpts=N/30/TB,scale=256:144:flags=neighbor")
-    hertz = f"{LOWEST_HZ + ROOM_HZ * room}+{STEP_HZ}*mod(floor(time(0)-{origin}),{TONES})"
+    hertz = f"{LOWEST_HZ + ROOM_HZ * room}+{STEP_HZ}*mod(floor({made_at(f'(time(0)-{origin})', 't')}),{TONES})"
     again = r"fifo_options=attempt_recovery=1\\:recover_any_error=1\\:recovery_wait_time=0.05\\:drop_pkts_on_overflow=1"
     return ["ffmpeg", "-v", "error", "-nostdin", "-re", "-f", "lavfi", "-i", f"color=s={WIDTH}x{HEIGHT}:r=30", "-re",
             "-f", "lavfi", "-i", f"aevalsrc='0.5*sin(2*PI*t*({hertz}))':s={RATE}:n=320", "-map", "0", "-map", "1",
@@ -59,7 +65,8 @@ def read_tones(samples: bytes, origin: int, near: float) -> list[tuple[float, To
     pitches = [read_pitch(signs[at:at + WINDOW]) for at in range(0, len(signs) - WINDOW, WINDOW)]
     steady = [(place * WINDOW / RATE, *divmod(one, ROOM_HZ // STEP_HZ))
               for place, (one, other) in enumerate(pairwise(pitches)) if one is not None and one == other]
-    return [(at, (room, origin + step + TONES * round((near - origin - step) / TONES))) for at, room, step in steady]
+    return [(at, (room, origin + step + TONES * round((near - origin - step) / TONES))) for at, room, step in steady
+            if step < TONES]
 
 
 def decode_opus(packets: list[bytes]) -> bytes:
@@ -73,7 +80,7 @@ def decode_opus(packets: list[bytes]) -> bytes:
 
 
 def as_ivf(frames: list[bytes]) -> bytes:
-    head = struct.pack("<4sHH4sHHIIII", b"DKIF", 0, 32, b"AV01", 256, 144, 30, 1, len(frames), 0)
+    head = struct.pack("<4sHH4sHHIIII", b"DKIF", 0, 32, b"AV01", 256, 144, FPS, 1, len(frames), 0)
     return head + b"".join(struct.pack("<IQ", len(each), place) + each for place, each in enumerate(frames))
 
 

@@ -44,6 +44,8 @@ class Viewer(protocol.Client):  # type: ignore[misc]
         self.packets: dict[int, bytes] = {}
         self.confirmed: set[int] = set()
         self.decoded = (0, 0)
+        self.shown = (0, 0)  # its epoch, and when it was captured
+        self.unshown: set[int] = set()  # places in `payloads`
 
     def confirm(self, sealed: bytes) -> None:
         frame = protocol.read(FRAME, sealed)
@@ -55,6 +57,11 @@ class Viewer(protocol.Client):  # type: ignore[misc]
         self.pieces.pop((frame["id"], frame["kind"]), None)
         if frame["epoch"] != self.decoded[0] or frame["id"] > self.decoded[1]:
             self.decoded = frame["epoch"], frame["id"]
+            is_older = frame["epoch"] == self.shown[0] and frame["captured"] < self.shown[1]
+            if is_older and frame["kind"] in protocol.KEY_KINDS:
+                self.unshown.add(len(self.payloads))
+            else:
+                self.shown = frame["epoch"], frame["captured"]
             self.payloads.append(frame["data"])
 
     def hear(self, stream: io.BytesIO) -> None:
@@ -140,5 +147,5 @@ class Pupil:
             samples = marks.decode_opus([viewer.packets[each] for each in sorted(viewer.packets)])
             tones = marks.read_tones(samples, origin, self.course["from"] + 30)
             self.campus.note("visit", sent=sent, host=host, frames=len(viewer.payloads),
-                             pictures=[picture for _, picture in pictures],
+                             pictures=[each for at, each in pictures if round(marks.FPS * at) not in viewer.unshown],
                              tones=sorted({tone for _, tone in tones}), **self.names)
