@@ -29,7 +29,7 @@ class Lecture:
 def book(campus: Campus, stream: str, length_s: int = HOUR, **more: object) -> Lecture:
     start = int(time.time())
     lecture = campus.ask("open", campus.controls[0], "/lectures", booking(stream, start, length_s, **more),
-                         timeout_s=10, who=stream, until=start + length_s)["answer"]["lecture"]
+                         who=stream, until=start + length_s)["answer"]["lecture"]
     return Lecture(stream, lecture, campus.output("ticket", "--bare", "--lecture", lecture),
                    campus.ask("setup", campus.controls[-1], f"/lectures/{lecture}/keys", "")["answer"])
 

@@ -121,14 +121,14 @@ def on_this_campus(campus: Campus, faults: list[Fault]) -> list[Fault]:
     return list({each.host: each for each in moved}.values())
 
 
-def play(campus: Campus, random: Random, mixes: Sequence[str], next_program: Path | None) -> None:
+def play(campus: Campus, random: Random, mixes: Sequence[str], next_program: Path) -> None:
     is_upgrading = True
     for drawn in draw(random, mixes):
         faults = on_this_campus(campus, drawn)
-        if faults[0].how == "upgrade" and (not next_program or faults != drawn):
+        if faults[0].how == "upgrade" and faults != drawn:
             continue
         print(", ".join(f"{each.how} {each.host}" for each in faults), flush=True)
-        if faults[0].how == "upgrade" and next_program:
+        if faults[0].how == "upgrade":
             # As in the manual, the upgrade stops for good if `status` fails.
             if is_upgrading := is_upgrading and is_well(campus):
                 upgrade(campus, faults[0].host, next_program)

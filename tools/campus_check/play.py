@@ -56,7 +56,7 @@ def go_through_faults(campus: Campus, options: argparse.Namespace, clients: list
         host.save_disk("old")
     time.sleep(NOTICE_S + 2 * mishaps.CALM_S)  # one lecture begins in peace
 
-    mishaps.play(campus, Random(options.seed), options.mix, options.next and options.next.resolve())
+    mishaps.play(campus, Random(options.seed), options.mix, options.next.resolve())
 
     mishaps.is_well(campus)
     campus.closing.set()
@@ -110,7 +110,8 @@ def main() -> None:
     parser.add_argument("folder", type=Path, help="a new one, for the record, the logs and the hosts' disks")
     parser.add_argument("--seed", type=int, required=True)
     parser.add_argument("--program", type=Path, default=ROOT / "build/holdfast")
-    parser.add_argument("--next", type=Path, help="a later release, to which hosts are upgraded between the faults")
+    parser.add_argument("--next", type=Path, help="a later release, to which hosts are upgraded between the faults; "
+                                                  "by default next-release/holdfast beside the program")
     parser.add_argument("--earlier", type=Path, help="a release to begin with, and to upgrade from before the faults")
     parser.add_argument("--sqlite", action="store_true", help="one control host, whose catalogue other hosts copy")
     parser.add_argument("--rooms-only", action="store_true", help="no long lectures, browsers or swarm: a lighter run")
@@ -118,6 +119,7 @@ def main() -> None:
     parser.add_argument("--class-size", type=int, default=32, help="the simulated viewers of each of three lectures")
     parser.add_argument("--mix", nargs="+", choices=mishaps.MIXES, help="the mixes of faults, in place of five drawn")
     options = parser.parse_args()
+    options.next = options.next or options.program.parent / "next-release/holdfast"
     isolate()
     options.folder.mkdir(parents=True)
     campus = Campus(options.folder.resolve(), (options.earlier or options.program).resolve(), not options.sqlite,
