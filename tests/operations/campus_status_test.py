@@ -5,6 +5,7 @@ import re
 import signal
 import socket
 import subprocess
+import time
 import tomllib
 import unittest
 
@@ -72,6 +73,13 @@ class CampusTest(ProcessTest):
         self.control.kill()
         self.assertIn("does not answer", self.holdfast("status", code=1))
         self.assertRegex(self.holdfast("doctor", code=1), r"(?s)FAIL +control 1 +API.*ok +relay 3 +WebTransport")
+
+    def test_a_wait_covers_a_listed_host_that_is_still_starting(self):
+        self.serve_campus()
+        until("the hosts", lambda: len(json.loads(self.admin(self.port, "/hosts")[1])["hosts"]) == 5)
+        began_at = time.monotonic()
+        self.holdfast("status", "--wait", 60)
+        self.assertGreaterEqual(time.monotonic() - began_at, 5, "ingest-1 was given no time to report")
 
     def test_a_relay_that_is_retired_in_mid_lecture_is_not_missed(self):
         self.serve_campus()

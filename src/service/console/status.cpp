@@ -176,15 +176,27 @@ json ask_recorders(json status, const RecorderSettings& settings) {
   return status;
 }
 
+// A campus is well without a host that control has never heard of, though that may only be starting.
+bool lacks_one_of(const std::vector<std::string>& listed, const json& status) {
+  if (status.at("role") != "control") return false;
+  return std::ranges::any_of(listed, [&](const std::string& name) {
+    return std::ranges::none_of(status.at("hosts"),
+                                [&](const json& host) { return host.at("name") == name; });
+  });
+}
+
 // A server that stopped just before the wait began is still well by its last heartbeat. So the wait goes on,
 // past its time if need be, until that server is heard or missed.
-json await_status(const std::function<json()>& ask, Duration patience) {
+json await_status(const std::function<json()>& ask, Duration patience,
+                  const std::vector<std::string>& listed) {
+  constexpr Duration kTimeToReport = 5s;
   if (patience == Duration{}) return ask();
   for (const Instant began_at = monotonic_now();; std::this_thread::sleep_for(AdminClient::kPollPeriod)) {
     const Instant now = monotonic_now();
     const bool is_late = now >= began_at + patience;
     try {
       json status = ask();
+      if (!is_late && now < began_at + kTimeToReport && lacks_one_of(listed, status)) continue;
       const bool is_fresh = now - status.value("oldest_news_ms", std::int64_t{0}) * 1ms >= began_at;
       if (is_well(status) ? is_fresh : is_late) return status;
     } catch (const ServerError&) {
@@ -211,7 +223,8 @@ std::function<json()> choose_question(const Sources& sources, const std::string&
 }  // namespace
 
 bool show_status(const Sources& sources, const StatusOptions& options, std::ostream& out) {
-  const json status = await_status(choose_question(sources, options.admin), from_seconds(options.wait_s));
+  const json status = await_status(choose_question(sources, options.admin), from_seconds(options.wait_s),
+                                   listed_hosts(sources));
   if (options.as_json) {
     out << status << '\n';
   } else if (status.value("protocol", 0) != kFleetProtocolVersion) {
