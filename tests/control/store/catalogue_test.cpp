@@ -7,6 +7,7 @@
 #include <fstream>
 
 #include "control/bulletin/control_key.h"
+#include "control/copy/copy_folder.h"
 
 namespace holdfast {
 namespace {
@@ -76,6 +77,14 @@ class StoredFormat : public testing::Test {
     return Catalogue(copy);
   }
 
+  [[nodiscard]] auto relays_bulletin() const {
+    std::vector<std::string> keys(1);
+    std::ifstream(samples / "public_key") >> keys[0];
+    std::ostringstream text;
+    text << std::ifstream(samples / "relay-1.bulletin").rdbuf();
+    return open_bulletin(text.str(), keys);
+  }
+
   std::filesystem::path samples = HOLDFAST_SOURCE_DIR "/tests/control/store/0.6.0";
   std::string copy = testing::TempDir() + "catalogue-" + std::to_string(getpid());
 };
@@ -107,11 +116,7 @@ TEST_F(StoredFormat, TheCatalogueAndAHostsBulletinOfRelease060OpenWhole) {
   EXPECT_EQ(bulletin.lectures.at(open.id).plan.voters.size(), 3U);
   EXPECT_TRUE(bulletin.hosts.at(host_of(RelayId{4})).is_retired);
 
-  std::vector<std::string> keys(1);
-  std::ifstream(samples / "public_key") >> keys[0];
-  std::ostringstream text;
-  text << std::ifstream(samples / "relay-1.bulletin").rdbuf();
-  EXPECT_EQ(open_bulletin(text.str(), keys), bulletin);
+  EXPECT_EQ(relays_bulletin(), bulletin);
 }
 
 TEST_F(StoredFormat, TheCatalogueAndAHostsBulletinOfRelease070OpenWholeAndItsOrdersHold) {
@@ -125,11 +130,7 @@ TEST_F(StoredFormat, TheCatalogueAndAHostsBulletinOfRelease070OpenWholeAndItsOrd
   EXPECT_THAT(catalogue.students().attendance(law[0]), HasSubstr(R"("Zoë King",10,600,)"));
   EXPECT_EQ(catalogue.revocations().in_force(0, 9).at(0).student, "s1025");
 
-  std::vector<std::string> keys(1);
-  std::ifstream(samples / "public_key") >> keys[0];
-  std::ostringstream text;
-  text << std::ifstream(samples / "relay-1.bulletin").rdbuf();
-  EXPECT_EQ(open_bulletin(text.str(), keys), catalogue.bulletin());
+  EXPECT_EQ(relays_bulletin(), catalogue.bulletin());
 
   std::vector<BookedLecture> file = law;
   for (BookedLecture& row : file) row.record = true;
@@ -149,6 +150,71 @@ TEST_F(StoredFormat, TheBookingsOfRelease070HaveNoRoomUntilAFileGivesThemOne) {
   EXPECT_THAT(again.list({.stream = "law"}),
               testing::Each(testing::Field(&BookedLecture::room, "Moot court")));
   EXPECT_EQ(again.rooms().at(room_id("moot-court")).name, "Moot court");
+}
+
+void expect_timetable_of_080(Catalogue& catalogue) {
+  const BookedLecture moot = catalogue.list({.stream = "moot"}).at(0);
+  EXPECT_EQ(moot.title, "Zoë's moot");
+  EXPECT_TRUE(moot.record && moot.is_in(room_id("main hall")) && !moot.orders.empty());
+  const CampusRoom hall = catalogue.rooms().at(room_id("Main Hall"));
+  EXPECT_EQ(hall.delay_s, 20U);
+  EXPECT_NE(hall.keyed_at, sys_seconds{});
+  const std::vector<BookedLecture> fed = catalogue.list({.stream = "PHYS-101"});
+  ASSERT_EQ(fed.size(), 2U);
+  EXPECT_EQ(fed[1].room, "Hörsaal 2");
+  EXPECT_THAT(catalogue.calendars().coming(moot.from, "34683706992830776", {}),
+              ElementsAre(testing::Key(fed[0].id), testing::Key(fed[1].id)));
+  EXPECT_EQ(catalogue.revocations().in_force(0, 9).at(0).student, "s1025");
+}
+
+void expect_students_of_080(Catalogue& catalogue) {
+  const BookedLecture law = catalogue.list({.stream = "law"}).at(0);
+  EXPECT_THAT(catalogue.students().attendance(law), HasSubstr(R"("s1024","Zoë King",0,)"));
+  ForumTables forums = catalogue.forums();
+  const CountedTopic asked =
+      forums.questions(law.id, Topic::State::kApproved, ForumTables::Order::kOldest, 9).at(0);
+  EXPECT_EQ(asked.text, "Is that a tort?");
+  EXPECT_EQ(asked.name, "Zoë King");
+  EXPECT_THAT(asked.counts, ElementsAre(1));
+  const std::vector<CountedTopic> polls = forums.polls(law.id);
+  ASSERT_THAT(polls, ElementsAre(testing::Field(&Topic::state, Topic::State::kShared),
+                                 testing::Field(&Topic::state, Topic::State::kDraft)));
+  EXPECT_THAT(polls[0].choices, ElementsAre("Ann", "Ben"));
+  EXPECT_THAT(polls[0].counts, ElementsAre(1, 1));
+  EXPECT_EQ(polls[0].by_shared_links, 1U);
+  const StoredVote vote = forums.votes(law.id, polls[0].id, true).at(1);
+  EXPECT_EQ(vote.student, "s1024");
+  EXPECT_EQ(vote.choice, 1U);
+}
+
+TEST_F(StoredFormat, TheRoomsFeedsAndForumsOfRelease080OpenWhole) {
+  samples = HOLDFAST_SOURCE_DIR "/tests/control/store/0.8.0";
+  Catalogue catalogue = open("catalogue.sqlite");
+  expect_timetable_of_080(catalogue);
+  expect_students_of_080(catalogue);
+
+  const Bulletin own = catalogue.bulletin();
+  Bulletin relays = relays_bulletin();
+  for (auto& [id, booking] : relays.closed) {
+    EXPECT_THAT(booking.input, testing::StartsWith("sealed:"));
+    booking.input = own.closed.at(id).input;
+  }
+  EXPECT_EQ(relays, own);
+  EXPECT_EQ(own.rooms, catalogue.rooms());
+  EXPECT_EQ(own.pauses.at(catalogue.list({.stream = "law"}).at(0).id).size(), 2U);
+}
+
+TEST_F(StoredFormat, ASealedCopyOfRelease080GivesANewCatalogueAllOfThat) {
+  const CopyFolder kept(HOLDFAST_SOURCE_DIR "/tests/control/store/0.8.0/relay-1.catalogue");
+  const std::array seals{copy_seal("a-sample-that-guards-nothing-number-3")};
+  Catalogue catalogue(":memory:");
+  for (const auto& [file, size] : kept.files()) {
+    const OpenedRows opened = open_rows(seals, kept.read(file, 0));
+    EXPECT_EQ(opened.end, size);
+    catalogue.take_rows(opened.rows);
+  }
+  expect_timetable_of_080(catalogue);
+  expect_students_of_080(catalogue);
 }
 
 }  // namespace

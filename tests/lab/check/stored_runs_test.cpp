@@ -91,6 +91,25 @@ TEST(Version3, OpensWithEachLecturesFigures) {
   EXPECT_EQ(report.lectures.at("botany").frames_displayed, 79U);
 }
 
+// The same of 0.8.0, from `sim` and from `trial`.
+TEST(Version3, OpensWithADenseLectureOnHostsThatStall) {
+  const Report report = check_records(read_records(HOLDFAST_SOURCE_DIR "/tests/lab/check/version-3-dense"));
+  EXPECT_TRUE(report.passed());
+  EXPECT_EQ(report.events, 6109U);
+  EXPECT_EQ(report.all.frames_displayed, 497U);
+  EXPECT_EQ(report.handshakes, 9U);
+  EXPECT_NEAR(report.picture_share.value_or(0), 0.591, 0.001);
+}
+
+TEST(Version3, OpensWithWhereTheTimeWent) {
+  const Report report = check_records(read_records(HOLDFAST_SOURCE_DIR "/tests/lab/check/version-3-trial"),
+                                      {.with_time_table = true});
+  EXPECT_TRUE(report.passed());
+  EXPECT_EQ(report.events, 5638U);
+  EXPECT_EQ(report.all.frames_displayed, 440U);
+  EXPECT_THAT(report.time.value().hosts, testing::Not(testing::IsEmpty()));
+}
+
 // Between them they have two encoders, and a second start of an encoder and of a relay.
 TEST(StoredRun, IsRefusedWithoutAnyOneOfItsLogs) {
   for (const char* folder : {"version-1", "version-2"}) {

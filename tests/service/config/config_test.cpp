@@ -299,9 +299,12 @@ TEST_P(ConfigOfRelease, AndItsLinksStillWork) {
   expect_sample_links(samples, relays[0].access);
 }
 
+class CampusOfRelease : public ConfigOfRelease {};
+INSTANTIATE_TEST_SUITE_P(Stored, CampusOfRelease, testing::Values("0.6.0", "0.7.0", "0.8.0"));
+
 // `init --control` wrote the file, and the control service signed the links.
-TEST_F(ConfigTest, TheFileAndTheLinksOfACampusOfVersion060StillWork) {
-  const std::filesystem::path samples = HOLDFAST_SOURCE_DIR "/tests/service/config/0.6.0";
+TEST_P(CampusOfRelease, HasAFileAndLinksThatStillWork) {
+  const auto samples = std::filesystem::path(HOLDFAST_SOURCE_DIR) / "tests/service/config" / GetParam();
   sources.file = samples / "holdfast.toml";
   for (const char* key : {"relay.id", "agent.id", "ingest.id", "recorder.id"}) sources.flags[key] = "1";
   const Settings settings = load_settings(sources);
@@ -312,6 +315,16 @@ TEST_F(ConfigTest, TheFileAndTheLinksOfACampusOfVersion060StillWork) {
   EXPECT_NO_THROW(require_fit(settings.recorder));
   expect_sample_links(samples, settings.relay.access, "physics");
   EXPECT_EQ(student_id("s1025", "physics"), RevocationId{0x25ab642c2272560c}) << "stored revocations hold it";
+}
+
+// `room keys` of that release printed the key, which stands in the room's encoder for years.
+TEST_F(ConfigTest, TheFeedsAndTheRoomsKeysOfVersion080StillHold) {
+  sources.file = HOLDFAST_SOURCE_DIR "/tests/service/config/0.8.0/holdfast.toml";
+  const Settings settings = load_settings(sources);
+  EXPECT_EQ(settings.control.calendars.size(), 1U);
+  EXPECT_EQ(format_room_id(room_id("Main Hall")), "room-111b7d2894fe7de3");
+  EXPECT_EQ(room_key(settings.control.server.presenters_secret(), room_id("Main Hall"), {}),
+            "fc6a97d0edb197b4b3bd44bb4ae07d03");
 }
 
 TEST_F(ConfigTest, TheStarterFileOfACampusHasASecondIngestOnAnotherHost) {

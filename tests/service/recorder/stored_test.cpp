@@ -1,6 +1,8 @@
 // The folders in stored/ are recorders' disks as those releases left them, but for the copies that seek. In
 // each, one lecture was deleted, and the other had a pause between the captions "First." and "Second.". Under
 // 0.7.0, "Private." was posted in that pause, and what came before "First." was deleted in an earlier one.
+// Under 0.8.0, "Private." was posted there too, 2 s with the caption "Cut." were cut, and the whole was
+// hidden.
 #include "library_rig.h"
 #include "media/archive/archive_reader.h"
 
@@ -15,6 +17,8 @@ struct Release {
   int frames;  // that the release itself plays
   int packets;
   std::size_t pauses;
+  std::size_t cuts = 0;
+  bool is_hidden = false;
 
   friend void PrintTo(const Release& release, std::ostream* out) { *out << release.version; }
 };
@@ -49,7 +53,8 @@ class Stored : public OneLibrary, public testing::WithParamInterface<Release> {
 };
 
 INSTANTIATE_TEST_SUITE_P(ByRelease, Stored,
-                         testing::Values(Release{"0.6.0", 390, 626, 0}, Release{"0.7.0", 122, 466, 3}));
+                         testing::Values(Release{"0.6.0", 390, 626, 0}, Release{"0.7.0", 122, 466, 3},
+                                         Release{"0.8.0", 542, 957, 0, 1, true}));
 
 TEST_P(Stored, RecordingOpensWholeAlsoAfterARestart) {
   for (int start = 0; start < 2; ++start, restart()) {
@@ -62,6 +67,19 @@ TEST_P(Stored, RecordingOpensWholeAlsoAfterARestart) {
     EXPECT_THAT(library->notes_of("art"), ElementsAre(testing::Field(&RecordingNote::is_deleted, true)));
     expect_it_whole(library->folder_of(kept.lecture));
   }
+}
+
+TEST_P(Stored, OrdersHoldByTheNoteAloneAndByTheirOwnFilesAlone) {
+  const auto expect_orders = [](const RecordingOrders& orders) {
+    EXPECT_EQ(orders.cuts.size(), GetParam().cuts);
+    EXPECT_EQ(orders.is_hidden(), GetParam().is_hidden);
+  };
+  expect_orders(kept.orders);
+  EXPECT_EQ(kept.erased, kept.orders.cuts);
+  library.reset();
+  fs::remove(root / "disk" / format_lecture_id(kept.lecture) / kNoteFile);
+  restart();
+  expect_orders(library->book().all()[kept.lecture]);
 }
 
 TEST_P(Stored, RecordingIsFetchedWholeByAnEmptyRecorder) {
