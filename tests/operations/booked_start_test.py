@@ -49,14 +49,16 @@ class BookedStartTest(base.WithRecorders, PoolRig):
         return until("a picture, sound and a caption", lambda: all(firsts := self.firsts()) and firsts)
 
     def test_a_hall_that_calls_early_is_live_at_the_start_with_no_key_and_no_control(self):
-        start = self.book_recorded(25)
+        start = self.book_recorded(30)
         until("both encoders", lambda: sorted(self.states(self.lecture).values()) == ["leads", "ready"])
         self.hall(key_every=3000)
-        time.sleep(start - 3 - time.time())
+        time.sleep(start - 8 - time.time())
         self.assertEqual(self.api(f"/lectures/{self.lecture}")["state"], "open")
         self.assertNotIn("no picture reaches", self.holdfast("status"))
         self.assertEqual(self.caption("Private."), 409)
         self.control.send_signal(signal.SIGSTOP)
+        time.sleep(max(start - 3 - time.time(), 0))
+        self.assertTrue(self.caption("Private.") == 409 or time.time() >= start)
         picture, sound, caption = self.until_all_is_kept()
         self.assertGreaterEqual(min(picture, sound, caption), start)
         self.assertLess(picture, start + 4)
@@ -87,10 +89,13 @@ class BookedStartTest(base.WithRecorders, PoolRig):
         start = self.book_recorded(-60)
         self.hall()
         self.until_all_is_kept()
-        end = int(time.time()) + 10
+        disks = list(self.folder.glob("hosts.toml.state/*.bulletin"))
+        end = int(time.time()) + 14
         for time_ in (end - 5, end):
             self.api("/lectures", {"stream": "law", "from": datetime.fromtimestamp(start, UTC).isoformat(),
                                    "until": datetime.fromtimestamp(time_, UTC).isoformat()})
+            # An earlier end is confirmed once it is stored, which may be before the hosts have it.
+            until("each host to have it", lambda: all(f'"until":{time_}' in each.read_text() for each in disks))
         self.kill(self.control)
         time.sleep(end + 6 - time.time())
         last = max(date for kind, _, date, _ in dated_entries(self.archive(1, self.lecture)) if kind == SOUND)
@@ -125,7 +130,7 @@ class BookedStartTest(base.WithRecorders, PoolRig):
     def test_a_camera_waits_for_the_start_or_an_order(self):
         self.book_recorded(600, "--input", "lavfi:testsrc=s=160x90[out0];sine[out1]")
         time.sleep(3)
-        self.assertEqual(self.caption("Private."), 409)
+        self.assertEqual(until("the relay to know the lecture", lambda: {self.caption("Private.")} & {202, 409}), {409})
         said_at = time.time()
         self.holdfast("lecture", "start", "law")
         self.assertGreaterEqual(min(self.until_all_is_kept()), said_at)

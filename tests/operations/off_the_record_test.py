@@ -110,7 +110,9 @@ class OnACampus(WithOneCourse):
             return json.loads(get(self.viewer_port[1], f"/recorders?ticket={ticket}")[1])["recording"]
         self.agents[leader].send_signal(signal.SIGSTOP)
         with ThreadPoolExecutor() as pool:
-            ordered_at, order = time.time(), pool.submit(self.record, False)
+            order = pool.submit(self.record, False)
+            until("the order to be stored", lambda: not self.api(f"/lectures/{lecture}").get("record"))
+            ordered_at = time.time()
             time.sleep(3)
             self.assertTrue(is_lit() and not order.done())
             self.agents[leader].send_signal(signal.SIGCONT)

@@ -278,10 +278,10 @@ class StandbyInputTest(ProcessTest):
         self.assertEqual(self.frames_of(2), 0, "the standby played it again")
 
     def test_a_standby_whose_copy_ends_before_the_leaders_place_plays_none_of_it(self):
-        talk, cut = self.record("talk.ts", 8, "-muxrate", "3M"), self.folder / "cut.ts"
-        cut.write_bytes(talk.read_bytes()[:talk.stat().st_size // 2])
+        talk, cut = self.record("talk.ts", 40, "-muxrate", "3M"), self.folder / "cut.ts"
+        cut.write_bytes(talk.read_bytes()[:talk.stat().st_size // 10])
         leader = self.serve("encoder", 1, "--input", talk)
-        until("most of it", lambda: self.frames_of(1) > 6 * FPS or self.status(1)["source"] == "ended")
+        until("more than the copy", lambda: self.frames_of(1) > 6 * FPS)
         standby = self.serve("encoder", 2, "--input", cut)
         self.wait_beside(standby)
         leader.kill()

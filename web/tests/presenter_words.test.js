@@ -5,6 +5,7 @@ import { launch, Tab } from "./rig/browser.js";
 import { startCampus } from "./rig/campus.js";
 import { scopedTest } from "./rig/checks.js";
 import { Presenter, presenterArgs, untilColour } from "./rig/presenter.js";
+import { until } from "./rig/processes.js";
 
 const [red, green] = ["#c03020", "#20a040"];
 
@@ -13,6 +14,11 @@ function setUp(scope, options) {
     startCampus(scope, { relays: 1, ...options }),
     launch(scope, "chromium", { args: presenterArgs }),
   ]);
+}
+
+function untilSpoken(tab, pattern) {
+  const read = () => spoken(tab);
+  return until(pattern, async () => pattern.test(await read()), read);
 }
 
 function clockAt({ page }, time) {
@@ -26,16 +32,13 @@ scopedTest("a lecture that follows another opens at that one's end, and its page
     const before = await campus.book(stream, { from, until: from + 10, input: "" });
     const { presenterLink } = await campus.book(stream, { from: from + 10.1, input: "" });
     const presenter = await Presenter.open(browser, presenterLink, red);
-    await presenter.untilText("until", /^Opens /);
+    // A host that a page has not asked for 5 s forgets the booking, and must ask control again.
     const opens = await clockAt(presenter, before.until);
-    assert.ok((await presenter.text("until")).includes(`${opens}, when the lecture before it ends`));
+    await presenter.untilText("until", new RegExp(`^Opens .*${opens}, when the lecture before it ends`));
     await presenter.press("share");
     await presenter.untilState("early");
-    assert.match(
-      await spoken(presenter),
-      /Students see and hear nothing until .*\d.*waits for the one before/,
-    );
-    assert.match(await presenter.text("countdown"), from < 0 ? /^Live in [45]:\d\d$/ : /^$/);
+    await untilSpoken(presenter, /Students see and hear nothing until .*\d.*waits for the one before/);
+    await presenter.untilText("countdown", from < 0 ? /^Live in [45]:\d\d$/ : /^$/);
     assert.equal(await presenter.page.$("#start:not([hidden])"), null);
     await auditSizes(presenter, `presenter-follows-${stream}`);
 

@@ -11,11 +11,11 @@ namespace holdfast {
 namespace {
 
 Call call_to(const HttpServer& server) {
-  return {.url = "http://" + format_address(loopback_address(server.port())), .timeout = 2s};
+  return {.url = "http://" + format_address(loopback_address(server.port())), .timeout = 5s};
 }
 
 TEST(HttpClient, WaitsForALongAnswerThatKeepsComing) {
-  const std::string file(500'000, '.');
+  const std::string file(1'250'000, '.');
   HttpServer server({.listen = loopback_address(0),
                      .handler = [&](const HttpRequest&) { return HttpResponse{.file = file}; }});
   server.limit_downloads(1.1);
