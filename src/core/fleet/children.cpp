@@ -11,6 +11,8 @@ namespace {
 
 constexpr Duration kLongestHold = 1s;  // past the lag limit
 constexpr std::size_t kCheckpointKeepers = 2;
+// By then the viewers of a relay that has gone to the other encoder have shown this one's last frame.
+constexpr Duration kDesertedViewersWatch = 1s;
 
 }  // namespace
 
@@ -45,7 +47,8 @@ bool Children::on_message(Instant now, const Address& from, const Envelope& enve
     return false;
   }
   Child& child = **found;
-  if (wire::dispatch<wire::Dismissal>(message, [&](wire::Dismissal /*dismissal*/) { dismiss(child); }))
+  if (wire::dispatch<wire::Dismissal>(message,
+                                      [&](wire::Dismissal /*dismissal*/) { on_goodbye(now, child); }))
     return false;
   bool is_new_report = false;
   wire::dispatch<wire::Receipt>(message, [&](const wire::Receipt& receipt) {
@@ -65,6 +68,24 @@ bool Children::on_message(Instant now, const Address& from, const Envelope& enve
   });
   deadline_ = std::min(deadline_, deadline_of(child));
   return is_new_report;
+}
+
+// A relay that follows the other encoder asks this one for a spare session before it ends the counted one.
+void Children::on_goodbye(Instant now, const Child& child) {
+  const auto tells_of_rival = [&](const auto& other) {
+    return other->attach().relay == child.attach().relay && other->age(now) < child.age(now) &&
+           is_fed_by_rival(other->attach());
+  };
+  if (child.report() && child.report()->holdings.slowest != FrameId{} &&
+      std::ranges::any_of(children_, tells_of_rival))
+    deserted_at_ = now;
+  dismiss(child);
+}
+
+// An encoder that has only just started has no run yet.
+bool Children::is_fed_by_rival(const wire::Attach& attach) const {
+  return self_ == kRoot && attach.fed_by != Run{} &&
+         !have_same_encoder(attach.fed_by, welcome_.own_run.value_or(Run{}));
 }
 
 void Children::note_full_queue(Instant now, const Child& child) {
@@ -107,10 +128,8 @@ Placement Children::placement_of(Instant now, const wire::Attach& attach) const 
     return {.here = welcome_.followers && has_room};
   if (attach.role == wire::ChildRole::kSpare)
     return {.here = welcome_.spares && (self_ == kRoot ? has_room : has_room_for_spare(children_))};
-  // An encoder that has only just started has no run yet.
-  const bool is_rivals = self_ == kRoot && attach.fed_by != Run{} &&
-                         !have_same_encoder(attach.fed_by, welcome_.own_run.value_or(Run{}));
-  if (!welcome_.counted || is_rivals || (welcome_.only_referred && !attach.is_referred)) return {};
+  if (!welcome_.counted || is_fed_by_rival(attach) || (welcome_.only_referred && !attach.is_referred))
+    return {};
   if (has_room && std::ranges::count(voters_, attach.relay) > 0) return {.here = true};
   if (children_.size() >= welcome_.room) {
     if (Child* other = smallest_subtree(now, children_, attach)) return {.under = other};
@@ -183,6 +202,7 @@ void Children::send_sound(Instant now) {
 
 void Children::set_feeding(Instant now, bool feeding) {
   feeding_ = feeding;
+  deserted_at_ = kLongAgo;
   for (const auto& child : children_) {
     child->stop_feeding();
     if (feeding) child->backfill(cache_);
@@ -293,6 +313,8 @@ void Children::hand_over_all() {
 Tally Children::tally(Instant now, SourceTime source_now, wire::Holdings own, Duration lag_limit,
                       Duration common_age) const {
   Tally tally{.holdings = std::move(own)};
+  if (now - deserted_at_ < kDesertedViewersWatch && common_age < kOldestHeldCommon)
+    tally.holdings = {.abstains = false};
   for (const auto& child : children_) {
     if (!child->report()) continue;
     wire::Holdings holdings = child->report()->holdings;

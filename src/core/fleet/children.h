@@ -85,6 +85,8 @@ class Children {
 
  private:
   void on_attach(Instant now, const Address& from, const wire::Attach& attach);
+  void on_goodbye(Instant now, const Child& child);
+  [[nodiscard]] bool is_fed_by_rival(const wire::Attach& attach) const;
   void reject(const Address& to, std::uint64_t nonce, RefusalReason reason);
   void dismiss(const Child& child, bool handover = false);
   [[nodiscard]] Address next_top_relay(Instant now, const Child& child);
@@ -116,6 +118,7 @@ class Children {
   bool feeding_ = true;
   Instant reported_at_ = kLongAgo;    // by any child
   Instant hearing_since_ = kLongAgo;  // a silence of all of them may have been this server's own fault
+  Instant deserted_at_ = kLongAgo;    // a relay last took viewers from this lead to the other encoder
   Instant deadline_ = kNever;
   Instant next_tidy_at_ = kLongAgo;
   std::uint64_t sent_bytes_ = 0;

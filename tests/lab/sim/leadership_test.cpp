@@ -45,6 +45,22 @@ TEST(Leadership, HalfOfTheRelaysElectNobodyWhileTheLeaderFeedsThem) {
   EXPECT_EQ(run_played("heal").events(EventKind::kLed).size(), 1);
 }
 
+// The far relay has no viewers, and its goodbye comes last. The class still shows the old leader's frames.
+TEST(Leadership, ADeposedLeaderDeclaresNothingByTheRelaysThatAreLeft) {
+  const SimulatedRun run(small_scenario(R"({"encoders": 2, "duration_s": 12, "stream": {"playout_ms": 500},
+      "sites": [{"name": "near", "relays": [0, 2], "core_rtt_ms": 2, "core_loss_pct": 0, "max_viewers": 20, "egress_mbps": 1000},
+                {"name": "far", "relays": [3, 3], "core_rtt_ms": 80, "core_loss_pct": 0, "max_viewers": 20, "egress_mbps": 1000}],
+      "cohorts": [{"name": "class", "link": "plain", "count": 6, "relays": [0, 2],
+                   "joins": [{"from_s": 1, "to_s": 3, "count": 6}]}],
+      "events": [{"at_s": 10, "kind": "pause", "who": {"role": "encoder"}, "for_s": 0.15}]})"));
+  run.expect_all_checks();
+  ASSERT_EQ(run.events(EventKind::kSteppedDown).size(), 1);
+  for (const auto& [at, declared] : run.events(EventKind::kCommonDeclared)) {
+    if (at < 5s) continue;
+    EXPECT_GE(declared.count, 3) << "relays cited at " << to_seconds(at);
+  }
+}
+
 TEST(Leadership, SendsNoKeyThatANewTermMakesUseless) {
   const SimulatedRun run = run_played("wasted-key");
   EXPECT_EQ(join_keys_after(run, 26s), 1);
