@@ -10,6 +10,8 @@ namespace {
 constexpr Duration kCourierPeriod = 1s;
 // With nobody to ask, its disk is all that there is to go by.
 constexpr Duration kLongestSilence = 2s;
+// For any longer between two turns it has stood still, and could hear nobody.
+constexpr Duration kLongestTurn = 500ms;
 constexpr std::size_t kPieceBytes = 1100;
 
 }  // namespace
@@ -54,41 +56,42 @@ void BulletinCourier::ask(const Address& relay) {
 
 void BulletinCourier::keep_house(Instant now) {
   has_heard_control_ = has_heard_control_ || control_.is_current();
-  behind_until_ = std::min(behind_until_, has_heard_control_ ? now : now + kLongestSilence);
+  silence_ += std::clamp<Duration>(now - std::exchange(turn_at_, now), {}, kLongestTurn);
+  is_behind_ = is_behind_ && !has_heard_control_ && silence_ < kLongestSilence;
   if (progress_at_ < now - kLongestSilence) text_ = std::string();
   if (has_heard_control_) return;
   if (!text_.empty()) return ask(source_);
-  if (now < ask_at_ && !is_behind(now)) return;
+  if (now < ask_at_ && !is_behind_) return;
   ask_at_ = now + kCourierPeriod;
   const std::vector<Address> relays = relays_beside(id_, control_.bulletin());
   if (!relays.empty()) ask(relays[(id_.number + asked_++) % relays.size()]);
 }
 
-void BulletinCourier::answer(Instant now, const Address& asker, const Question& question) {
+void BulletinCourier::answer(const Address& asker, const Question& question) {
   const auto [revision, text] = control_.signed_bulletin();
   Piece piece{.revision = revision, .offset = question.offset};
   if (revision > question.after && question.offset < text->size()) {
     piece.size = static_cast<std::uint32_t>(text->size());
     piece.bytes = text->substr(question.offset, kPieceBytes);
   }
-  if (!piece.bytes.empty() || !is_behind(now)) fleet_.send_to_server(asker, wire::write(piece).view(), {});
+  if (!piece.bytes.empty() || !is_behind_) fleet_.send_to_server(asker, wire::write(piece).view(), {});
 }
 
 void BulletinCourier::take(Instant now, const Address& from, const Piece& piece) {
-  if (piece.bytes.empty() && text_.empty()) behind_until_ = std::min(behind_until_, now);
+  if (piece.bytes.empty() && text_.empty()) is_behind_ = false;
   if (has_heard_control_ || piece.bytes.empty() || piece.offset != text_.size()) return;
   if (text_.empty()) std::tie(source_, revision_) = std::pair(from, piece.revision);
   if (from != source_ || piece.revision != revision_) return;
   text_ += piece.bytes;
   progress_at_ = now;
-  if (is_behind(now)) behind_until_ = now + kLongestSilence;
+  silence_ = {};
   if (text_.size() < piece.size) return ask(from);
   control_.take_from_peer(std::exchange(text_, {}));
-  behind_until_ = std::min(behind_until_, now);
+  is_behind_ = false;
 }
 
 void BulletinCourier::on_message(Instant now, const Address& from, ByteView message) {
-  wire::dispatch<Question>(message, [&](const Question& question) { answer(now, from, question); });
+  wire::dispatch<Question>(message, [&](const Question& question) { answer(from, question); });
   wire::dispatch<Piece>(message, [&](const Piece& piece) { take(now, from, piece); });
 }
 

@@ -19,14 +19,14 @@ class BulletinCourier {
   void keep_house(Instant now);
   void on_message(Instant now, const Address& from, ByteView message);
   // It has just started, and may yet get one.
-  [[nodiscard]] bool is_behind(Instant now) const { return now < behind_until_; }
+  [[nodiscard]] bool is_behind() const { return is_behind_; }
 
  private:
   struct Question;
   struct Piece;
 
   void ask(const Address& relay);
-  void answer(Instant now, const Address& asker, const Question& question);
+  void answer(const Address& asker, const Question& question);
   void take(Instant now, const Address& from, const Piece& piece);
 
   HostId id_;
@@ -35,7 +35,9 @@ class BulletinCourier {
   bool has_heard_control_ = false;
   std::size_t asked_ = 0;
   Instant ask_at_ = kLongAgo;
-  Instant behind_until_ = kNever;
+  bool is_behind_ = true;
+  Instant turn_at_ = kNever;
+  Duration silence_{};  // of the others, while it ran
   // Of the one that is being fetched:
   Address source_;
   std::uint64_t revision_ = 0;

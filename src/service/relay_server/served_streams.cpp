@@ -179,7 +179,7 @@ void ServedStreams::shut_out_revoked() {
   server_.ports->expel_revoked(revocations_.all());
   const Instant now = server_.basics.clock().now();
   switchboard_.hold_viewers(control_ && courier_ && control_->bulletin().revision > 0 &&
-                            (revocations_.is_behind(now) || courier_->is_behind(now)));
+                            (revocations_.is_behind(now) || courier_->is_behind()));
 }
 
 void ServedStreams::keep_seats_for_later(const HostOffer& offer) {
