@@ -186,6 +186,15 @@ In seed 7212 one lecture's encoders also took the lead from each other five time
 **Handshakes follow the fleet's fullness.** A viewer who was never refused opened 4 to 5 connections in its first 3 s, whatever its lecture's size, and about 7.5 later. The later ones rose from under 200 a second, before 60 s, to 1,300 and 1,800 at 80 to 90 s.
 A relay that is nearly full tells those who wait that it is not `ready`, so they dial another. That is the likely cause, but the records do not say why a connection was opened.
 
+## The runs of the release
+
+The questions, written before the runs:
+
+1. Does the campus seat everyone, now that a relay of one thread keeps its trunks' work once, and [the finds above](bugs/v08-starved-hosts.md) are cured? What fails then?
+2. On the final servers, does the lecture hold on three seeds, and the campus on two? What do the relays cost beside 0.7.0's?
+
+The hosts are laid out as last time, and the rule for those that fell behind is unchanged. Afterwards the same hosts play the fault search and the crowds in `sim`, which need about 20 hours of one core.
+
 ## What is next
 
 1. On one thread, keep the trunks' work once and not twice, and see whether those admitted still hold. `trial` can show that on slowed cores.

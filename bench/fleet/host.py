@@ -42,6 +42,7 @@ def parse_arguments() -> argparse.Namespace:
                         help="of this host's cores, if it runs viewers too; they have the rest, or with 1 share all")
     parser.add_argument("--scatter-pct", type=int, default=100,
                         help="of the viewers of a relay that may be broken, so many run on its region's other hosts")
+    parser.add_argument("--swarm-threads", type=int, help="on a host of --viewers; by default one for each core")
     parser.add_argument("--viewer-time", choices=("real", "modelled"), help="as for `holdfast swarm`")
     parser.add_argument("--keep", action="store_true", help="leave the records in place, for you to copy")
     parser.add_argument("--program", type=Path, default=PROGRAM)
@@ -117,7 +118,7 @@ class Host:
 
     async def start_swarm(self) -> None:
         # A host that has nothing else to do loses less to its hypervisor with its viewers on every core.
-        plan, flags = self.arguments.plan, [f"--threads={len(self.swarm_cores)}"]
+        plan, flags = self.arguments.plan, [f"--threads={self.arguments.swarm_threads or len(self.swarm_cores)}"]
         if not self.layout.viewer_hosts:
             self.summary["scattered"] = await self.find_scattered()
             flags = ["--by-home", "--at-home", f"--scatter-pct={self.arguments.scatter_pct}",
