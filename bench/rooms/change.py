@@ -1,13 +1,16 @@
 #!/usr/bin/env python3
 """Many rooms change lectures in one second, as a server is killed. Checks all that each lecture got.
 
-usage: [ROOMS=100] [FAULT=ingest|control|both|none] [LATE=0] change.py
+usage: [ROOMS=100] [FAULT=ingest|control|both|none] [LATE=0] [RELAYS=N] change.py
 
 Each room sends 128x64 at 10 pictures a second, with sound, to both ingest hosts. Their key intervals are 1 to 10 s.
 A student waits for each next lecture, which is live once that student has its first frame.
 The first LATE rooms fall behind by up to 8 s around the hour. Their lectures must begin late, so they are not timed.
+There is a relay for each 7 rooms, which gives it about 42 of their lectures, and never fewer than 3.
 """
 
+import collections
+import functools
 import math
 import multiprocessing
 import os
@@ -23,7 +26,8 @@ from pathlib import Path
 from typing import Any
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[2] / "tests/operations"))
-from room_rig import HIGH_HZ, LOW_HZ, SRT, RoomRig, SrtOutput, make_clip, send_clips  # noqa: E402
+from rig import until  # noqa: E402
+from room_rig import HIGH_HZ, LOW_HZ, SRT, RoomRig, SrtOutput, at, got_from, make_clip, send_clips  # noqa: E402
 
 ROOMS = int(os.environ.get("ROOMS", 100))
 FAULT = os.environ.get("FAULT", "both")
@@ -31,6 +35,7 @@ LATE = int(os.environ.get("LATE", 0))
 BEFORE_S, AFTER_S = 70, 22 if LATE else 12
 PROMISED_S = 4
 ROOMS_OF_A_SENDER = 8
+SPAWN = multiprocessing.get_context("spawn")
 
 Room = tuple[int, list[tuple[float, bytes]], list[str]]  # its number, clip and addresses
 
@@ -67,12 +72,18 @@ def crossings(room: int, early: Any, late: Any) -> dict[str, list[str]]:
 
 class Change(RoomRig):  # type: ignore[misc]
     AGENTS = 2 + ROOMS // 24
+    RELAYS = int(os.environ.get("RELAYS", max(3, ROOMS // 7)))
 
-    def crossed_captions(self, tokens: list[str]) -> int:
-        return sum(self.caption(each, "Of the other class.") == 202 for each in tokens)
+    def relay_of(self, lecture: str) -> int:
+        return int(random.choice(until("its plan", lambda: self.api(f"/lectures/{lecture}").get("plan"))["relays"]))
+
+    def captioner(self, lecture: str) -> Callable[[], int]:
+        """It posts a line at one of the lecture's relays, and gives the status."""
+        token = self.api(f"/lectures/{lecture}/keys", "")["caption_token"]
+        return functools.partial(self.caption, token, "Of the other class.", self.relay_of(lecture))
 
     def test_change(self) -> None:
-        with ThreadPoolExecutor() as pool:
+        with ProcessPoolExecutor(len(os.sched_getaffinity(0)), SPAWN) as pool:
             making = [pool.submit(make_clip, room, BEFORE_S, AFTER_S, 1 + room % 10) for room in range(ROOMS)]
         names = [f"Hall {room}" for room in range(ROOMS)]
         callers = self.enterContext(ThreadPoolExecutor(16))
@@ -80,20 +91,22 @@ class Change(RoomRig):  # type: ignore[misc]
                  for room, keys in enumerate(callers.map(self.add_room, names))]
         hour = int(time.time()) + BEFORE_S + 2
         count = math.ceil(ROOMS / ROOMS_OF_A_SENDER)
-        senders = self.enterContext(ProcessPoolExecutor(count, multiprocessing.get_context("spawn")))
+        senders = self.enterContext(ProcessPoolExecutor(count, SPAWN))
         sending = [senders.submit(send_rooms, hour, rooms[first::count]) for first in range(count)]
         turns = list(callers.map(self.book_turn, names, range(ROOMS), [hour] * ROOMS))
-        tokens = [[self.api(f"/lectures/{each}/keys", "")["caption_token"] for each in turn] for turn in turns]
-        students = [self.seat(late, room) for room, (_, late) in enumerate(turns)]
-        print(f"set up {hour - time.time():.0f} s before the hour")
+        captioners = list(callers.map(lambda turn: [self.captioner(each) for each in turn], turns))
+        students = list(callers.map(lambda turn, room: self.seat(turn[1], room, self.relay_of(turn[1])), turns,
+                                    range(ROOMS)))
+        print(f"set up {hour - time.time():.0f} s before the hour, which is at {at(hour)}")
         time.sleep(hour - 1.5 - time.time())
-        too_soon = [callers.submit(self.crossed_captions, [late]) for _, late in tokens]
+        too_soon = [callers.submit(late) for _, late in captioners]
+        seated = sum(each.client.sequence > 0 for each in students)
         time.sleep(max(hour - 0.2 - time.time(), 0))
         for name, server in (("ingest", self.ingests[1]), ("control", self.control)):
             if FAULT in (name, "both"):
                 server.kill()
         time.sleep(max(hour - time.time(), 0))
-        too_late = [callers.submit(self.crossed_captions, [early]) for early, _ in tokens]
+        too_late = [callers.submit(early) for early, _ in captioners]
 
         live_s: dict[int, float] = {}
         busy = busy_seconds()
@@ -103,10 +116,15 @@ class Change(RoomRig):  # type: ignore[misc]
         cores = (busy_seconds() - busy) / (AFTER_S - 2)
         calls, behind = zip(*(each.result() for each in sending))
         time.sleep(6)
-
-        with ThreadPoolExecutor(len(os.sched_getaffinity(0))) as pool:
-            got = list(pool.map(lambda turn: [self.got(each, BEFORE_S) for each in turn], turns))
-        crossed = {"pictures": 0, "sounds": 0, "captions": sum(each.result() for each in too_soon + too_late)}
+        for agent in self.agents.values():
+            self.kill_host(agent)
+        time.sleep(2)  # for the recorder to write
+        with ProcessPoolExecutor(len(os.sched_getaffinity(0)), SPAWN) as pool:
+            reading = [[pool.submit(got_from, self.archive(1, each), self.folder / f"{each}.mp4", BEFORE_S)
+                        for each in turn] for turn in turns]
+        got = [[each.result() for each in turn] for turn in reading]
+        answers = collections.Counter(each.result() for each in too_soon + too_late)
+        crossed = {"pictures": 0, "sounds": 0, "captions": answers[202]}
         for room, turn in enumerate(got):
             for kind, found in crossings(room, *turn).items():
                 crossed[kind] += len(found)
@@ -115,14 +133,17 @@ class Change(RoomRig):  # type: ignore[misc]
         empty = sum(not each.pictures or not each.tones for turn in got for each in turn)
         ends = [max(early.pictures, default=-BEFORE_S) for early, _ in got[LATE:]]
         times = sorted(live_s.get(room, math.inf) for room in range(LATE, ROOMS))
-        print(f"\n{ROOMS} rooms, {LATE} late, fault {FAULT}, {cores:.1f} of {len(os.sched_getaffinity(0))} cores, "
+        print(f"\n{ROOMS} rooms, {LATE} late, {self.RELAYS} relays, fault {FAULT}, "
+              f"{cores:.1f} of {len(os.sched_getaffinity(0))} cores, "
               f"{sum(calls)} calls from senders at most {max(behind):.2f} s behind\n"
               f"crossed: {crossed}, among {sum(len(each.pictures) for turn in got for each in turn)} pictures; "
               f"{empty} lectures with no picture or sound\n"
+              f"{seated} students had seats; captions were answered {dict(answers)}\n"
               f"the early ones ended at {min(ends):.1f} to {max(ends):.1f} s\n"
               f"live after {times[0]:.2f} s at the least, {statistics.median(times):.2f} at the median, "
               f"{times[len(times) * 9 // 10]:.2f} for 90%, and {times[-1]:.2f} s at the most")
         self.assertEqual((sum(crossed.values()), empty), (0, 0))
+        self.assertEqual(set(answers), {409})
         self.assertLess(times[-1], PROMISED_S)
 
 

@@ -5,9 +5,12 @@ when all of it was made.
 """
 
 import array
+import cmath
 import contextlib
 import ctypes
 import itertools
+import math
+import operator
 import socket
 import struct
 import subprocess
@@ -25,7 +28,7 @@ from recording_test import WithRecorders, fetch
 from rig import HOLDFAST, free_port, until
 
 WIDTH, HEIGHT, FPS, BITS = 128, 64, 10, 16
-LOW_HZ, HIGH_HZ, SAMPLES_A_SECOND = 400, 1600, 48000
+LOW_HZ, HIGH_HZ, SAMPLES_A_SECOND, LOUDNESS = 400, 1600, 8000, 2**14
 SRT = ctypes.CDLL("libsrt-gnutls.so.1.5")
 SRTO_SNDSYN, SRTO_RCVSYN, SRTO_LATENCY, SRTO_PASSPHRASE, SRTO_STREAMID, SRTS_CONNECTED = 1, 2, 23, 26, 46, 5
 
@@ -145,7 +148,7 @@ class Got:
 
 class RoomRig(WithRecorders, ControlTest):
     reader, kill_host, processes = READER, PoolRig.kill_host, PoolRig.processes
-    AGENTS = 2
+    AGENTS, RELAYS = 2, 3
 
     def setUp(self):
         super().setUp()
@@ -160,11 +163,11 @@ class RoomRig(WithRecorders, ControlTest):
         self.agents, self.logs = {}, []
         for number in range(1, self.AGENTS + 1):
             self.serve_agent(number)
-        for number in (1, 2, 3):
+        for number in range(1, self.RELAYS + 1):
             self.serve_relay(number)
         self.ports, self.recorders = {1: (free_port(), free_port())}, {}
         self.serve_recorder(1)
-        self.until_hosts(self.AGENTS + 6)
+        self.until_hosts(self.AGENTS + self.RELAYS + 3)
 
     def serve_agent(self, number):
         agent = self.start(HOLDFAST, "agent", "--config", self.hosts_config, "--id", number, "--max-leaders", 32,
@@ -203,41 +206,46 @@ class RoomRig(WithRecorders, ControlTest):
         self.addCleanup(sender.join)
         self.addCleanup(ended.set)
 
-    def seat(self, lecture, number):
+    def seat(self, lecture, number, relay=1):
         """Gives a student who waits for it."""
         booking = self.api(f"/lectures/{lecture}")
         ticket = self.api("/tickets", {"lecture": lecture})["ticket"]
 
         def connect():
             with contextlib.suppress(AssertionError):
-                return Person(self, self.viewer_port[1], ticket, number + 1, booking["stream"])
-        until("its door", lambda: self.door(ticket) != "no_lecture")
+                return Person(self, self.viewer_port[relay], ticket, number + 1, booking["stream"])
+        until("its door", lambda: self.door(ticket, relay) != "no_lecture")
         return until("a seat", connect)
 
-    def caption(self, token, text):
-        return fetch(f"http://{self.place(3)}/captions", {"Authorization": f"Bearer {token}"}, text.encode())[0]
+    def caption(self, token, text, relay=3):
+        return fetch(f"http://{self.place(relay)}/captions", {"Authorization": f"Bearer {token}"}, text.encode())[0]
 
     def got(self, lecture, before_s):
         """Of one that has ended."""
-        film = self.folder / f"{lecture}.mp4"
-        film.unlink(missing_ok=True)
-        subprocess.run([HOLDFAST, "export", self.archive(1, lecture), "-o", film], capture_output=True)
+        return got_from(self.archive(1, lecture), self.folder / f"{lecture}.mp4", before_s)
 
-        def decode(*form):
-            return subprocess.run(["ffmpeg", "-v", "error", "-i", film, *form, "-"], capture_output=True).stdout
-        video = decode("-vsync", "passthrough", "-s", f"{WIDTH}x{HEIGHT}", "-pix_fmt", "gray", "-f", "rawvideo")
-        half = WIDTH * HEIGHT // 2
-        numbers = [number_in(video[each:each + half]) for each in range(0, len(video), half)]
-        sound = array.array("h", decode("-ac", "1", "-ar", str(SAMPLES_A_SECOND), "-f", "s16le"))
-        return Got(set(numbers[::2]), [each / FPS - before_s for each in numbers[1::2]], tones_in(sound))
+
+def got_from(archive, film, before_s):
+    film.unlink(missing_ok=True)
+    subprocess.run([HOLDFAST, "export", archive, "-o", film], capture_output=True)
+
+    def decode(*form):
+        return subprocess.run(["ffmpeg", "-v", "error", "-i", film, *form, "-"], capture_output=True).stdout
+    video = decode("-vsync", "passthrough", "-s", f"{WIDTH}x{HEIGHT}", "-pix_fmt", "gray", "-f", "rawvideo")
+    half = WIDTH * HEIGHT // 2
+    numbers = [number_in(video[each:each + half]) for each in range(0, len(video), half)]
+    sound = array.array("h", decode("-ac", "1", "-ar", str(SAMPLES_A_SECOND), "-f", "s16le"))
+    return Got(set(numbers[::2]), [each / FPS - before_s for each in numbers[1::2]], tones_in(sound))
 
 
 def tones_in(sound):
-    """Those that fill any 20 ms."""
-    tones, step = set(), SAMPLES_A_SECOND // 50
-    for start in range(0, len(sound) - step, step):
-        part = sound[start:start + step:4]
-        if min(max(part[each:each + 40]) for each in range(0, len(part), 40)) > 4000:
-            turns = sum((one < 0) != (other < 0) for one, other in itertools.pairwise(part))
-            tones.update(tone for tone in (LOW_HZ, HIGH_HZ) if abs(turns * 25 - tone) < tone / 10)
-    return tones
+    """Those that have an eighth of their strength in any 20 ms. A click, as after a loss, is as strong beside them."""
+    step = SAMPLES_A_SECOND // 50
+    waves = {tone + off: [cmath.rect(2 / step, math.tau * (tone + off) * n / SAMPLES_A_SECOND) for n in range(step)]
+             for tone in (LOW_HZ, HIGH_HZ) for off in (-200, 0, 200)}
+
+    def is_in(part, tone):
+        strengths = (abs(sum(map(operator.mul, part, waves[tone + off]))) for off in (0, -200, 200))
+        return (own := next(strengths)) > LOUDNESS / 8 and own > 2 * min(strengths)
+    return {tone for tone in (LOW_HZ, HIGH_HZ)
+            if any(is_in(sound[start:start + step], tone) for start in range(0, len(sound), step))}
