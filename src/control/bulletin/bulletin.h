@@ -63,12 +63,13 @@ struct RecordingPause {
   friend bool operator==(const RecordingPause&, const RecordingPause&) = default;
 };
 
-// One output of a room's encoder is late. A call that has begun since it was on time cannot measure that.
+// How late one output of a room's encoder is. A call that has begun since it was on time cannot measure that.
 struct RoomQueue {
   bool is_backup = false;
   std::uint32_t late_s = 0;
   std::uint64_t on_time_ms = 0;  // as in a RoomCall
   sys_seconds unheard_from;      // zero while that output has a call
+  StampTime stamp;               // as in a RoomCall. It shows a queue that control has not heard of.
 
   friend bool operator==(const RoomQueue&, const RoomQueue&) = default;
 };

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "control/timetable/campus_room.h"
+#include "control/timetable/stamp_time.h"
 #include "core/base/address.h"
 #include "core/base/ids.h"
 #include "core/base/time.h"
@@ -104,6 +105,7 @@ struct RoomCall {
   bool has_sound = false;
   std::uint32_t late_s = 0;      // more than it was lately, as behind a link that is too slow
   std::uint64_t on_time_ms = 0;  // since 1970: when it last was under 1 s late, or else began
+  StampTime stamp;               // its newest, had that been on time
 
   friend bool operator==(const RoomCall&, const RoomCall&) = default;
 };

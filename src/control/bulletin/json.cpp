@@ -60,6 +60,11 @@ void fields(auto io, Is<EncoderReport> auto& self) {
   io("pause_turns", self.pause_turns);
 }
 
+void fields(auto io, Is<StampTime> auto& self) {
+  io("stamp_ms", self.stamp_ms);
+  io("sent_ms", self.sent_ms);
+}
+
 void fields(auto io, Is<RoomCall> auto& self) {
   io("room", self.room);
   io("backup", self.is_backup);
@@ -67,6 +72,7 @@ void fields(auto io, Is<RoomCall> auto& self) {
   io("sound", self.has_sound);
   io("late_s", self.late_s);
   io("on_time_ms", self.on_time_ms);
+  io("stamp", self.stamp);
 }
 
 void fields(auto io, Is<RoomQueue> auto& self) {
@@ -74,6 +80,7 @@ void fields(auto io, Is<RoomQueue> auto& self) {
   io("late_s", self.late_s);
   io("on_time_ms", self.on_time_ms);
   io("unheard_from", self.unheard_from);
+  io("stamp", self.stamp);
 }
 
 void fields(auto io, Is<HostReport> auto& self) {

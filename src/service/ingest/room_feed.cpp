@@ -43,7 +43,9 @@ RoomFeed::~RoomFeed() {
 std::optional<Reception::Refusal> RoomFeed::pass_on(ByteView bytes) {
   const Instant now = monotonic_now();
   if (!bytes.empty()) heard_at_ = now;
+  const bool had_stamp = watch_.first_stamp().has_value();
   watch_.put(now, bytes);
+  if (!had_stamp && watch_.first_stamp()) next_look_at_ = now;
   if (!refusal_ && now >= next_look_at_) look(now);
   if (refusal_) return refusal_;
   const auto own_clock = std::chrono::floor<Duration>(std::chrono::system_clock::now());
@@ -80,6 +82,7 @@ void RoomFeed::look(Instant now) {
   if (report.late_s > 1) reception_.queues_.erase(entry_->first);
   report.late_s = static_cast<std::uint32_t>(watch_.lateness() / 1s);
   if (report.late_s == 0) report.on_time_ms = std::max(began_ms_, ms_of(reception_.time_at(now)));
+  report.stamp = sent(watch_.newest_stamp());
   if (report.late_s > 1) reception_.queues_[entry_->first] = {report.late_s, reception_.minute()};
   entry_->second.fed = std::move(fed);
 }
@@ -87,9 +90,17 @@ void RoomFeed::look(Instant now) {
 // Either output's may be inside the sender. None of this call's own making counts, since it was on time
 // when it began.
 void RoomFeed::presume_unseen_queues() {
+  std::vector<StampTime> on_time;
   for (const RoomQueue& queue : room_->queues) {
     if (queue.on_time_ms < began_ms_) watch_.presume(queue.late_s * 1s);
+    on_time.push_back(queue.stamp);
   }
+  watch_.presume(queue_before(sent(watch_.first_stamp()), on_time));
+}
+
+StampTime RoomFeed::sent(const std::optional<TsWatch::Stamp>& stamp) const {
+  if (!stamp) return {};
+  return {static_cast<std::uint32_t>(stamp->value / 1ms), ms_of(reception_.time_at(stamp->at - latency_))};
 }
 
 // Copies that have missed anything are never taken up again, or a decoder would go on from what it last had.

@@ -21,6 +21,7 @@ class RoomFeed final : public CallFeed {
  private:
   void look(Instant now);
   void presume_unseen_queues();
+  [[nodiscard]] StampTime sent(const std::optional<TsWatch::Stamp>& stamp) const;
   void turn_to(const std::vector<LectureId>& lectures);
   void aim(LectureId lecture, CallCopies& copies);
 

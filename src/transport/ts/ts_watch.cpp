@@ -77,12 +77,18 @@ void TsWatch::note_stamp(Instant now, std::int64_t ticks) {
   const Instant origin = now - newest_stamp_;
   if (origins_.empty()) {
     first_ = {now, origin};
+    first_stamp_ = {Duration{1s} * ticks / kTicksASecond, now};
     origins_.push_back({now, origin - lateness_});
   }
   while (!origins_.empty() && origins_.back().origin >= origin) origins_.pop_back();
   while (!origins_.empty() && origins_.front().seen_at < now - kMemory) origins_.pop_front();
   if (origins_.empty() || origins_.back().seen_at <= now - kOriginStep) origins_.push_back({now, origin});
   lateness_ = origin - origins_.front().origin;
+}
+
+std::optional<TsWatch::Stamp> TsWatch::newest_stamp() const {
+  if (origins_.empty()) return std::nullopt;
+  return Stamp{Duration{1s} * newest_ticks_ / kTicksASecond, stamped_at_ - lateness_};
 }
 
 std::optional<Duration> TsWatch::key_interval(Instant now) const {

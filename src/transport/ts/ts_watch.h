@@ -14,6 +14,12 @@ class TsWatch {
   // A queue that has stood for longer cannot be told from a clock that is slow, or that once stood still.
   static constexpr Duration kMemory = 10min;
 
+  // A stamp as the sender wrote it.
+  struct Stamp {
+    Duration value;
+    Instant at;
+  };
+
   // Its first stamp was at least so late. That may be learned afterwards.
   void presume(Duration lateness);
   // The bytes need not begin or end with a packet.
@@ -27,6 +33,10 @@ class TsWatch {
   [[nodiscard]] std::optional<Instant> newest_made_at() const {
     return origins_.empty() ? std::nullopt : std::optional(stamped_at_ - lateness_);
   }
+  // The first, with when it came.
+  [[nodiscard]] std::optional<Stamp> first_stamp() const { return first_stamp_; }
+  // The newest, with newest_made_at().
+  [[nodiscard]] std::optional<Stamp> newest_stamp() const;
   // The longest that there has been between keys. Nothing until two have come.
   [[nodiscard]] std::optional<Duration> key_interval(Instant now) const;
 
@@ -48,6 +58,7 @@ class TsWatch {
   Duration newest_stamp_{};  // the same, with no wrap and no leap
   Instant stamped_at_;
   Origin first_;
+  std::optional<Stamp> first_stamp_;
   std::deque<Origin> origins_;  // which rise
   Duration lateness_{};
 };

@@ -48,6 +48,22 @@ TEST_F(RoomQueues, OutlastTheirHostThoughTheOtherOutputIsOnTime) {
   EXPECT_EQ(listed_s(), 0U);
 }
 
+TEST_F(RoomQueues, ListAStampAnewOnlyOnceTheLastNoLongerFits) {
+  const auto listed_after = [&](std::uint32_t late_s, StampTime stamp) {
+    report(1, false, late_s);
+    hosts.begin()->second.report.room_calls.front().stamp = stamp;
+    listed_s();
+    return bulletin.room_queues.at(kHall).front().stamp.stamp_ms;
+  };
+  EXPECT_EQ(listed_after(0, {1000, 500'000}), 1000U);
+  const std::uint64_t revision = bulletin.revision;
+  EXPECT_EQ(listed_after(1, {61'000, 560'400}), 1000U);
+  EXPECT_EQ(bulletin.revision, revision);
+  EXPECT_EQ(listed_after(9, {71'000, 570'000}), 1000U);
+  EXPECT_EQ(listed_after(0, {}), 1000U);
+  EXPECT_EQ(listed_after(0, {1500, 600'000}), 1500U);
+}
+
 TEST(APresentersPause, OutlastsItsEncodersAndARestore) {
   const LectureId id = lecture_id_at("law", sys_seconds(500'000h));
   Bulletin old{.revision = 9};
