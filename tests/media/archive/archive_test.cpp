@@ -4,6 +4,7 @@
 #include <csignal>
 #include <fstream>
 
+#include "kits/known_kit/known_issue.h"
 #include "media/archive/archive_reader.h"
 #include "media/archive/archive_writer.h"
 
@@ -140,6 +141,26 @@ TEST_F(Archive, FollowsATakeoverAndLeavesOutTheDeposedLeader) {
   write(one, {entry(key), entry(a), entry(b), entry(c), entry(heir),
               entry(make("next", FrameKind::kSpine, 5, &heir, 16)), sound('x', 300ms), sound('y', 305ms)});
   EXPECT_EQ(play({one}), "key@0 a@100 b@200 heir@200 x@200 next@400");
+}
+
+// Both lead in a split, so neither knows what the other has shown.
+TEST_F(Archive, DoesNotGoBackAtATurnToALeaderWhoseInputIsBehind) {
+  const auto showing = [](std::uint16_t line, std::uint32_t picture, const Frame& frame) {
+    FrameHeader header = frame.header();
+    header.marks.stamp = {.line = line, .print = picture, .time = picture * 100ms};
+    return Frame::seal(header, frame.payload());
+  };
+  const Frame fork = showing(1, 2, make("", FrameKind::kSpine, 2, &key));
+  write(one, {entry(key), entry(fork), entry(showing(1, 3, make("", FrameKind::kSpine, 3, &fork))),
+              entry(showing(2, 2, make("", FrameKind::kSpine, 4, &fork, 16)))});
+  ArchiveReader reader({one});
+  reader.read_to_end();
+  std::vector<std::uint32_t> pictures;
+  while (const auto played = reader.next())
+    pictures.push_back(played->frame.value().header().marks.stamp.print);
+  ASSERT_THAT(pictures, testing::Contains(3));
+  const KnownIssue issue("recording-steps-back", "goes back");
+  EXPECT_TRUE(std::ranges::is_sorted(pictures)) << "it goes back: " << testing::PrintToString(pictures);
 }
 
 TEST_F(Archive, UsesACopyOnlyWhereTheLineIsBroken) {
