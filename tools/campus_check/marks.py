@@ -1,6 +1,7 @@
 """Pictures and sound that say in which room and when they were made, and their readers."""
 
 import ctypes
+import math
 import re
 import struct
 import subprocess
@@ -9,7 +10,8 @@ from itertools import pairwise
 from pathlib import Path
 
 WIDTH, HEIGHT = 16, 8  # in squares. Each pair of rows has 16 bits, and the second pair of each half inverts the first.
-TONES, LOWEST_HZ, STEP_HZ, ROOM_HZ = 128, 400, 20, 2600
+# An encoder plays sound up to 0.7% faster or slower, which must not make one tone of another.
+TONES, LOWEST_HZ, STEP = 128, 200, 1.013
 FPS, RATE, WINDOW = 30, 16000, 800
 SIGNS = bytes(byte >> 7 for byte in range(256))
 OPUS = ctypes.CDLL("libopus.so.0")
@@ -31,7 +33,8 @@ def sender(room: int, origin: int, urls: list[str]) -> list[str]:
     made = made_at(f"(RTCTIME/1e6-{origin})", f"N/{FPS}")
     picture = (f"settb=1/1000,setpts='1000*{made}',format=gray,geq='{squares}',"
                "setpts=N/30/TB,scale=256:144:flags=neighbor")
-    hertz = f"{LOWEST_HZ + ROOM_HZ * room}+{STEP_HZ}*mod(floor({made_at(f'(time(0)-{origin})', 't')}),{TONES})"
+    second = f"floor({made_at(f'(time(0)-{origin})', 't')})"
+    hertz = f"{LOWEST_HZ}*{STEP}^({TONES * room}+mod({second},{TONES}))"
     again = r"fifo_options=attempt_recovery=1\\:recover_any_error=1\\:recovery_wait_time=0.05\\:drop_pkts_on_overflow=1"
     return ["ffmpeg", "-v", "error", "-nostdin", "-re", "-f", "lavfi", "-i", f"color=s={WIDTH}x{HEIGHT}:r=30", "-re",
             "-f", "lavfi", "-i", f"aevalsrc='0.5*sin(2*PI*t*({hertz}))':s={RATE}:n=320", "-map", "0", "-map", "1",
@@ -51,22 +54,21 @@ def read_picture(squares: bytes, origin: int) -> Picture | None:
 def read_pitch(signs: bytes) -> int | None:
     """A lost packet or a change of tone makes the cycles uneven."""
     rises = [each.start() for each in re.finditer(b"\0\1", signs)]
-    if len(rises) < 10 or rises[-1] - rises[0] < 0.85 * WINDOW:
+    if len(rises) < 8 or rises[-1] - rises[0] < 0.8 * WINDOW:
         return None
     cycle = (rises[-1] - rises[0]) / (len(rises) - 1)
     is_even = all(abs(at - rises[0] - place * cycle) < 1.5 for place, at in enumerate(rises))
-    pitch = (RATE / cycle - LOWEST_HZ) / STEP_HZ
-    return round(pitch) if is_even and abs(pitch - round(pitch)) < 0.3 else None
+    pitch = math.log(RATE / cycle / LOWEST_HZ, STEP)
+    return round(pitch) if is_even and abs(pitch - round(pitch)) < 0.4 else None
 
 
 def read_tones(samples: bytes, origin: int, near: float) -> list[tuple[float, Tone]]:
     """Each 0.1 s of one, with its time. A tone comes again after 128 s, so its second is the one nearest to `near`."""
     signs = samples[1::2].translate(SIGNS)
     pitches = [read_pitch(signs[at:at + WINDOW]) for at in range(0, len(signs) - WINDOW, WINDOW)]
-    steady = [(place * WINDOW / RATE, *divmod(one, ROOM_HZ // STEP_HZ))
+    steady = [(place * WINDOW / RATE, *divmod(one, TONES))
               for place, (one, other) in enumerate(pairwise(pitches)) if one is not None and one == other]
-    return [(at, (room, origin + step + TONES * round((near - origin - step) / TONES))) for at, room, step in steady
-            if step < TONES]
+    return [(at, (room, origin + step + TONES * round((near - origin - step) / TONES))) for at, room, step in steady]
 
 
 def decode_opus(packets: list[bytes]) -> bytes:

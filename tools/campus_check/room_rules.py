@@ -60,9 +60,7 @@ def cut_seconds(cut: Entry) -> set[int]:
     """Those whose whole tone the instructor's player had in the span. A sender's sound may lag its picture."""
     start, end = cut["span"]["from"] - TONE_S + PICTURE_S, cut["span"]["until"] - PICTURE_S
     heard = [second for at, _, second in cut["tones"] if start <= at <= end]
-    # Sound that is stretched can be misread as the next tone, so their order proves nothing.
-    outside = {second for at, _, second in cut["tones"] if not start <= at <= end}
-    return set(range(min(heard, default=0) + 1, max(heard, default=0))) - outside
+    return set(range(min(heard, default=0) + 1, max(heard, default=0)))
 
 
 def binds(order: Entry, play: Entry) -> bool:
