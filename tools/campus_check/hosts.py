@@ -4,6 +4,7 @@ import os
 import shutil
 import signal
 import subprocess
+import time
 from contextlib import suppress
 from pathlib import Path
 from typing import IO
@@ -61,16 +62,19 @@ class Host:
 
         until(self.name, starts)
 
-    def signal_all(self, number: int) -> list[int]:
-        pids = pids_of(self.name)
+    def signal_all(self, number: int) -> float:
+        """Gives the time of it, since finding the programs can take long."""
+        pids, at = pids_of(self.name), time.time()
         for pid in pids:
             with suppress(ProcessLookupError):
                 os.kill(pid, number)
-        return pids
+        return at
 
-    def kill(self) -> None:
-        until(f"the end of {self.name}", lambda: not self.signal_all(signal.SIGKILL))
+    def kill(self) -> float:
+        at = self.signal_all(signal.SIGKILL)
+        until(f"the end of {self.name}", lambda: self.signal_all(signal.SIGKILL) and not pids_of(self.name))
         self.process.wait()
+        return at
 
     def save_disk(self, label: str) -> None:
         # A file may vanish meanwhile, as under any backup of a running host.

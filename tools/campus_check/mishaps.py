@@ -71,11 +71,11 @@ def strike(campus: Campus, fault: Fault, after_s: float, length_s: float) -> Non
         with campus.network.cut(host.name, peers):
             time.sleep(length_s)
     elif fault.how == "pause":
-        host.signal_all(signal.SIGSTOP)
+        sent = host.signal_all(signal.SIGSTOP)
         time.sleep(length_s)
         host.signal_all(signal.SIGCONT)
     else:
-        host.kill()
+        sent = host.kill()
         if fault.how in LOST_DISK:
             host.restore_disk(fault.how)
         if length_s > NOTICED_S + 2:
