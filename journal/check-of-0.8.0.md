@@ -99,3 +99,13 @@ Control's TLS handshakes run at a low priority, and in run 2 hardly any finished
 4. **Cut sound seemed to be served.** FFmpeg makes its sound 0.3 s before the picture of the same stamp. A cut's sound now goes by the player's times.
 5. **One student of four seemed to hear the next lecture.** A tone was misread as its neighbour, probably across lost packets. A window now counts only if its cycles are even.
 6. **Stored questions were lost with control's disk.** Until run 10 all hosts had one name, so control took the campus for one machine, where it waits only briefly for a copy. Each now has its own, and runs 10 and 11 lost nothing. That cause is likely, and not proved.
+
+## An older picture at a split
+
+A run with eight splits on free cores (seed 4, SQLite, rooms, at bbc2621d) stepped back at 15 places. They were of three kinds.
+
+| kind | places | cause | outcome |
+|---|---|---|---|
+| the merge key | 11 | It is coded while both lines play on, and a viewer showed whatever had a higher id. A later term makes any id higher. In `sim`, 55 of the 75 viewers of `two-leaders` went back 7 to 9 captures. | The viewer decodes it and does not show it. `checksums.capture_order` in `tools/outside_check` judges that. |
+| a turn with no key | 1, of 0.68 s | A viewer reaches the other leader's line by its spine from the fork, which begins with older captures. | The same cure, for every kind of frame. |
+| the recording | 4, of one or two pictures; one was also a merge | The archive is played by capture time, and one leader's input is a little behind the other's. Only the senders' stamps could tell. | Open: `recording-steps-back`. |
