@@ -110,7 +110,7 @@ class Child final : private PieceSink {
   ServerPort& port_;
   Upward* upward_;  // only to an encoder
   Sender sender_;
-  SoundSender sound_{{.patience = kBeaconInterval}};
+  SoundSender sound_{{.patience = kBeaconInterval, .records = attach_.role == wire::ChildRole::kRecorder}};
   std::array<Carried, 3> carried_{};  // the newest first
   Instant granted_at_;
   Duration its_stamp_{};

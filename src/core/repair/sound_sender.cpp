@@ -94,7 +94,8 @@ Instant SoundSender::due_at(Instant now, const SoundTrack::Entry& entry, bool is
   const bool is_new = entry.serial > sent_serial_;
   const std::uint32_t first = sound_number(held_.from);
   // The newest goes even if it seems too late, so that the receiver learns how late sound is.
-  if (held_.from == SourceTime{} || entry.number < first) return is_new && is_newest ? now : kNever;
+  if (held_.from == SourceTime{}) return is_new && is_newest ? now : kNever;
+  if (entry.number < first) return is_new && (is_newest || profile_.records) ? now : kNever;
   const std::uint32_t place = entry.number - first;
   const std::uint32_t held_from_here = place < wire::SoundHeld::kSpan ? held_.bits >> place : 0;
   if ((held_from_here & 1U) != 0) return kNever;
@@ -123,8 +124,8 @@ std::optional<wire::Writer> SoundSender::take(Instant now, std::uint32_t epoch, 
   std::uint64_t serial = sent_serial_;
   Instant first_due = kNever;
   const Terms terms(*this, now, path, batch, may_ride);
-  for (const SoundTrack::Entry& entry :
-       track.last_arrivals(sound_number(held_.from) + std::countr_one(held_.bits))) {
+  const std::uint32_t first_lacked = sound_number(held_.from) + std::countr_one(held_.bits);
+  for (const SoundTrack::Entry& entry : track.last_arrivals(profile_.records ? 0 : first_lacked)) {
     const Instant due = due_at(now, entry, &entry == &entries.back(), terms);
     const bool goes = due <= now || (due != kNever && entry.serial > sent_serial_);
     if (goes && count == packets.size()) break;

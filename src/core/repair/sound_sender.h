@@ -15,6 +15,7 @@ class SoundSender {
     Duration patience;      // the longest that the receiver takes to say what it holds
     bool reliable = false;  // the carrier resends by itself
     bool bundles = false;   // a receiver with time to spare gets fewer, larger messages
+    bool records = false;   // no packet is too late for the receiver
   };
 
   // Whether new sound waits for the link's next pieces, if it has the time.

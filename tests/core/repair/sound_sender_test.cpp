@@ -55,6 +55,16 @@ TEST_F(SoundSenderTest, ANewcomerStartsAtTheNewestPacket) {
   EXPECT_EQ(take(), Numbers{});
 }
 
+TEST_F(SoundSenderTest, ARecorderGetsEachPacketOnceHoweverLate) {
+  sender_ = SoundSender({.patience = 100ms, .records = true});
+  step(100);
+  now_ += 2s;
+  hear(620ms, {100});
+  for (const std::uint32_t number : {101, 102, 103}) arrive(number);
+  EXPECT_EQ(take(), (Numbers{101, 102, 103}));
+  EXPECT_EQ(take(), Numbers{});
+}
+
 TEST_F(SoundSenderTest, ASpareSendsWhatTheViewerLacksAndCanStillPlay) {
   for (std::uint32_t number = 100; number <= 110; ++number) arrive(number);
   hear(100ms, {102, 106, 108});
