@@ -66,7 +66,8 @@ struct Download {
     return {piece->data(), static_cast<std::size_t>(std::max<ssize_t>(got, 0))};
   }
 
-  using Piece = std::array<char, 64 << 10>;
+  // With what TLS adds, the kernel still takes it as one packet.
+  using Piece = std::array<char, 63 << 10>;
 
   Descriptor file;
   std::function<void()> on_failure;
@@ -84,7 +85,7 @@ HttpResponse FileResponder::respond(const std::filesystem::path& path, const std
     return {.status = 404, .body = "not found\n"};
   }
   const auto download = std::make_shared<Download>(file, on_failure);
-  struct stat status{};
+  struct stat status {};
   check_system(::fstat(file, &status), path);
   const auto size = static_cast<std::uint64_t>(status.st_size);
   const bool is_text = !type.starts_with("video") && !type.starts_with("image");

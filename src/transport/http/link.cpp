@@ -75,6 +75,20 @@ void HttpLink::write_file(std::string_view bytes) {
   wake_writer();
 }
 
+void HttpLink::write_piece(std::size_t size, std::function<std::string_view()> read) {
+  writer_awake_ = true;
+  const std::size_t step = std::min(size, downloads_->step_bytes());
+  downloads_->in_turn(step, [self = shared_from_this(), step, read = std::move(read)] {
+    self->file_ = read();
+    const std::string_view part = self->file_.substr(0, step);
+    self->file_.remove_prefix(part.size());
+    const TlsSocket::Outcome outcome = part.empty() ? TlsSocket::Outcome{} : self->socket_.write(part);
+    if (outcome.error) self->close();
+    outcome.error || outcome.bytes == part.size() ? self->write_outbox()
+                                                  : self->send(part.substr(outcome.bytes));
+  });
+}
+
 void HttpLink::write(std::string_view bytes) {
   if (outbox_.empty() || outbox_.back().size() + bytes.size() > kBatchBytes) outbox_.emplace_back();
   outbox_.back().append(bytes);

@@ -55,7 +55,7 @@ HttpRequest to_request(const Request& parsed) {
 }
 
 ino_t identity_of(int socket) {
-  struct stat status{};
+  struct stat status {};
   return fstat(socket, &status) == 0 ? status.st_ino : 0;
 }
 
@@ -231,10 +231,13 @@ class Session final : public RequestSession, public std::enable_shared_from_this
 
   void send_rest(std::size_t size, const std::function<std::string_view()>& read, bool keep_alive) {
     link_->when_drained([self = shared_from_this(), size, read, keep_alive] {
-      const std::string_view piece = size > 0 && self->link_->is_open() ? read().substr(0, size) : "";
-      if (piece.empty()) return keep_alive && size == 0 ? self->read_request() : self->end();
-      self->link_->write_file(piece);
-      self->send_rest(size - piece.size(), read, keep_alive);
+      if (size == 0 || !self->link_->is_open())
+        return keep_alive && size == 0 ? self->read_request() : self->end();
+      self->link_->write_piece(size, [=] {
+        const std::string_view piece = read().substr(0, size);
+        piece.empty() ? self->end() : self->send_rest(size - piece.size(), read, keep_alive);
+        return piece;
+      });
     });
   }
 

@@ -1,5 +1,6 @@
 #include "transport/http/tls_socket.h"
 
+#include <netinet/tcp.h>
 #include <openssl/err.h>
 #include <openssl/ssl.h>
 #include <poll.h>
@@ -27,6 +28,11 @@ TlsSocket::Outcome plain_outcome(std::size_t bytes, boost::system::error_code er
                                  TlsSocket::Plain::wait_type awaits) {
   if (error == asio::error::would_block) return {.awaits = awaits};
   return {.bytes = bytes, .error = error};
+}
+
+void set_corked(TlsSocket::Plain& socket, bool is_corked) {
+  const int value = is_corked ? 1 : 0;
+  setsockopt(socket.native_handle(), IPPROTO_TCP, TCP_CORK, &value, sizeof value);
 }
 
 bool has_hung_up(TlsSocket::Plain& socket) {
@@ -143,8 +149,13 @@ TlsSocket::Outcome TlsSocket::read(std::span<char> into) {
 
 TlsSocket::Outcome TlsSocket::write(std::string_view bytes) {
   if (tls_) {
-    return call_tls(
+    // Or else each record of a download would cross the network's stack by itself.
+    const bool gathers = record_bytes_ == kLargestRecordBytes && bytes.size() > record_bytes_;
+    if (gathers) set_corked(socket_, true);
+    const Outcome outcome = call_tls(
         [&](std::size_t& sent) { return SSL_write_ex(tls_.get(), bytes.data(), bytes.size(), &sent); });
+    if (gathers) set_corked(socket_, false);
+    return outcome;
   }
   boost::system::error_code error;
   const std::size_t sent = socket_.write_some(asio::buffer(bytes), error);
