@@ -39,7 +39,15 @@ It was called `ready` when one recorder began late and the other lost its disk. 
 A tap has seen the start if it gets one of the stream's first 90 frames, or if its oldest frame is off the record. Until then its note `lacks_start`, which only a finished fetch from a twin that has the start clears.
 I first meant to go by the take's own beginning, which each frame carries. But a late or silent sender's first picture comes any time after that, and would have been called damaged.
 
-A recorder that misses a whole first take, and sees the second begin, still does not know. The first may have been empty. Nor is a hole in the middle called `damaged`.
+A recorder that misses a whole first take, and sees the second begin, still does not know. The first may have been empty.
+
+## A hole in the middle
+
+An archive now shows that by itself, once it has ended. It `lacks_middle` if two neighbouring frames of one epoch and one take are over 10 s apart, beyond what was cut, and their serial numbers show that frames were made between them.
+A pause changes the take, and an encoder that stood still made no frames, so neither counts. Frames with no seal count only with no control service, since a pause of 0.6.0 left no note.
+
+That still misses a whole take, and a hole that touches a pause or an encoder's new epoch (`ready-without-a-take`). Control's list of pauses says how many takes there were, but not which had frames.
+The cure is for each take's frames to name the last frame of the take before, which is a new mark in the stream.
 
 ## A deletion under 0.6.0
 

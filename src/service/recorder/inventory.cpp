@@ -11,6 +11,9 @@ constexpr Inventory::Stretch kCaptions = UINT64_MAX;
 // In a summary, this and an epoch come before that epoch's origin. No stretch has such a number.
 constexpr std::uint64_t kOriginMark = UINT32_MAX - 1;
 constexpr Duration kSameClockWithin = 1s;
+// A takeover or a power cut of all relays may cost less, which no student saw either.
+constexpr Duration kLeastHole = 10s;
+constexpr std::uint64_t kFramesOfAHole = 30;
 constexpr std::size_t kAnswerBytes = std::size_t{4} << 20;
 
 std::string pack(const std::vector<std::uint64_t>& numbers) {
@@ -81,6 +84,39 @@ std::vector<std::uint64_t> Inventory::captions_in(const Cuts& cuts) const {
     if (is_cut(cuts, item.kind, item.epoch, item.captured)) ids.push_back(id);
   }
   return ids;
+}
+
+std::optional<FrameHeader> Inventory::header_of(const Item& item) const {
+  std::optional<ArchiveEntry> entry = files_.load(item.place);
+  if (!entry || entry->kind != EntryKind::kFrame) return std::nullopt;
+  const std::optional<Frame> frame = Frame::verify(std::move(entry->body));
+  return frame ? std::optional(frame->header()) : std::nullopt;
+}
+
+bool Inventory::has_hole(const Cuts& cuts, bool cannot_pause) const {
+  std::vector<const Item*> frames;
+  for (const auto& [stretch, items] : stretches_) {
+    for (const Item& item : items.sorted) {
+      if (item.kind == EntryKind::kFrame) frames.push_back(&item);
+    }
+  }
+  std::ranges::sort(frames, {}, [](const Item* item) { return std::pair(item->epoch, item->captured); });
+  const auto is_hole_between = [&](const Item* before, const Item* after) {
+    if (before->epoch != after->epoch || before->take != after->take ||
+        (before->take == Take::kUnsealed && !cannot_pause))
+      return false;
+    Duration missing = after->captured - before->captured;
+    if (missing <= kLeastHole) return false;
+    for (const Cut& cut : cuts) {
+      const Duration overlap = std::min(cut.until, after->captured) - std::max(cut.from, before->captured);
+      if (cut.epoch == before->epoch) missing -= std::max(overlap, Duration{});
+    }
+    // An encoder that stood still has made no frames meanwhile.
+    const auto last = header_of(*before);
+    const auto next = header_of(*after);
+    return missing > kLeastHole && last && next && next->serial > last->serial + kFramesOfAHole;
+  };
+  return std::ranges::adjacent_find(frames, is_hole_between) != frames.end();
 }
 
 // Each stretch, and its digest.
@@ -180,12 +216,6 @@ void Inventory::blank(const Cuts& cuts) {
 }
 
 void Inventory::blank_with_changes(const std::function<bool(const Item&)>& goes) {
-  const auto header_of = [this](const Item& item) -> std::optional<FrameHeader> {
-    std::optional<ArchiveEntry> entry = files_.load(item.place);
-    if (!entry || entry->kind != EntryKind::kFrame) return std::nullopt;
-    const std::optional<Frame> frame = Frame::verify(std::move(entry->body));
-    return frame ? std::optional(frame->header()) : std::nullopt;
-  };
   ArchiveWallTime earliest = ArchiveWallTime::max();
   std::set<std::pair<Epoch, FrameId>> hidden;
   blank_if([&](const Item& item) {

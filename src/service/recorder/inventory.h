@@ -40,6 +40,10 @@ class Inventory {
   // Their ids.
   [[nodiscard]] std::vector<std::uint64_t> captions_in(const Cuts& cuts) const;
 
+  // Many frames in a row are missing from a take, and no cut accounts for that. Frames with no seal count
+  // only if their lecture `cannot_pause`.
+  [[nodiscard]] bool has_hole(const Cuts& cuts, bool cannot_pause) const;
+
   // These three are a conversation: one recorder's summary, the other's request, and the first one's answer.
   [[nodiscard]] std::string summary() const;
   [[nodiscard]] std::vector<std::string> requests(std::string_view summary) const;
@@ -85,6 +89,7 @@ class Inventory {
     std::set<Take> takes;
   };
 
+  [[nodiscard]] std::optional<FrameHeader> header_of(const Item& item) const;
   void note_origin(const ArchiveEntry& entry);
   void blank_with_changes(const std::function<bool(const Item&)>& goes);
   void blank_if(const std::function<bool(const Item&)>& goes);

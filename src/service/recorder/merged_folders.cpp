@@ -23,6 +23,7 @@ const char* doubt_of(const fs::path& folder, const RecordingNote& note) {
     return "a folder has no mark of the lecture's end, so the export may stop early";
   if (note.lacks_end) return "its recorder was away at the lecture's end, so the export may stop early";
   if (note.begins_late()) return "its recorder was away at the lecture's start, so the export may begin late";
+  if (note.lacks_middle) return "its recorder was away for a part, so the export may have a hole";
   std::uint64_t bytes = 0;
   for (const fs::directory_entry& each : fs::directory_iterator(folder)) {
     if (each.path().extension() == kArchiveExtension) bytes += each.file_size();

@@ -168,6 +168,7 @@ void Recording::note_mended() {
 void Recording::list_entries() {
   if (!inventory_ || !note_.has_ended || note_.is_deleted || note_.is_damaged()) return;
   if (std::exchange(listed_digest_, note_.digest) == note_.digest) return;
+  note_.lacks_middle = inventory_->has_hole(note_.orders.cuts, note_.is_of_a_hall());
   try {
     write_entry_list(folder_, *inventory_);
   } catch (const std::runtime_error& error) {
@@ -225,7 +226,9 @@ void Recording::learn(const RecordingNote& other) {
     note_.live_until = note_.last_picture;
   set_age(other.life == note_.life ? std::max(age, other.age) : age);
   publish();
-  if (!had_ended) list_entries();
+  if (had_ended) return;
+  list_entries();
+  publish();
 }
 
 void Recording::follow(const RecordingClock& clock, const ClockBearings& bearings, bool is_paused) {

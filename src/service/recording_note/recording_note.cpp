@@ -173,6 +173,7 @@ std::string write_notes(const std::vector<RecordingNote>& notes) {
     if (note.agreed_until) list.back()["agreed_until"] = note.agreed_until->time_since_epoch().count();
     if (note.lacks_start) list.back()["lacks_start"] = true;
     if (note.lacks_end) list.back()["lacks_end"] = true;
+    if (note.lacks_middle) list.back()["lacks_middle"] = true;
     if (note.bearings.lead) list.back()["clock_lead"] = note.bearings.lead->count();
     if (note.bearings.fed_until_pause != 0) list.back()["fed_until_pause"] = note.bearings.fed_until_pause;
     if (note.bearings.fed_at_the_end != Pause::Time{})
@@ -231,6 +232,7 @@ std::vector<RecordingNote> read_notes(std::string_view text) try {
                        .bearings = read_bearings(each),
                        .lacks_start = each.value("lacks_start", false),
                        .lacks_end = each.value("lacks_end", false),
+                       .lacks_middle = each.value("lacks_middle", false),
                        .sound_digest = number("sound_digest"),
                        .sound_bytes = number("sound_bytes"),
                        .mended_digest = number("mended_digest"),

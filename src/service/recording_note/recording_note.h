@@ -67,6 +67,7 @@ struct RecordingNote {
   // No relay fed it from the beginning, or up to the end, and no other recorder has made up for that.
   bool lacks_start = false;
   bool lacks_end = false;
+  bool lacks_middle = false;  // as Inventory::has_hole(), once it has ended
   // Up to then it has all that another recorder had. Before release 0.8.0 that was not noted.
   std::optional<std::chrono::sys_seconds> agreed_until;
   // What the archive had, for as long as it lacks some of that.
@@ -88,6 +89,8 @@ struct RecordingNote {
   [[nodiscard]] bool is_damaged() const { return sound_bytes > 0; }
   [[nodiscard]] bool has_agreed() const { return agreed_until.value_or(until) >= until; }
   [[nodiscard]] bool begins_late() const { return lacks_start && deletions_in(pauses).empty(); }
+  [[nodiscard]] bool lacks_a_part() const { return begins_late() || lacks_middle || lacks_end; }
+  [[nodiscard]] bool is_of_a_hall() const { return began != std::chrono::sys_seconds{}; }
   [[nodiscard]] bool makes_up_for(const RecordingNote& damaged) const {
     return digest == damaged.sound_digest || (mended_digest != 0 && mended_digest == damaged.sound_digest);
   }

@@ -20,6 +20,7 @@ class OneLibrary : public testing::Test {
     const std::string name = "<picture " + std::to_string(second) + '>';
     const Frame frame = Frame::seal({.epoch = Epoch{1},
                                      .id = FrameId{second},
+                                     .serial = 30 * std::uint64_t{second},
                                      .codec = CodecId::kAv1,
                                      .kind = over == 0 ? FrameKind::kSharedKey : FrameKind::kSpine,
                                      .reference = FrameId{over},

@@ -3,6 +3,7 @@
 #include "kits/known_kit/known_issue.h"
 #include "library_rig.h"
 #include "media/replay/copy_folder.h"
+#include "media/replay/publish.h"
 #include "service/access/secrets.h"
 #include "service/recorder/archive_routes.h"
 #include "service/recorder/scrubber.h"
@@ -629,6 +630,35 @@ TEST_F(TwoRecorders, AnEmptyOneTakesOverThatTheStartIsMissing) {
   twin.adopt({.lecture = id, .stream = "law", .recorders = {3, 4}, .has_ended = true, .lacks_start = true});
   visit();
   EXPECT_TRUE(note().has_ended && note().lacks_start);
+}
+
+TEST_F(TwoRecorders, OneThatWasAwayInMidTakeKnowsThatUntilTheOtherHasFilledItsArchive) {
+  record(*library, {frame_of(Take{7}, 1), frame_of(Take{7}, 20)});
+  EXPECT_TRUE(read_notes(content_of(folder / kNoteFile)).at(0).lacks_a_part());
+  record(twin, {frame_of(Take{7}, 1), frame_of(Take{7}, 10), frame_of(Take{7}, 20)});
+  visit();
+  tidy();
+  EXPECT_FALSE(note().lacks_a_part());
+}
+
+TEST_F(TwoRecorders, OneOfAHallKnowsOfAHoleThoughItsFramesHaveNoSeal) {
+  ArchiveWriter(folder, id).write(std::vector{frame_at(1), frame_at(20)});
+  library->adopt({.lecture = id, .stream = "law", .has_ended = true, .began = sys_seconds(1000h)});
+  EXPECT_TRUE(note().lacks_a_part());
+}
+
+TEST_F(TwoRecorders, APauseOrACutIsNoHole) {
+  library->obey({{id, {.cuts = {{1, 41s, 59s}}}}});
+  library->open({.lecture = id, .stream = "law"})->obey();
+  record(*library,
+         {frame_at(1), frame_at(15), frame_of(Take{7}, 16), frame_of(Take{9}, 40), frame_of(Take{9}, 60)});
+  EXPECT_FALSE(note().lacks_a_part());
+}
+
+TEST_F(TwoRecorders, OneThatMissedAWholeTakeKnowsThat) {
+  record(*library, {frame_of(Take{7}, 1), frame_of(Take{11}, 40)});  // only a lost disk had take 9
+  const KnownIssue issue("ready-without-a-take", "lacks_a_part");
+  EXPECT_TRUE(note().lacks_a_part());
 }
 
 TEST_F(TwoRecorders, OneThatWasAwayAtTheEndKnowsThatUntilTheOtherHasFilledItsArchive) {
