@@ -15,7 +15,7 @@ from control_rig import in_seconds
 from doors_rig import Doors
 from known_issue import known_issue
 from off_the_record_test import WithOneCourse
-from rig import HOLDFAST, until
+from rig import HOLDFAST, SecuredFleetTest, free_port, until
 
 # Its eight columns count the seconds in binary.
 CLOCK = ("lavfi:color=s=8x2:r=15,format=yuv420p,geq=lum='16+219*mod(floor(T/pow(2,X)),2)':cb=128:cr=128,"
@@ -68,18 +68,38 @@ class OnACampus(WithOneCourse):
     def until_ready(self):
         until("both copies", lambda: " ready " in self.holdfast("recording", "list"))
 
-    @known_issue("order-on-one-recorder", "it was hidden")
-    def test_a_recorder_that_was_away_hides_it_though_the_other_is_away_now(self):
-        self.until_long(2, 2)
+    def test_a_recorder_that_was_away_follows_each_order_though_the_other_is_away_now(self):
+        def give_while_away(order):
+            self.kill(self.recorders[2])
+            order()
+            self.kill(self.recorders[1])
+        self.until_long(2, 5)
         self.holdfast("lecture", "end", self.lecture)
         self.until_ready()
-        self.kill(self.recorders[2])
-        self.assertEqual(self.call(f"/recordings/{self.lecture}/hide", "")[0], 202)
-        self.kill(self.recorders[1])
+        give_while_away(lambda: self.assertEqual(self.call(f"/recordings/{self.lecture}/hide", "")[0], 202))
         self.serve_recorder(2)
-        for _ in range(50):
-            self.assertEqual(self.recordings(2, self.link), [], "it was hidden")
+        self.assertEqual(self.recordings(2, self.link), [], "it was hidden")
+        self.serve_recorder(1)
+
+        def cut_and_show():
+            for words in (("cut", self.lecture, 2, 3, "--anyway"), ("show", self.lecture)):
+                self.assertIn("when they are back", self.holdfast("recording", *words, code=1))
+        give_while_away(cut_and_show)
+        self.kill(self.control)
+        self.serve_recorder(2)
+        until("it to miss the other", lambda: self.logged(2, "archives not compared"))
+        for _ in range(15):
+            self.assertEqual(base.fetch(f"{self.site(2)}/recordings?ticket={self.link}")[0], 503, "nobody can tell it")
             time.sleep(0.2)
+        self.serve_control()
+        [(start, end)] = self.listed(2)["cuts"]
+        self.assertTrue(start < 2.1 and end > 2.9, (start, end))  # whole segments, until they are coded again
+        self.serve_recorder(1)
+
+        give_while_away(lambda: self.assertIn("Deleted on recorder-1",
+                                              self.holdfast("recording", "delete", self.lecture, code=1)))
+        self.serve_recorder(2)
+        self.assertEqual(self.recordings(2, self.link), [], "it was deleted")
 
     def test_one_recorder_codes_and_the_other_goes_on_from_there_when_that_hangs(self):
         def coder():
@@ -199,6 +219,24 @@ class OnACampus(WithOneCourse):
         self.assertEqual(base.fetch(folder + "0.m4s")[0], 200)
         self.assertIn("must end after", self.holdfast("recording", "cut", self.lecture, "0:09", "0:05", code=2))
         self.assertEqual(self.call(f"/recordings/{int(self.lecture, 16) + 1:016x}/hide", "")[0], 404)
+
+
+class InAHall(base.WithOneRecorder, SecuredFleetTest):
+    @known_issue("order-on-one-recorder", "it was hidden")
+    def test_a_recorder_that_was_away_hides_it_though_the_other_is_away_now(self):
+        self.ports[2] = free_port(), free_port()
+        with self.config.open("a") as config:
+            config.write('[recorders.2]\naddress = "127.0.0.1:{}"\nlisten = "127.0.0.1:{}"\n'.format(*self.ports[2]))
+        for number in (1, 2):
+            self.serve_recorder(number)
+        link = self.ticket()
+        lecture = until("both to have it", lambda: self.recordings(2, link))[0]["lecture"]
+        self.recorders[2].kill()
+        self.recorders[2].wait()
+        self.assertIn("Hidden on recorder-1", self.holdfast("recording", "hide", lecture, code=1))
+        self.recorders[1].kill()
+        self.serve_recorder(2)
+        self.assertEqual(self.recordings(2, link), [], "it was hidden")
 
 
 if __name__ == "__main__":

@@ -122,6 +122,7 @@ Catalogue::Catalogue(const std::string& place) : database_(open_database(place))
     RoomTable(database).create();
     CalendarTable(database).create();
     RevocationTable(database).create();
+    RecordingOrderTable(database).create();
     StudentTables(database).create();
     ForumTables(database, {}).create();
     CopiedTables(database).create();
@@ -413,6 +414,7 @@ void Catalogue::take_rows(std::span<const CopiedRow> rows) {
     if (!tables["rooms"].empty()) change_bookings([&] { RoomTable(*database_).take_rows(tables["rooms"]); });
     calendars().take_rows(tables["origins"]);
     revocations().take_rows(tables["revocations"]);
+    recording_orders().take_rows(tables["recording_orders"]);
     students().take_rows(tables["courses"], tables["students"], tables["stays"]);
     forums().take_rows(tables["forum_topics"], tables["forum_votes"]);
   });

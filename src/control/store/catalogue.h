@@ -4,6 +4,7 @@
 #include "control/store/calendar_table.h"
 #include "control/store/copied_tables.h"
 #include "control/store/forum_tables.h"
+#include "control/store/recording_order_table.h"
 #include "control/store/revocation_table.h"
 #include "control/store/room_table.h"
 #include "control/store/student_tables.h"
@@ -87,6 +88,7 @@ class Catalogue {
   [[nodiscard]] CalendarTable calendars() { return CalendarTable(*database_); }
   [[nodiscard]] CopiedTables copied() { return CopiedTables(*database_); }
   [[nodiscard]] ForumTables forums(sys_seconds now = {}) { return {*database_, now}; }
+  [[nodiscard]] RecordingOrderTable recording_orders() { return RecordingOrderTable(*database_); }
   [[nodiscard]] RevocationTable revocations() { return RevocationTable(*database_); }
   [[nodiscard]] StudentTables students(sys_seconds now = {}) { return StudentTables(*database_, now); }
 

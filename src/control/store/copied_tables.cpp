@@ -20,7 +20,7 @@ struct CopiedTable {
 };
 
 // Whoever writes a table that is joined here writes the first table's row too.
-constexpr std::array<CopiedTable, 10> kTables{
+constexpr std::array<CopiedTable, 11> kTables{
     {{CopyPart::kTimetable, "streams", "name"},
      {CopyPart::kTimetable, "bookings",
       "id, stream, title, starts_at, ends_at, state, class_size, max_kbps, site, input, record, "
@@ -31,6 +31,7 @@ constexpr std::array<CopiedTable, 10> kTables{
      {CopyPart::kTimetable, "courses", "id, title, stream, COALESCE(linked_at, 0)",
       "LEFT JOIN course_links ON course = id"},
      {CopyPart::kTimetable, "revocations", "id, stamp, lapses_at, undone, kind, student, stream"},
+     {CopyPart::kTimetable, "recording_orders", "given"},
      {CopyPart::kStudents, "students", "id, name, email, seen_at"},
      {CopyPart::kStudents, "stays", "lecture, student, starts_at, ends_at"},
      {CopyPart::kStudents, "forum_topics",

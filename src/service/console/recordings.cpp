@@ -9,6 +9,7 @@
 #include "core/wire/lecture_id.h"
 #include "service/access/secrets.h"
 #include "service/console/control_client.h"
+#include "service/control_link/any_control.h"
 #include "service/recording_note/recording_note.h"
 #include "transport/net/server_error.h"
 
@@ -80,9 +81,18 @@ bool ask_all(const Settings& settings, std::ostream& errors, const Errand& erran
   return have_all_answered;
 }
 
+// Gives what the operator must know, if some recorder has not confirmed them.
+const char* store_at_control(const ServerSettings& server, const AllOrders& orders) {
+  if (!server.is_of_campus() || orders.begin()->second == RecordingOrders{})
+    return "The others will follow when they reach one of these.\n";
+  return AnyControl(server).post("/orders", write_orders(orders), {.patience = 8s})
+             ? "The others will follow when they are back.\n"
+             : "The control service has not stored it for the others. Run this again.\n";
+}
+
 const char* state_of(const RecordingNote& note, const std::vector<RecordingNote>& damaged, bool is_coding) {
   if (!note.has_ended) return note.is_paused ? "paused" : "recording";
-  if (note.begins_late() || note.lacks_end ||
+  if (note.lacks_a_part() ||
       !std::ranges::all_of(damaged, [&](const auto& each) { return note.makes_up_for(each); }))
     return "damaged";
   if (is_coding) return "coding";
@@ -102,7 +112,7 @@ bool list_recordings(const Sources& sources, std::ostream& out, std::ostream& er
   };
   std::map<std::pair<std::string, LectureId>, Row> rows;
   const auto worth = [](const RecordingNote& note) {
-    return std::pair(!note.is_damaged() && !note.lacks_end && !note.begins_late(), note.until - note.from);
+    return std::pair(!note.is_damaged() && !note.lacks_a_part(), note.until - note.from);
   };
   const bool is_whole =
       ask_all(load_settings(sources), errors, [&](const std::string& recorder, const Ask& ask) {
@@ -148,36 +158,41 @@ bool order_recording(const Sources& sources, const std::string& lecture, Recordi
     errors << fmt::format("holdfast: {} did not confirm it: {}\n", recorder, cause);
   if (outcome.confirmed.empty()) {
     out << "No recorder has confirmed it. Run this again when they are back.\n";
-  } else if (!outcome.waiting.empty()) {
-    out << "The others will follow when they reach one of these.\n";
+    return false;
   }
+  const char* sequel = store_at_control(settings.recorder.server, outcome.given);
+  if (!outcome.waiting.empty()) out << sequel;
   return outcome.waiting.empty();
 }
 
 bool delete_recording(const Sources& sources, const std::string& lecture, std::ostream& out,
                       std::ostream& errors) {
-  if (is_being_recorded(load_settings(sources), format_lecture_id(id_in(lecture))))
-    throw ServerError(kBeingRecorded);
-  bool is_deleted = false;
-  const bool is_whole =
-      ask_all(load_settings(sources), errors, [&](const std::string& recorder, const Ask& ask) {
-        if (!ask("/archives/delete?lecture=" + lecture)) return;
-        out << "Deleted on " << recorder << ".\n";
-        is_deleted = true;
-      });
-  if (is_whole && !is_deleted) throw ServerError("no recorder has a recording of that lecture");
-  if (!is_whole && !is_deleted) {
+  const Settings settings = load_settings(sources);
+  if (is_being_recorded(settings, format_lecture_id(id_in(lecture)))) throw ServerError(kBeingRecorded);
+  AllOrders given;
+  const auto erase = [&](const std::string& query, const char* done) {
+    return [&, query, done](const std::string& recorder, const Ask& ask) {
+      if (!ask("/archives/delete?" + query)) return;
+      out << fmt::format(fmt::runtime(done), recorder);
+      RecordingOrders& orders = given[id_in(lecture)];
+      // Release 0.7.0 has no such page.
+      for (const RecordingNote& note : read_notes(ask("/archives/note?" + query).value_or("[]")))
+        orders.merge(note.orders);
+    };
+  };
+  const bool is_whole = ask_all(settings, errors, erase("lecture=" + lecture, "Deleted on {}.\n"));
+  if (is_whole && given.empty()) throw ServerError("no recorder has a recording of that lecture");
+  if (given.empty()) {
     std::ostringstream told_already;
-    ask_all(load_settings(sources), told_already, [&](const std::string& recorder, const Ask& ask) {
-      if (!ask("/archives/delete?elsewhere=1&lecture=" + lecture)) return;
-      out << "Noted on " << recorder << ", which does not have it.\n";
-      is_deleted = true;
-    });
+    ask_all(settings, told_already,
+            erase("elsewhere=1&lecture=" + lecture, "Noted on {}, which does not have it.\n"));
   }
-  if (!is_whole) {
-    out << (is_deleted ? "The others will delete it when they reach one of these.\n"
-                       : "No recorder has confirmed the deletion. Run this again when they are back.\n");
+  if (given.empty()) {
+    out << "No recorder has confirmed the deletion. Run this again when they are back.\n";
+    return false;
   }
+  const char* sequel = store_at_control(settings.recorder.server, given);
+  if (!is_whole) out << sequel;
   return is_whole;
 }
 

@@ -1,3 +1,3 @@
 find_package(nlohmann_json REQUIRED)
-holdfast_library(holdfast_forum_call holdfast_server holdfast_store PRIVATE holdfast_calendar holdfast_campus holdfast_fetch holdfast_lti holdfast_recording_orders nlohmann_json::nlohmann_json)
+holdfast_library(holdfast_forum_call holdfast_server holdfast_store PRIVATE holdfast_calendar holdfast_campus holdfast_fetch holdfast_lti holdfast_recording_note holdfast_recording_orders nlohmann_json::nlohmann_json)
 target_compile_definitions(holdfast_control_server PRIVATE HOLDFAST_VERSION="${PROJECT_VERSION}")

@@ -27,6 +27,7 @@ constexpr std::size_t kIdDigits = 16;
 
 constexpr Duration kLongestCatchingUp = 2s;
 constexpr Duration kLongestWaitForAHost = 10s;
+constexpr Duration kLongestWaitForACopy = 5s;
 
 std::string lecture_in(const HttpRequest& request) {
   return request.target.substr(std::min(request.target.size(), kLectures.size()), kIdDigits);
@@ -176,15 +177,33 @@ HttpResponse ControlApi::operator()(const HttpRequest& request) {
   if (request.method == "POST" && request.path() == "/launches") return pass_to_sign_in(request);
   if (request.method == "POST" && request.path() == "/instructors") return instructors_.answer(request);
   if (request.method == "POST" && request.path() == "/posts") return forums_.answer(request);
+  if (request.method == "POST" && request.path() == "/orders") return exchange_orders(request);
   if (request.method == "POST" && request.path() == "/copies")
     return copies_ != nullptr ? copies_->answer(request) : plain(404, "its database is PostgreSQL");
   return serve(request);
 }
 
 HttpResponse ControlApi::serve(HttpRequest request, InstructorGate::Question question) {
-  if (request.method == "POST" && request.path().starts_with("/recordings/"))
-    return route_recordings(settings_.server, *board_.view().bulletin, request);
+  if (request.method == "POST" && request.path().starts_with("/recordings/")) {
+    return route_recordings(settings_.server, *board_.view().bulletin, request,
+                            std::bind_front(&ControlApi::exchange_orders, this));
+  }
   return pass_to_clerk(std::move(request), std::move(question));
+}
+
+HttpResponse ControlApi::exchange_orders(const HttpRequest& request) {
+  const Instant deadline = monotonic_now() + kLongestWaitForACopy;
+  // An empty catalogue lists none of the hosts that have its copy.
+  const bool is_early = monotonic_now() < first_asked_at_ + kLongestCatchingUp;
+  return pass_to_clerk(request, [=, this](Catalogue& catalogue, const CampusView& view) {
+    if (!request.body.empty()) {
+      const HttpResponse stored = store_orders(catalogue, request.body);
+      return copies_ != nullptr ? copies_->confirm(stored, deadline) : stored;
+    }
+    return is_early || view.bulletin->revision == 0 || may_lack_bookings()
+               ? plain(503, "it may have yet to take its catalogue back from a copy")
+               : list_orders(catalogue, request.query("known"));
+  });
 }
 
 bool ControlApi::may_lack_bookings() const {

@@ -30,6 +30,7 @@ class ControlApi {
   // What operators and instructors may both ask for.
   HttpResponse serve(HttpRequest request, InstructorGate::Question question = {});
   HttpResponse pass_to_clerk(HttpRequest request, InstructorGate::Question question);
+  HttpResponse exchange_orders(const HttpRequest& request);
   [[nodiscard]] bool may_lack_bookings() const;
 
   ControlSettings settings_;

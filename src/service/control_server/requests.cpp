@@ -9,7 +9,7 @@ using nlohmann::ordered_json;
 bool is_from_host(const HttpRequest& request) {
   return request.path() == "/reports" || request.path() == "/bulletin" || request.path() == "/launches" ||
          request.path() == "/stays" || request.path() == "/copies" || request.path() == "/instructors" ||
-         request.path() == "/posts";
+         request.path() == "/posts" || request.path() == "/orders";
 }
 
 std::string name_of(const HttpRequest& request) {

@@ -9,6 +9,7 @@
 #include "service/admin/guard.h"
 #include "service/admin/metric_sheet.h"
 #include "service/recorder/archive_routes.h"
+#include "service/recorder/order_fetcher.h"
 #include "service/recorder/scrubber.h"
 #include "service/recorder/twins.h"
 #include "service/server/log.h"
@@ -32,6 +33,7 @@ constexpr Duration kLastWrite = 3s;
 constexpr Duration kRoundSpacing = 10ms;
 constexpr Duration kTidyPeriod = 500ms;
 constexpr Duration kTwinPeriod = 2s;
+constexpr Duration kOrdersPeriod = 1s;
 constexpr Duration kScrubPeriod = 1s;
 // An answer of control may be so old, and a change may take so long to reach its bulletin.
 constexpr Duration kControlLag = 250ms;
@@ -154,10 +156,17 @@ void RecorderServer::start_side_threads(const std::filesystem::path& program, Re
       if (report.has_more_to_fetch) side_threads_[1].ask();
       filled_ += report.filled;
       has_asked_for_orders_ = report.has_asked_for_orders;
+      has_all_orders_ = has_all_orders_ || report.has_all_orders;
       lone_recordings_ = report.lone_recordings;
       handed_over_with_ = report.handed_over_with;
     };
   });
+  if (control_) {
+    const auto fetcher = std::make_shared<OrderFetcher>(library_, settings_.server);
+    side_threads_.emplace_back(basics_.loop(), kOrdersPeriod, [this, fetcher](bool /*is_asked*/) {
+      return [this, has_all = fetcher->fetch()] { has_all_orders_ = has_all_orders_ || has_all; };
+    });
+  }
   const auto scrubber = std::make_shared<Scrubber>(library_, LectureId{draw_seed()});
   side_threads_.emplace_back(basics_.loop(), kScrubPeriod, [this, scrubber](bool /*is_asked*/) {
     return [this, fault = scrubber->step(monotonic_now())] { reading_fault_ = fault; };
@@ -386,7 +395,9 @@ void RecorderServer::publish_news() {
   }
   const bool knows_nobody = news.knows_nobody = control_ && control_->bulletin().revision == 0;
   news_->publish(std::move(news));
-  if (!knows_nobody && has_asked_for_orders_ && !revocations_.is_behind(monotonic_now()))
+  // With no control service, the loss of one recorder for good would stop the other at its next start.
+  const bool knows_orders = has_asked_for_orders_ && (has_all_orders_ || !control_);
+  if (!knows_nobody && knows_orders && !revocations_.is_behind(monotonic_now()))
     revoked_.publish(revocations_.all());
 }
 

@@ -85,6 +85,7 @@ class RecorderServer {
   std::optional<ControlLink> control_;
   bool has_heard_control_ = false;
   bool has_asked_for_orders_ = false;      // its disk may be from before a cut or a deletion
+  bool has_all_orders_ = false;            // since control has told them, or every other recorder
   std::map<std::string, TwinPort> ports_;  // by address
   std::optional<LectureKeeper> keeper_;    // with no campus
   std::map<Address, Instant> callers_;     // the same: when each relay was last heard

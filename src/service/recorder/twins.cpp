@@ -81,6 +81,10 @@ Twins::Report Twins::visit_all(const std::function<RecorderNews()>& news) {
   report.has_more_to_fetch =
       std::exchange(has_fetched_files_, false) || (!has_asked_for_orders_ && !known.knows_nobody);
   report.has_asked_for_orders = has_asked_for_orders_ = !known.knows_nobody;
+  report.has_all_orders =
+      !known.knows_nobody && std::ranges::all_of(known.others, [this](const ListedRecorder& other) {
+        return twins_.at(other.address).has_told_orders;
+      });
   // A folder that it could not read may be a recording's only one.
   if (is_retired && known.taped.empty() && report.lone_recordings == 0 && library_->fault().empty())
     report.handed_over_with = known.retired;
@@ -127,8 +131,10 @@ void Twins::visit(Twin& twin, bool is_retired, const std::function<RecorderNews(
   try {
     twin.holdings.free_bytes = std::strtoull(call(twin, "/archives/room").c_str(), nullptr, 10);
     take_orders(twin);
-  } catch (const std::runtime_error&) {
-    failure = std::current_exception();  // release 0.7.0 tells neither
+  } catch (const std::runtime_error& error) {
+    failure = std::current_exception();
+    // Release 0.7.0 tells neither, and has no orders.
+    if (std::string_view(error.what()).starts_with("404")) twin.has_told_orders = true;
   }
   for (const RecordingNote& theirs : recent) take(theirs, /*is_lively=*/true);
   await_fetches(0);
@@ -163,6 +169,7 @@ void Twins::sweep(Twin& twin, const std::function<void(const RecordingNote&)>& t
 
 void Twins::take_orders(Twin& twin) {
   const std::string answer = call(twin, "/archives/orders?known=" + twin.edition);
+  twin.has_told_orders = true;
   if (answer.empty()) return;
   library_->obey(read_orders(answer.substr(answer.find('\n') + 1)));
   twin.edition = answer.substr(0, answer.find('\n'));

@@ -18,6 +18,7 @@ class Twins {
     // If it is retired and others have all that it has, those that were retired then. Or else none.
     std::set<std::uint32_t> handed_over_with;
     bool has_asked_for_orders = false;
+    bool has_all_orders = false;  // every other recorder has told its own
     bool has_more_to_fetch = false;
   };
 
@@ -32,6 +33,7 @@ class Twins {
     TwinPort port;
     Holdings holdings;
     bool has_failed = false;
+    bool has_told_orders = false;
     std::string edition;  // of its orders, when it last took them
     // Old recordings are compared in sweeps, a part at each visit, so that a lecture which is on never waits.
     Instant sweep_at = kLongAgo;

@@ -142,9 +142,9 @@ OrderOutcome give_order(const std::map<std::string, std::string>& addresses, con
   if (order.kind == Kind::kHide) orders.hidden_at = stamp;
   if (order.kind == Kind::kShow) orders.shown_at = stamp;
   if (is_restore) orders.merge({.life = life_after(life)});
-  OrderOutcome outcome;
+  OrderOutcome outcome{.given = {{order.lecture, orders}}};
   for (const auto& [name, answer] :
-       recorders.ask("/archives/obey", kWorkAwaited, write_orders({{order.lecture, orders}})))
+       recorders.ask("/archives/obey", kWorkAwaited, write_orders(outcome.given)))
     outcome.confirmed.push_back(name);
   outcome.waiting = recorders.failures;
   return outcome;

@@ -6,6 +6,7 @@
 
 #include "core/base/ids.h"
 #include "core/base/time.h"
+#include "core/tape/orders.h"
 #include "service/settings/server_settings.h"
 #include "transport/net/server_error.h"
 
@@ -25,6 +26,7 @@ struct RecordingOrder {
 struct OrderOutcome {
   std::vector<std::string> confirmed;          // these have stored it, and no longer serve what it takes away
   std::map<std::string, std::string> waiting;  // with the cause
+  AllOrders given;                             // with all the earlier ones for that recording
 };
 
 struct NoSuchRecording : ServerError {
