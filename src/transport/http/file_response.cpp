@@ -85,7 +85,7 @@ HttpResponse FileResponder::respond(const std::filesystem::path& path, const std
     return {.status = 404, .body = "not found\n"};
   }
   const auto download = std::make_shared<Download>(file, on_failure);
-  struct stat status {};
+  struct stat status{};
   check_system(::fstat(file, &status), path);
   const auto size = static_cast<std::uint64_t>(status.st_size);
   const bool is_text = !type.starts_with("video") && !type.starts_with("image");

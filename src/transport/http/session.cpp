@@ -55,7 +55,7 @@ HttpRequest to_request(const Request& parsed) {
 }
 
 ino_t identity_of(int socket) {
-  struct stat status {};
+  struct stat status{};
   return fstat(socket, &status) == 0 ? status.st_ino : 0;
 }
 
