@@ -37,7 +37,7 @@ SimulatedViewer::SimulatedViewer(ThreadCommons& thread, const ViewerPlan& plan, 
       outputs_(outputs) {
   device_.wake_at = plan.join_at;
   if (thread.swarm.students.answers())
-    student_ = std::make_unique<Student>(thread.swarm.students, plan.index);
+    student_ = std::make_unique<Student>(thread.swarm.students, plan.index, thread.is_modelled());
 }
 
 void SimulatedViewer::prefetch_connections() const {

@@ -42,7 +42,8 @@ void Student::take_news(TrueTime now) {
   if (!sheet || !sheet->head.poll.is_open || sheet->head.poll.topic == poll_.topic) return;
   poll_ = sheet->head.poll;
   answer_at_ = now + from_seconds(random_.unit() * to_seconds(body_.answer_within()));
-  body_.note(now, viewer_, "shown", fmt::format(R"(,"poll":"{:016x}")", raw(poll_.topic)));
+  body_.note(now, viewer_, "shown",
+             fmt::format(R"(,"poll":"{:016x}","modelled":{})", raw(poll_.topic), is_modelled_));
 }
 
 std::optional<wire::Writer> Student::step(TrueTime now, const ViewerStatus& status) {

@@ -42,7 +42,8 @@ class StudentBody {
 // Answers each poll at random, a random time after it is shown, and notes what a person would see of that.
 class Student {
  public:
-  Student(StudentBody& body, std::uint32_t viewer) : body_(body), viewer_(viewer), random_(viewer) {}
+  Student(StudentBody& body, std::uint32_t viewer, bool is_modelled)
+      : body_(body), viewer_(viewer), is_modelled_(is_modelled), random_(viewer) {}
 
   void on_message(TrueTime now, ByteView message);
   [[nodiscard]] TrueTime due() const;
@@ -56,6 +57,7 @@ class Student {
 
   StudentBody& body_;
   std::uint32_t viewer_;
+  bool is_modelled_;
   Random random_;
   ViewerForum forum_;
   wire::ShownPoll poll_;
