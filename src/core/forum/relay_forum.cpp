@@ -10,7 +10,9 @@ constexpr Duration kRestAfterFailure = 500ms;
 // A student who is still there sends it again.
 constexpr Duration kLongestHold = 1h;
 // No viewer confirms a sheet. It is sent again soon if its poll has changed, and then for newcomers.
-constexpr Duration kFirstRepeat = 250ms;
+// In a large class a few on lossy links miss four in a row.
+constexpr Duration kFirstRepeat = 200ms;
+constexpr Duration kQuickRepeatsLast = 1s;
 constexpr Duration kLongestRepeat = 2s;
 constexpr Duration kVotesShowAfter = 1s;
 constexpr std::size_t kMostOwed = 200'000;
@@ -93,6 +95,7 @@ void RelayForum::take_sheet(Instant now, LectureId id, Sheet sheet) {
   if (last.revision == 0 || sheet.head.poll != last.poll) {
     lecture.next_round_at = now;
     lecture.interval = kFirstRepeat;
+    lecture.quick_repeats = kQuickRepeatsLast / kFirstRepeat;
   } else if (sheet.head.questions != last.questions) {
     lecture.next_round_at = std::min(lecture.next_round_at, lecture.round_at + kVotesShowAfter);
   }
@@ -139,7 +142,7 @@ bool RelayForum::send_next(Instant now) {
     lecture.untold = host_.seats(id);
     lecture.round_at = now;
     lecture.next_round_at = now + lecture.interval;
-    lecture.interval = std::min(2 * lecture.interval, kLongestRepeat);
+    if (--lecture.quick_repeats <= 0) lecture.interval = std::min(2 * lecture.interval, kLongestRepeat);
     has_begun = true;
   }
   return has_begun;

@@ -78,6 +78,7 @@ class RelayForum {
     Instant round_at = kLongAgo;
     Instant next_round_at = kLongAgo;
     Duration interval{};
+    std::int64_t quick_repeats = 0;
   };
   struct Owed {
     LectureId lecture{};

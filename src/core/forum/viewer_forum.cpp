@@ -10,14 +10,19 @@ constexpr Duration kSpacing = 100ms;
 // A receipt takes about half of the first. Two losses still leave it within 2 s.
 constexpr Duration kFirstWait = 600ms;
 constexpr Duration kLongestWait = 4s;
+// A relay answers for texts at once, and no poll is shown without them. On the worst links a sixth of the
+// tries fail, so a large class needs many.
+constexpr Duration kQuickWait = 200ms;
+constexpr int kQuickRequests = 7;
 constexpr std::size_t kMostSheets = 128;
 
 }  // namespace
 
-bool ViewerForum::Repeats::try_now(Instant now, ConnectionId connection) {
+bool ViewerForum::Repeats::try_now(Instant now, ConnectionId connection, int quick_tries) {
   if (std::exchange(connection_, connection) == connection && now < due_at_) return false;
-  due_at_ = now + std::clamp(wait_, kFirstWait, kLongestWait);
-  wait_ = std::min(wait_ + kFirstWait, kLongestWait);
+  const int slow_tries = tries_++ - quick_tries;
+  due_at_ =
+      now + (slow_tries < 0 ? kQuickWait : std::clamp(slow_tries * kFirstWait, kFirstWait, kLongestWait));
   return true;
 }
 
@@ -100,7 +105,7 @@ std::optional<wire::Writer> ViewerForum::next_message(Instant now, const Seat& s
     return wire::write(pending_.back().post);
   }
   const wire::ForumRequest request{lacking()};
-  if (request.wanted.empty() || !requests_.try_now(now, seat.connection)) return std::nullopt;
+  if (request.wanted.empty() || !requests_.try_now(now, seat.connection, kQuickRequests)) return std::nullopt;
   return wire::write(request);
 }
 

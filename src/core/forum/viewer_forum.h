@@ -33,12 +33,12 @@ class ViewerForum {
   // Ever more slowly, unless the viewer has changed relays.
   class Repeats {
    public:
-    bool try_now(Instant now, ConnectionId connection);
+    bool try_now(Instant now, ConnectionId connection, int quick_tries = 0);
 
    private:
     ConnectionId connection_{};
     Instant due_at_ = kLongAgo;
-    Duration wait_{};
+    int tries_ = 0;
   };
   struct Pending {
     wire::ForumPost post;

@@ -164,6 +164,17 @@ TEST_F(ARelaysForum, OneStudentsFloodLeavesRoomForTheRest) {
   EXPECT_EQ(relay.forum.counts().dropped, 5000 - kMostPendingPosts);
 }
 
+TEST_F(ARelaysForum, RepeatsANewPollOftenEnoughForALossyLinkAndThenSlowly) {
+  relay.seated[kPhysics] = {kAda};
+  give(sheet_with_poll(5));
+  run(1100ms);
+  EXPECT_THAT(those_of<wire::ForumSheet>(relay.sent[kAda]), SizeIs(6));
+  run(3s);
+  relay.sent.clear();
+  run(10s);
+  EXPECT_THAT(those_of<wire::ForumSheet>(relay.sent[kAda]), SizeIs(5));
+}
+
 TEST_F(ARelaysForum, ShowsASheetAndItsTextsOnlyToItsOwnClass) {
   relay.seated = {{kPhysics, {kAda}}, {kLaw, {kBob}}};
   give(sheet_with_poll(5));

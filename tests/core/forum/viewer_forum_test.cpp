@@ -77,6 +77,14 @@ TEST_F(AViewersForum, ShowsAPollOnlyWhole) {
   EXPECT_EQ(shown.texts, sheet.texts);
 }
 
+TEST_F(AViewersForum, AsksForLostTextsQuicklyAtFirst) {
+  hear(sheet_with_poll(5).head);
+  run(1500ms);
+  EXPECT_THAT(those_of<wire::ForumRequest>(sent), SizeIs(8));
+  run(60s);
+  EXPECT_LE(sent.size(), 27);
+}
+
 TEST_F(AViewersForum, APollClosesAsLateAsThePictureIs) {
   seat.shift = 20s;
   hear(sheet_with_poll(5).head);
