@@ -122,9 +122,23 @@ void ForumTables::store(LectureId lecture, const Topic& topic) {
                    kTakeNewerTopic);
 }
 
+// A repeat is confirmed once a keeper has the rows that it wrote. Its first try may have been just before
+// control restarted, and is then in no log of this process.
+void ForumTables::write_again(const Key& key, const Choices& votes) {
+  const Row place{text_of(key.first), text_of(key.second)};
+  database_.run("UPDATE forum_topics SET state = state WHERE lecture = $1 AND topic = $2", place);
+  std::vector<Row> rows;
+  for (const auto& [student, choice] : votes) rows.push_back({place[0], place[1], student, "0", "0", "0"});
+  database_.insert("forum_votes", std::move(rows),
+                   "ON CONFLICT (lecture, topic, student) DO UPDATE SET choice = forum_votes.choice");
+}
+
 PostOutcome ForumTables::take_question(const StudentPost& post, std::size_t& in_lecture) {
-  if (const std::optional<Topic> known = find(post.lecture, post.post.topic))
-    return known->student == post.student ? PostOutcome::kStored : PostOutcome::kUnknown;
+  if (const std::optional<Topic> known = find(post.lecture, post.post.topic)) {
+    if (known->student != post.student) return PostOutcome::kUnknown;
+    write_again({post.lecture, known->id}, {});
+    return PostOutcome::kStored;
+  }
   const auto own = database_.run("SELECT made_at FROM forum_topics WHERE lecture = $1 AND student = $2",
                                  {text_of(post.lecture), post.student});
   if (own.size() >= kMaxQuestionsOfAStudent) return PostOutcome::kTooMany;
@@ -176,14 +190,17 @@ ForumTables::Choices ForumTables::take_votes(const Key& key, const Topic& topic,
   Choices stored;
   for (const Row& row : store_votes(std::move(rows))) stored[row[2]] = number_of<std::uint32_t>(row[3]);
   Row others;
+  Choices repeated;
   for (const StudentPost* each : posts) {
     if (!stored.contains(each->student)) others.push_back(each->student);
   }
   for (const Row& row : database_.select_each(
            "SELECT choice FROM forum_votes WHERE lecture = $1 AND topic = $2 AND student = column1", place,
            others)) {
-    if (!row[1].empty()) stored[row[0]] = number_of<std::uint32_t>(row[1]);
+    if (!row[1].empty()) repeated[row[0]] = number_of<std::uint32_t>(row[1]);
   }
+  if (!stored.empty() || !repeated.empty()) write_again(key, repeated);
+  stored.merge(repeated);
   return stored;
 }
 
@@ -230,7 +247,7 @@ Topic ForumTables::add_poll(LectureId lecture, std::string text, std::vector<std
 }
 
 void ForumTables::set_state(LectureId lecture, Topic topic, Topic::State state) {
-  if (topic.state == state) return;
+  if (topic.state == state) return write_again({lecture, topic.id}, {});
   if (state == kOpen) {
     for (const CountedTopic& other : polls(lecture)) {
       if (other.state == kOpen) set_state(lecture, other, kClosed);

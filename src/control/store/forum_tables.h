@@ -101,6 +101,8 @@ class ForumTables {
                      bool are_named);
   // Gives the lecture, topic, student and choice of those that are new.
   std::vector<Database::Row> store_votes(std::vector<Database::Row> rows);
+  // The topic's row, and those of these votes, as they are.
+  void write_again(const Key& key, const Choices& votes);
   void store(LectureId lecture, const Topic& topic);
   std::uint64_t revise(LectureId lecture, bool is_shown = false);
 

@@ -1,5 +1,7 @@
 #include <gmock/gmock.h>
 
+#include <filesystem>
+
 #include "control/store/catalogue.h"
 #include "core/base/random.h"
 
@@ -204,6 +206,36 @@ TEST_F(AForum, IsKeptAsLongAsAttendance) {
   EXPECT_EQ(catalogue.students().forum_period(), days(30));
   catalogue.students().forget_expired(now, days(7));
   EXPECT_EQ(catalogue.students().forum_period(), days(7));
+}
+
+struct RowCounter : CommitWatcher {
+  std::function<void()> before_commit(Database& /*database*/, const TouchedRows& touched) override {
+    for (const auto& [table, rows] : touched) counts[table] = rows.size();
+    return [] {};
+  }
+  std::map<std::string, std::size_t> counts;
+};
+
+TEST(AForumsCopy, GetsTheRowsOfARepeatedPostAgain) {
+  const std::string path = testing::TempDir() + "forum-" + std::to_string(getpid());
+  const auto copied = std::make_shared<RowCounter>();
+  watch_sqlite(path, copied);
+  {
+    Catalogue catalogue(path);
+    ForumTables tables = catalogue.forums(kMonday);
+    const Topic poll = tables.add_poll(kPhysics, "Which?", {"a", "b"});
+    tables.set_state(kPhysics, poll, kOpen);
+    const std::vector<StudentPost> posts{{kPhysics, "ada", {}, {.topic = poll.id, .choice = 1}},
+                                         {kPhysics, "ada", {}, {.topic = TopicId{1}, .text = "Why?"}}};
+    catalogue.transact([&] { tables.take_posts(posts); });
+    copied->counts.clear();
+    catalogue.transact([&] { tables.take_posts(posts); });
+    EXPECT_EQ(copied->counts["forum_topics"], 2);
+    EXPECT_EQ(copied->counts["forum_votes"], 1);
+    EXPECT_THAT(tables.polls(kPhysics).at(0).counts, ElementsAre(0, 1));
+    EXPECT_EQ(tables.votes(kPhysics, poll.id).at(0).choice, 1);
+  }
+  std::filesystem::remove(path);
 }
 
 }  // namespace
