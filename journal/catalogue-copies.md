@@ -28,6 +28,23 @@ These were reasoned, and only the last was built.
 
 **Found by others.** A change that fell just before a new log was confirmed by that empty log. And a new control host whose keepers were both down answered as if nothing were booked, so the bulletin now names the hosts that have a copy. It forgets that it began empty if it restarts meanwhile.
 
+**A repeat after a restart.** A post that was stored just before control crashed is in no log of the next process, and its repeat wrote nothing. So it was confirmed once a keeper had the timetable, while the students' base could be minutes away. This was found by reading. A repeated post, and the topic of any vote, now write their rows again.
+
 **Costs.** Each start of control makes both parts anew. The seal's key is control's signing key, so its config file must be kept.
 
 **Next.** Keep the students' base over a restart. Compress it. Give PostgreSQL without a standby the same copies.
+
+## Machines of one name
+
+Control waits for a keeper only if the campus has another machine, and it told machines by their names. With relays on clones of its own, whose disks took no copy, it confirmed three questions of three, and lost all with its disk.
+
+| what could tell a namesake | why it is not enough |
+|---|---|
+| nothing: always wait for a keeper | Both keepers could still be on control's machine, and a campus on one host would refuse changes while its other servers restart. |
+| `/etc/machine-id` | Clones often share it, and containers lack it. |
+| the sender's address | Behind NAT or a proxy a host of control's own machine would seem another's, and its copy would be enough. |
+| the boot id | Clones of a running machine share it, and so do most containers of one kernel. |
+| the address that the host says it calls from | Containers on two machines often have the same. |
+| **the last two** | Chosen. A namesake is another machine if either differs. |
+
+Only control's own name is so divided. Two keepers with another name in common count as one machine, which costs no safety. Containers of one kernel with networks of their own count as machines, as they already did when their names differed.

@@ -98,7 +98,7 @@ Control's TLS handshakes run at a low priority, and in run 2 hardly any finished
 3. **A room seemed to be booked twice.** The second booking arrived after the first lecture had ended.
 4. **Cut sound seemed to be served.** FFmpeg makes its sound 0.3 s before the picture of the same stamp. A cut's sound now goes by the player's times.
 5. **One student of four seemed to hear the next lecture.** A tone was misread as its neighbour, probably across lost packets. A window now counts only if its cycles are even.
-6. **Stored questions were lost with control's disk.** Until run 10 all hosts had one name, so control took the campus for one machine, where it waits only briefly for a copy. Each now has its own, and runs 10 and 11 lost nothing. That cause is likely, and not proved.
+6. **Stored questions were lost with control's disk.** Until run 10 all hosts had one name, so control took the campus for one machine, where it waits only briefly for a copy. Each now has its own, and runs 10 and 11 lost nothing. Such a loss has since been [reproduced and cured](catalogue-copies.md#machines-of-one-name). That it was run 8's is likely, and not proved.
 
 ## An older picture at a split
 

@@ -15,9 +15,9 @@ class CourseTest(ControlTest):
         self.controls = [self.serve_control(index) for index in range(self.CONTROL_HOSTS)]
         self.relays = {number: self.serve_relay(number) for number in (1, 2)}
         if with_picture:
-            agent = self.start(HOLDFAST, "agent", "--config", self.hosts_config, "--id", 1, "--max-leaders", 2,
-                               "--address", f"{own_loopback()}:{FIRST_PORT}", start_new_session=True)
-            self.addCleanup(os.killpg, agent.pid, signal.SIGKILL)
+            self.agent = self.start(HOLDFAST, "agent", "--config", self.hosts_config, "--id", 1, "--max-leaders", 2,
+                                    "--address", f"{own_loopback()}:{FIRST_PORT}", start_new_session=True)
+            self.addCleanup(os.killpg, self.agent.pid, signal.SIGKILL)
         else:
             self.offer_encoders(2)
         for index in range(self.CONTROL_HOSTS):

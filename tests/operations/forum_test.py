@@ -9,6 +9,8 @@ import shutil
 import signal
 import socket
 import unittest
+import uuid
+from pathlib import Path
 
 from control_rig import READER, SECRET, WRITER, WithPostgresql, derive
 from course_rig import CourseTest
@@ -215,11 +217,24 @@ class SecondThreadTest(ForumRig):
 
 
 @unittest.skipUnless(os.geteuid() == 0, "it needs root to name hosts")
-class ForumCopyTest(ForumRig):
+class CopyRig(ForumRig):
     def database(self):
         (self.folder / "control").mkdir(exist_ok=True)
         return str(self.folder / "control/catalogue.sqlite")
 
+    def replace_control(self, backup=None):
+        self.kill(self.controls[0])
+        shutil.rmtree(self.folder / "control")
+        database = self.database()
+        if backup:
+            shutil.copy(backup, database)
+        self.controls[0] = self.serve_control()
+
+    def questions(self):
+        return [each["text"] for each in json.loads(self.once_it_is_back())["questions"]]
+
+
+class ForumCopyTest(CopyRig):
     def as_packaged(self, command):
         """Each relay is on a machine of its own."""
         words = super().as_packaged(command)
@@ -245,14 +260,72 @@ class ForumCopyTest(ForumRig):
         self.kill(self.relays[1])
         self.kill(self.controls[0])
         self.relays[1] = self.serve_relay(1)
-        shutil.rmtree(self.folder / "control")
-        self.database()
-        self.controls[0] = self.serve_control()
+        self.replace_control()
         confirmed = until("all receipts", lambda: len(found := stored()) == len(names) and found)
 
         rows = csv.DictReader(io.StringIO(self.once_it_is_back("/answers.csv")))
         self.assertEqual({row["student"]: row["choice"] for row in rows}, confirmed)
         self.assertEqual(json.loads(self.once_it_is_back())["polls"][0]["answers"], len(names))
+
+    def test_the_forum_is_not_given_short_while_a_keeper_that_has_more_is_paused(self):
+        def sql(database, statement):
+            self.run_to_end("sqlite3", "-cmd", ".timeout 9000", database, statement)
+        backup = self.folder / "old"
+        sql(self.database(), f"VACUUM INTO '{backup}'")
+        # This holds the keepers between the timetable and the students' rows.
+        sql(backup, "CREATE TRIGGER fails BEFORE INSERT ON forum_topics BEGIN SELECT RAISE(FAIL, 'busy'); END")
+        self.assertEqual(self.student(1, self.link).post("00000000000000a1", text="Why?")[0], STORED)
+        self.book("lab", 7200, 9000)
+        self.replace_control(backup)
+        until("the timetable", lambda: '"lab"' in self.call("/lectures")[1])
+        for relay in self.relays.values():
+            relay.send_signal(signal.SIGSTOP)
+        until("their loss", lambda: [each["state"] for each in self.api("/hosts")["hosts"]].count("lost") >= 2)
+        self.assertEqual([self.call(self.forum + path)[0] for path in ("", "/questions.csv")], [503, 503])
+        sql(self.database(), "DROP TRIGGER fails")
+        for relay in self.relays.values():
+            relay.send_signal(signal.SIGCONT)
+        self.assertEqual(self.questions(), ["Why?"])
+
+
+class NamesakeTest(CopyRig):
+    def as_packaged(self, command):
+        """Each relay is on a clone of control's machine, which has its name and was booted apart."""
+        words = super().as_packaged(command)
+        if command[:2] != (HOLDFAST, "relay"):
+            return words
+        boot = self.folder / f"boot{command[5]}"
+        boot.write_text(f"{uuid.uuid4()}\n")
+        return ["unshare", "--mount", "sh", "-c", 'mount --bind "$0" /proc/sys/kernel/random/boot_id && exec "$@"',
+                boot, *words]
+
+    def test_a_question_is_confirmed_only_once_another_machine_has_it(self):
+        state, question = self.disk(1).parent, "00000000000000a1"
+        ada = self.student(1, self.link)
+        folders = until("a relay's copy", lambda: list(state.glob("relay-*.catalogue")))
+        for folder in {state / f"relay-{each}.catalogue" for each in self.relays} | set(folders):
+            folder.mkdir(exist_ok=True)
+            folder.chmod(0)
+        until("a receipt or a fault", lambda: ada.send(question, text="Why?") or ada.receipt(question, True)
+              or "No other machine takes a copy" in self.call("/status")[1] and self.questions())
+        self.assertIsNone(ada.receipt(question, True))
+        for folder in state.glob("relay-*.catalogue"):
+            folder.chmod(0o750)
+        self.assertEqual(ada.post(question, text="Why?")[0], STORED)
+        self.kill(self.agent)
+        shutil.rmtree(state / "agent-1.catalogue", ignore_errors=True)
+        self.replace_control()
+        until("the question", lambda: self.questions() == ["Why?"])
+
+    def test_a_clone_with_the_same_boot_is_told_by_its_address(self):
+        boot = Path("/proc/sys/kernel/random/boot_id").read_text().strip()
+        for number, address in ((8, "127.0.0.1"), (9, "192.0.2.9")):
+            offer = {"id": f"relay-{number}", "address": "127.0.0.1:1", "machine": socket.gethostname()}
+            headers = AS_A_HOST | {"X-Holdfast-Boot": boot, "X-Holdfast-From": f"{address}:1"}
+            text = until("its place in the bulletin", lambda: f'"relay-{number}"' in (
+                answer := self.call("/reports", {"offer": offer}, headers)[1]) and answer)
+            listed = json.loads(text.partition("\n")[2])["hosts"][offer["id"]]["offer"]
+            self.assertEqual(listed["machine"] == offer["machine"], address == "127.0.0.1")
 
 
 if __name__ == "__main__":

@@ -6,6 +6,7 @@
 #include <charconv>
 
 #include "service/access/secrets.h"
+#include "service/server/whereabouts.h"
 #include "transport/http/derived_certificate.h"
 #include "transport/net/places.h"
 
@@ -34,6 +35,8 @@ struct Poster::Line {
     tcp.expires_after(PostLimits().patience);
     await([&](auto done) { tcp.async_connect(found, done); });
     tcp.socket().set_option(asio::ip::tcp::no_delay(true));
+    const asio::ip::tcp::endpoint own = tcp.socket().local_endpoint();
+    request.set("X-Holdfast-From", format_host_port({own.address().to_string(), own.port()}));
     if (is_loopback(place)) return;
     try {
       await([&](auto done) { stream->async_handshake(asio::ssl::stream_base::client, done); });
@@ -74,6 +77,7 @@ Poster::Poster(const std::string& address, const ServerSettings& settings) : lin
   line_->request.set(http::field::host, address);
   line_->request.set(http::field::authorization, "Bearer " + settings.admin_token);
   line_->request.set("X-Holdfast-Command", host_proof(settings.fleet_secret));
+  line_->request.set("X-Holdfast-Boot", own_boot());
   if (!settings.input_secret.empty())
     line_->request.set("X-Holdfast-Inputs", input_proof(settings.input_secret));
   if (is_loopback(line_->place)) return;

@@ -8,6 +8,21 @@
 #include "transport/net/places.h"
 
 namespace holdfast::inline service {
+namespace {
+
+bool is_own(const Address& address) {
+  return is_loopback(address) || source_toward(address).value_or(Address{}).ip == address.ip;
+}
+
+// What tells a machine from this one, whose name it has. Clones of one snapshot share a boot, and containers
+// on two machines may share an address. It is empty for this machine, and for a host of 0.7.0.
+std::string namesakes_mark(const Whereabouts& whereabouts) {
+  const auto address = parse_address(whereabouts.address);
+  if (!address || (whereabouts.boot == own_boot() && is_own(*address))) return "";
+  return '@' + format_ip(*address);
+}
+
+}  // namespace
 
 Board::Board(const ControlKey& key, std::string input_secret, bool is_lent)
     : key_(key),
@@ -16,9 +31,10 @@ Board::Board(const ControlKey& key, std::string input_secret, bool is_lent)
       machine_(boost::asio::ip::host_name()),
       roll_(monotonic_now(), machine_) {}
 
-std::optional<Board::Posted> Board::hear(HostReport report, const Address& sender) {
-  const bool is_own = is_loopback(sender) || source_toward(sender).value_or(Address{}).ip == sender.ip;
-  const std::string origin = is_own ? machine_ : format_ip(sender);
+std::optional<Board::Posted> Board::hear(HostReport report, const Address& sender,
+                                         const Whereabouts& whereabouts) {
+  if (report.offer.machine == machine_) report.offer.machine += namesakes_mark(whereabouts);
+  const std::string origin = is_own(sender) ? machine_ : format_ip(sender);
   const std::scoped_lock lock(mutex_);
   return roll_.hear(monotonic_now(), std::move(report), origin) ? std::optional(posted_) : std::nullopt;
 }

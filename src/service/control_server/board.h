@@ -7,6 +7,7 @@
 #include "control/bulletin/bulletin_changes.h"
 #include "control/bulletin/control_key.h"
 #include "control/steering/host_roll.h"
+#include "service/server/whereabouts.h"
 
 namespace holdfast::inline service {
 
@@ -47,7 +48,8 @@ class Board {
   [[nodiscard]] bool lends_secret() const { return is_secret_lent_; }
 
   // Nothing if it would be one host too many.
-  std::optional<Posted> hear(HostReport report, const Address& sender = {});
+  std::optional<Posted> hear(HostReport report, const Address& sender = {},
+                             const Whereabouts& whereabouts = {});
   // As the campus's time would be now, if no clock had leapt while this control host was down.
   void expect_time(sys_seconds time);
   // All of it but the hosts and the time. From one thread only.

@@ -135,7 +135,9 @@ HttpResponse ControlApi::hear(const HttpRequest& request) try {
   if (needs_secret &&
       !same_secret(request.header("x-holdfast-inputs"), input_proof(settings_.server.input_secret)))
     return plain(403, "this host has another control.input_secret");
-  const std::optional<Board::Posted> posted = board_.hear(std::move(report), request.peer);
+  const Whereabouts whereabouts{std::string(request.header("x-holdfast-boot")),
+                                std::string(request.header("x-holdfast-from"))};
+  const std::optional<Board::Posted> posted = board_.hear(std::move(report), request.peer, whereabouts);
   if (!posted) return plain(429, "the campus has 1000 hosts already");
   if (posted->revision < theirs) return plain(409, "this host has the newer bulletin");
   if (posted->revision == theirs && posted->revoked != revoked)
