@@ -32,6 +32,14 @@ constexpr auto kAcceptErrorGap = 100ms;
 // The kernel cuts it to net.core.somaxconn. The C library's own maximum is only that setting's default.
 constexpr int kListenQueue = 65535;
 
+// Before the connection that was just taken. For a listener these fields are its queue's length and limit.
+bool was_half_full(tcp::acceptor& acceptor) {
+  tcp_info info{};
+  socklen_t size = sizeof info;
+  getsockopt(acceptor.native_handle(), IPPROTO_TCP, TCP_INFO, &info, &size);
+  return 2 * (info.tcpi_unacked + 1) >= info.tcpi_sacked;
+}
+
 tcp::endpoint to_endpoint(const Address& address) {
   const asio::ip::address_v6 ip(address.ip);
   if (ip.is_v4_mapped()) {
@@ -139,7 +147,9 @@ class HttpServer::Core {
     acceptor_->async_accept(door.io().get_executor(), [this, &door](HttpLink::Error error,
                                                                     HttpLink::Socket socket) {
       if (!acceptor_->is_open()) return;
-      note_reached(HostLimit::kListenQueue, overflows_.take(acceptor_->native_handle()));
+      // The kernel counts a stray reset as a drop too.
+      const std::uint32_t drops = overflows_.take(acceptor_->native_handle());
+      if (drops > 0 && was_half_full(*acceptor_)) note_reached(HostLimit::kListenQueue, drops);
       if (error == asio::error::no_descriptors) note_reached(HostLimit::kFiles);
       if (!error) {
         admit(door, std::move(socket));

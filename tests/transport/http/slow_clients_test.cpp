@@ -10,6 +10,7 @@
 #include "transport/http/server.h"
 #include "transport/net/addresses.h"
 #include "transport/net/clock.h"
+#include "transport/net/descriptor.h"
 #include "transport/net/host_limits.h"
 
 namespace holdfast {
@@ -223,6 +224,27 @@ TEST_F(SlowClients, ACrowdMayWaitInAsLongAQueueAsTheHostAllowsAndItsOverflowIsCo
     crowd.clear();
     EXPECT_TRUE(is_served());
     EXPECT_GT(times_reached(HostLimit::kListenQueue), before);
+    server.reset();
+  }).join();
+}
+
+TEST_F(SlowClients, AResetOfAConnectionThatIsGoneIsNoOverflow) {
+  std::thread([this] {
+    if (unshare(CLONE_NEWNET) != 0) GTEST_SKIP() << "a network namespace needs root";
+    ASSERT_EQ(std::system("ip link set lo up"), 0);  // NOLINT(cert-env33-c): a fixed command
+    start(0);
+    const std::uint64_t before = times_reached(HostLimit::kListenQueue);
+    constexpr std::uint16_t kResetFlag = 0x5004;
+    constexpr std::uint32_t kSumOfTheIpHeader = 2 * (0x7f00 + 1) + IPPROTO_TCP + 20;
+    const std::uint32_t sum = kSumOfTheIpHeader + 1 + server->port() + kResetFlag;
+    const auto checksum = static_cast<std::uint16_t>(~(sum % 0xffff));
+    const std::array<std::uint16_t, 10> reset{htons(1), htons(server->port()), 0, 0, 0, 0, htons(kResetFlag),
+                                              0,        htons(checksum)};
+    const Descriptor raw(socket(AF_INET, SOCK_RAW, IPPROTO_TCP));
+    const tcp::endpoint own(asio::ip::address_v4::loopback(), 0);
+    ASSERT_EQ(sendto(raw.get(), reset.data(), sizeof reset, 0, own.data(), own.size()), sizeof reset);
+    EXPECT_TRUE(is_served());
+    EXPECT_EQ(times_reached(HostLimit::kListenQueue), before);
     server.reset();
   }).join();
 }
