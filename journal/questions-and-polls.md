@@ -68,20 +68,45 @@ Half of a class is shown a poll within 0.4 to 0.9 s, most of which is the wait f
 
 ### Large classes
 
-`bench/control/poll.py` with its five relays of five threads, at a4281070, on 32 vCPUs of an AMD EPYC that ran nothing else. One run of each size.
+**One machine does not hold 20,000.** At a4281070, on 32 idle vCPUs, such a run ended with 10 receipts. With 10,000 each answer counted once and 99% took 0.87 s, but 2 froze with the kills, and 9,925 in a last phase, while the swarms ran 44 s late. The script passed even so.
+Neither run's logs were kept. A run of 20,000 on 26 busy cores, with each process sampled, showed a way down that fits both:
 
-| 10,000 students | watching at its start | froze | swarms late, summed | an answer's wait: half, 99%, last | receipt from the opening: 99%, last | counted once |
-|---|---|---|---|---|---|---|
-| no poll, no fault | 10,000 | 0 | 0 | | | |
-| a poll | 10,000 | 0 | 1.4 s | 0.18, 0.87, 6.88 s | 8.96, 10.77 s | all |
-| a poll and the kills | 10,000 | 2 | 10.8 s | 0.62, 4.46, 9.84 s | 9.78, 16.16 s | all |
-| no poll, the kills again | **3,373** | **9,925** | 43.8 s | | | |
+| s | students present | watching | a swarm's lateness in 5 s | its open files |
+|---|---|---|---|---|
+| 15 | 6,067 | 5,953 | up to 0.35 s | 340 |
+| 20 | 7,375 | 6,095 | 3.4 to 4.1 s | up to 3,900 |
+| 25 | 8,498 | 1,342 | 3.5 to 5.3 s | up to 9,000 |
+| 40 | about 11,000 | about 900 | up to 7 s | 20,000, its limit |
 
-It passed, since freezes and the 10 s are not asserted. The first poll raised control's CPU over 20 s from 0.9 to 1.9 s, and the relays' from 93.8 to 96.0 s. 99% were shown each poll within 1.53 s.
-Two thirds of the class had stopped watching before the last phase's kills, in about the 10 s after the first killed relay was started again. That is untraced. The swarms ran late, and the vCPUs waited 259 s for their host over this run and two others, but neither clears the relays.
+A late swarm's students all take their relays for lost, and dial others, by WebSocket too. Those handshakes make the swarm later still, so it never recovers. At its limit of files it exits as soon as it needs a UDP socket, which leaves an idle machine and no receipts.
+Seats and ports did not run out, and nobody was refused. A student cost about 0.9 ms a second at the relays and 1.1 in the swarms, so 20,000 need about 40 such cores.
 
-**20,000 failed:** 10 students had a receipt in the first poll, and none in the second. Only the end of the output was kept, which was logs, so how many watched or froze, and whether the swarms ran late, is unknown.
-The machine was mostly idle: this run and one of the camera's took 2,340 CPU seconds in 254 s, and the load average ended at 9. A restarted relay offered 4,656 seats, limited by CPU. So the class may never have been seated, or have been lost early. Run it again with all output kept.
+**The question for more machines** was whether 20,000 hold the targets while the swarms keep up, and whether a class stops watching when a killed relay returns. `poll.py` now runs on many hosts, and fails on a freeze or on a swarm that is 100 ms late.
+Each host had 8 vCPUs of an AMD EPYC, one relay, and the students whose home it is. One more had control, with SQLite, and the encoder. The picture was 320 by 180 at 15 frames a second, and 95% of the students were modelled.
+The hosts lost up to 43% of their CPU to the hypervisor over a run, and 71% in a second. The worst had been left out beforehand. These are all the runs.
+
+| run | 1 | 2 | 3 | 4 |
+|---|---|---|---|---|
+| relays | 18 | 27 | 27 | 27 |
+| what was new | | six quick sheets | and eight quick requests | the same |
+| confirmed, in each poll | 20,000 | 20,000 | 20,000 | **19,059 and 18,754** |
+| each of those counted exactly once | yes | yes | yes | yes |
+| nothing fails: an answer's wait, half, 99%, last | 0.18, 0.89, 2.84 s | 0.19, 0.88, 4.54 s | 0.19, 0.90, 2.77 s | 0.19, **3.66**, 9.24 s |
+| 99% of the 1,000 in real time | 0.92 s | 0.93 s | 0.90 s | 0.90 s |
+| with the kills | 0.31, 4.49, 9.84 s | 0.63, 4.51, 9.85 s | 0.38, 4.64, 9.91 s | 0.27, 4.45, 13.48 s |
+| the last is shown each poll after | 5.1 and 3.4 s | 7.1 and 10.6 s | 1.6 and 1.7 s | 19.5 and 3.1 s |
+| answered after 10 s | 0 and **4** | **4** and **5** | none | **318,** and some never |
+| the last receipt, from the opening | 11.2 and 15.3 s | 13.0 and 14.8 s | 11.1 and 16.0 s | 21.3 and 18.5 s |
+| froze: joins, calm, poll, poll and kills, kills | 0, 0, 0, **1,383, 766** | none | **46,** 0, 0, **1,** 0 | **1,292, 726, 427, 459,** 0 |
+| swarms over 100 ms late; the worst | 4; 1,364 ms | 2; 118 ms | 2; 263 ms | 4; one died |
+
+**No run passed the script whole.** Run 2 had no freeze, and run 3 met every time and count.
+
+- All who froze ran on a host whose swarm was late, but for 9 in run 4. In run 1 those were two hosts, from 20 s after the kill, as they lost 50% to 66% of their CPU. In runs 3 and 4 it was the host with the most students, which lost 27% and 29% over the run.
+- The one freeze in run 3's second poll was on that host, 8 s after the relay's kill and 3 s after control's return. The 9 were on the host of the killed relay, 2 s after the kill, as the late swarm died. Neither is traced further.
+- Run 4 shows the way down with 1,496 students. Their swarm was late from 26 s, never recovered, and exited at 105 s with "Too many open files".
+- A relay's return moves nobody. In run 1 it had no viewer and one handshake 10 s later.
+- With the kills, an answer waits for control, which is down for 3 s and then looks for copies for 1 s.
 
 ## What went wrong
 
@@ -89,6 +114,9 @@ The machine was mostly idle: this run and one of the camera's took 2,340 CPU sec
   and with no statistics yet the planner read all the poll's votes for each 32. A correlated subquery always uses the whole key. That alone gave 3.7 s, and took 99% of the paced load from 9.9 s to 0.27.
 - **A call was first bounded by its bytes.** A question costs three statements, so 4,000 would hold PostgreSQL for about as long as a relay waits. Calls and transactions are now bounded by cost.
 - **A plain queue at control would serve every call just as its caller gives up.** A call that has waited 1.5 s is turned away. With 100,000 at once, 14 of 57 were.
+- **A few students were shown a poll 3 to 10 s late.** The first guess was lost sheets, and sending six in the first second in place of three gained nothing that run 2 could show. The times gave it away: 3.0, 4.8, 7.1 and 10.5 s are the repeats of a request for the poll's texts, which backed off like a post.
+  Eight tries 0.2 s apart brought the last to 1.7 s. The six sheets were kept, since by the links' loss two students in 20,000 miss three in a row; they were not measured alone after that.
+- **Relays said that their queue of TCP connections overflowed,** while the kernel counted no overflow. A listener's drops include stray resets, such as those of abandoned WebSockets. Drops now count only beside a queue that is half full.
 - **Names were first hidden by today's setting,** so turning attendance on named earlier answers.
 
 ## Limits
