@@ -127,12 +127,25 @@ test("a link is bad only if no host takes it", async () => {
   }
 });
 
-test("the booked end outlasts a host that knows only that the lecture is over", async () => {
-  const answers = [{ state: "open", until: 3600 }, { state: "ended" }];
+async function newsAfter(...answers) {
   const fetch = async () => Response.json({ hosts: [], time_ms: 0, ...answers.shift() });
   const { Lecture } = runInNewContext(`${bundle("lecture.ts")}; exported`, { fetch, AbortSignal });
   const lecture = new Lecture(`#${"a".repeat(16)}.${"b".repeat(48)}`);
-  await Object.assign(lecture, { news: {}, hosts: ["https://host"] }).refresh();
-  await lecture.refresh();
-  assert.deepEqual([lecture.news.state, lecture.news.until], ["ended", 3600]);
+  Object.assign(lecture, { news: {}, hosts: ["https://host"] });
+  while (answers.length > 0) await lecture.refresh();
+  return lecture.news;
+}
+
+test("the booked end outlasts a host that knows only that the lecture is over", async () => {
+  const { state, until, opens } = await newsAfter(
+    { state: "planned", opens: 60, until: 3600 },
+    { state: "ended" },
+  );
+  assert.deepEqual([state, until, opens], ["ended", 3600, undefined]);
+});
+
+test("a planned lecture's times outlast a host that has yet to ask for them", async () => {
+  const planned = { state: "planned", opens: 60, starts: 660, until: 3600, follows: true };
+  const { state, opens, starts, until, follows } = await newsAfter(planned, { state: "planned" });
+  assert.deepEqual({ state, opens, starts, until, follows }, planned);
 });

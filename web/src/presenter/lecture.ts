@@ -105,8 +105,10 @@ export class Lecture {
       this.trouble = "revoked";
       return undefined;
     }
-    // A host leaves the booking out from the lecture's end until it has asked control.
-    this.news = { until: this.news?.until, ...((await response.json()) as News) };
+    const told = (await response.json()) as News;
+    // A host leaves out the booking of a lecture that is not open, until it has asked control.
+    const isUnchanged = told.until === undefined && told.state === this.news?.state;
+    this.news = { ...(isUnchanged ? this.news : { until: this.news?.until }), ...told };
     // Of a lecture that has just ended, a host may still tell the booking from before it opened.
     if (this.news.state !== "ended" || this.until === Infinity) this.until = this.news.until ?? this.until;
     this.title = this.news.title ?? this.title;
