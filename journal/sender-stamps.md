@@ -29,7 +29,7 @@ This way a wrong match makes it seem ahead, which holds nothing back. A hold end
 | A standby drops any delay beyond the leader's. | The hold alone turns each repeat into a freeze as long. One late packet left a standby 180 ms behind for a minute. |
 | A turn between outputs passes over what the class has had. | 25 pictures again after a stall of 1 s, in made-up time. |
 | No merge key is made of a picture over 1 s older than the other side's. | The side that lost nothing saw the picture from before the split. The second of slack lets inputs that are out of step for good merge at all. |
-| A viewer decodes, but does not show, a key that was captured before its last picture. | A merge key is coded while both lines play on. As a split healed in `two-leaders.json`, 55 of 75 viewers saw one picture from 7 to 9 captures back. |
+| A viewer decodes, but does not show, a frame that was captured before its last picture. | One that moves to the other leader's line plays it from where they parted, 0.7 s back in one run. And a merge key is coded while both lines play on. As a split healed in `two-leaders.json`, 55 of 75 viewers saw one picture from 7 to 9 captures back. |
 
 ## On real processes
 

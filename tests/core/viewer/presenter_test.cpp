@@ -235,18 +235,25 @@ TEST_F(ThePresenter, KeepsAnOldKeyForTheDeadlineInCaseNothingFollowsIt) {
   EXPECT_LE(shown[0].at, asked_at + 2500ms + 3 * round_trip);
 }
 
-TEST_F(ThePresenter, DoesNotShowTheOlderPictureOfAKeyThatMergesTwoLines) {
-  std::multimap<Instant, Frame> arrivals;
-  Frame spine = shared_key(1);
-  arrivals.emplace(captured_at(1), spine);
-  for (std::uint64_t capture = 2; capture <= 60; ++capture) {
-    const std::uint64_t term = raw(frame_id(Term{capture < 40 ? 0U : 1U}, 0));
-    if (capture == 40) arrivals.emplace(captured_at(40), spine = shared_key(term + 30));
-    arrivals.emplace(captured_at(capture), spine = predicted(term + capture, FrameKind::kSpine, spine, 0));
+TEST_F(ThePresenter, ShowsNoOlderPictureOfAnotherLeadersLine) {
+  // That line begins with a key that merges the two, or is played from where they parted.
+  for (const bool has_key : {true, false}) {
+    std::multimap<Instant, Frame> arrivals;
+    Frame spine = shared_key(1);
+    arrivals.emplace(captured_at(1), spine);
+    const auto add = [&](std::uint64_t id, Instant at) {
+      arrivals.emplace(at, spine = predicted(id, FrameKind::kSpine, spine, 0));
+    };
+    for (std::uint64_t capture = 2; capture < 40; ++capture) add(capture, captured_at(capture));
+    const std::uint64_t term = raw(frame_id(Term{1}, 0));
+    if (has_key) arrivals.emplace(captured_at(40), spine = shared_key(term + 30));
+    for (std::uint64_t capture = has_key ? 40 : 30; capture <= 60; ++capture)
+      add(term + capture, std::max(captured_at(40), captured_at(capture)));
+    shown.clear();
+    play(60, arrivals);
+    EXPECT_TRUE(std::ranges::is_sorted(shown, {}, [](const Shown& each) { return captured_at(each.id); }));
+    EXPECT_GT(captured_at(shown.back().id), captured_at(50));
   }
-  play(60, arrivals);
-  EXPECT_TRUE(std::ranges::is_sorted(shown, {}, [](const Shown& each) { return captured_at(each.id); }));
-  EXPECT_GT(captured_at(shown.back().id), captured_at(50));
 }
 
 TEST_F(ThePresenter, OrdersEachDecodeAheadOfItsPicture) {

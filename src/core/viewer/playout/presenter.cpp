@@ -107,9 +107,10 @@ Presenter::Action Presenter::action(Instant now, bool may_never_catch_up) const 
   const auto first_kept = not_due - std::min(reserve, not_due - queue.begin());
   const bool is_worth_showing =
       first_kept == queue.begin() || !is_replayed(now, first()) || (may_never_catch_up && first().on_spine());
-  // The key that merges two lines was coded while both played on.
-  const bool is_new =
-      first().id > displayed_ && !(is_key(first().kind) && first().captured < displayed_captured_);
+  // Another leader's line can begin further back. A last picture from the future is of a clock that has
+  // stepped.
+  const bool goes_back = first().captured < displayed_captured_ && displayed_captured_ <= clock_.at(now);
+  const bool is_new = first().id > displayed_ && !goes_back;
   if (visible_ && !is_unseen(now) && is_new && is_worth_showing) return Action::kDisplay;
   if (first().is_leaf()) return Action::kPassOver;
   const auto spine =
