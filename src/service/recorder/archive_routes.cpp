@@ -10,6 +10,7 @@ namespace holdfast::inline service {
 namespace {
 
 constexpr const char* kBinary = "application/octet-stream";
+constexpr std::size_t kPieceBytes = 64 << 10;
 
 HttpResponse list(const Library& library, const HttpRequest& request) {
   const auto asker = static_cast<std::uint32_t>(std::strtoul(request.query("for").c_str(), nullptr, 10));
@@ -99,8 +100,10 @@ HttpResponse answer_for_archives(Library& library, const std::string& fleet_secr
     // As a body, the server would copy it several times.
     const auto files = std::make_shared<std::string>(
         give_files(copy == 0 ? recording->folder() : recording->copy_folder(copy), copy != 0, request.body));
-    return {.content_type = kBinary, .rest_size = files->size(), .read_rest = [files] {
-              return std::string_view(*files);
+    const auto given = std::make_shared<std::size_t>();
+    return {.content_type = kBinary, .rest_size = files->size(), .read_rest = [files, given] {
+              return std::string_view(*files).substr(std::exchange(*given, *given + kPieceBytes),
+                                                     kPieceBytes);
             }};
   }
   if (request.path() == "/archives/cuts")

@@ -60,19 +60,17 @@ struct Download {
   Download(int opened, std::function<void()> tell) : file(opened), on_failure(std::move(tell)) {}
 
   std::string_view read() {
-    const auto got = ::pread(file.get(), piece->data(), piece->size(), static_cast<off_t>(offset));
+    // With what TLS adds, the kernel still takes it as one packet.
+    thread_local std::array<char, 63 << 10> piece;
+    const auto got = ::pread(file.get(), piece.data(), piece.size(), static_cast<off_t>(offset));
     if (got <= 0) on_failure();
     offset += std::max<ssize_t>(got, 0);
-    return {piece->data(), static_cast<std::size_t>(std::max<ssize_t>(got, 0))};
+    return {piece.data(), static_cast<std::size_t>(std::max<ssize_t>(got, 0))};
   }
-
-  // With what TLS adds, the kernel still takes it as one packet.
-  using Piece = std::array<char, 63 << 10>;
 
   Descriptor file;
   std::function<void()> on_failure;
   std::uint64_t offset = 0;
-  std::unique_ptr<Piece> piece = std::make_unique_for_overwrite<Piece>();
 };
 
 }  // namespace

@@ -77,16 +77,15 @@ void HttpLink::write_file(std::string_view bytes) {
 
 void HttpLink::write_piece(std::size_t size, std::function<std::string_view()> read) {
   writer_awake_ = true;
-  const std::size_t step = std::min(size, downloads_->step_bytes());
-  downloads_->in_turn(step, [self = shared_from_this(), step, read = std::move(read)] {
-    self->file_ = read();
-    const std::string_view part = self->file_.substr(0, step);
-    self->file_.remove_prefix(part.size());
-    const TlsSocket::Outcome outcome = part.empty() ? TlsSocket::Outcome{} : self->socket_.write(part);
+  const auto step = [self = shared_from_this(), read = std::move(read)] {
+    const std::string_view piece = read();
+    const TlsSocket::Outcome outcome = piece.empty() ? TlsSocket::Outcome{} : self->socket_.write(piece);
     if (outcome.error) self->close();
-    outcome.error || outcome.bytes == part.size() ? self->write_outbox()
-                                                  : self->send(part.substr(outcome.bytes));
-  });
+    if (outcome.error || outcome.bytes == piece.size()) return self->write_outbox();
+    self->writing_ = piece.substr(outcome.bytes);
+    self->send(self->writing_);
+  };
+  downloads_->in_turn(std::min(size, downloads_->step_bytes()), step);
 }
 
 void HttpLink::write(std::string_view bytes) {

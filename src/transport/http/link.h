@@ -48,8 +48,8 @@ class HttpLink : public std::enable_shared_from_this<HttpLink> {
   void write(std::string_view bytes);
   // Sends bytes that outlive the link, with no copy, after the outbox. Write no more until it has drained.
   void write_file(std::string_view bytes);
-  // As write_file(), for at most `size` bytes, once it has drained. They are read only in their turn, since
-  // those of thousands of downloads would leave the CPU's cache while they waited.
+  // Sends the next of a file's `size` bytes, once it has drained. They are read only in their turn, and
+  // copied only if they must wait, since those of thousands of downloads would leave the CPU's cache.
   void write_piece(std::size_t size, std::function<std::string_view()> read);
   // Goes ahead of all in the outbox but other urgent bytes. Each earlier write must have ended a message.
   void write_urgent(std::string_view bytes);

@@ -39,8 +39,8 @@ struct HttpResponse {
   std::string_view file;  // follows the body; it is not copied, so it must outlive the server
   // If set, nothing is sent yet, and this is called a moment later for the response.
   std::function<HttpResponse()> later;
-  // So many more bytes follow `file`. Each call gives the next of them, which last until the call after. It
-  // must not throw. If it gives none, the connection is closed.
+  // So many more bytes follow `file`. Each call gives up to 64 KiB, which need last only until its thread
+  // reads any others. It must not throw. If it gives none, the connection is closed.
   std::size_t rest_size = 0;
   std::function<std::string_view()> read_rest;
 };

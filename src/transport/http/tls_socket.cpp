@@ -122,7 +122,7 @@ TlsSocket::Outcome TlsSocket::handshake() {
       return {.error = asio::error::no_memory};
     // Without auto-retry, a record that has no data for us ends the call.
     SSL_clear_mode(tls_.get(), SSL_MODE_AUTO_RETRY);
-    SSL_set_mode(tls_.get(), SSL_MODE_RELEASE_BUFFERS);
+    SSL_set_mode(tls_.get(), SSL_MODE_RELEASE_BUFFERS | SSL_MODE_ACCEPT_MOVING_WRITE_BUFFER);
     SSL_set_max_send_fragment(tls_.get(), static_cast<long>(record_bytes_));
   }
   const Outcome outcome = call_tls([this](std::size_t& /*bytes*/) { return SSL_accept(tls_.get()); });

@@ -28,7 +28,7 @@ class TlsSocket {
   struct Outcome {
     std::size_t bytes = 0;
     boost::system::error_code error;
-    std::optional<Plain::wait_type> awaits;  // if set, make the same call again once the socket is so ready
+    std::optional<Plain::wait_type> awaits;  // if set, call again with the same bytes once it is so ready
   };
 
   // With no TLS if `identity` is null.

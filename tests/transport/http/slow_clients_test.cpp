@@ -3,6 +3,7 @@
 
 #include <boost/asio/ip/tcp.hpp>
 #include <boost/asio/read.hpp>
+#include <boost/asio/read_until.hpp>
 #include <boost/asio/ssl.hpp>
 #include <future>
 #include <thread>
@@ -94,6 +95,39 @@ TEST_F(SlowClients, TheSameHoldsOverTls) {
   }
   EXPECT_TRUE(gets_the_end(slow, 20ms));
   EXPECT_FALSE(gets_the_end(stopped));
+}
+
+TEST_F(SlowClients, EachGetsItsOwnFileThoughAllAreReadIntoOnePlace) {
+  const auto text_of = [](std::string_view path) {
+    std::string text;
+    while (text.size() < 600'000) text.append(path).append(std::to_string(text.size()));
+    return text;
+  };
+  std::string place;
+  config.is_for_downloads = true;
+  config.identity = make_https_identity(make_self_signed_certificate());
+  config.handler = [&](const HttpRequest& request) {
+    const std::string text = text_of(request.path());
+    const auto read = [&place, text, at = std::make_shared<std::size_t>()] {
+      return std::string_view(place.assign(text, std::exchange(*at, *at + 60'000), 60'000));
+    };
+    return HttpResponse{.rest_size = text.size(), .read_rest = read};
+  };
+  start(0);
+  std::map<std::string, asio::ssl::stream<tcp::socket>> streams;
+  for (const char* path : {"/first", "/second"}) {
+    auto& stream = streams.try_emplace(path, connect(), tls).first->second;
+    stream.handshake(asio::ssl::stream_base::client);
+    ask(stream, path);
+    std::string head;
+    asio::read_until(stream, asio::dynamic_buffer(head), "\r\n\r\n");
+  }
+  for (auto& [path, stream] : streams) {
+    std::string body(text_of(path).size(), ' ');
+    asio::read(stream, asio::buffer(body));
+    EXPECT_TRUE(body == text_of(path)) << path;
+  }
+  server.reset();
 }
 
 TEST_F(SlowClients, WaitingForTheServersOwnLimitIsNoStall) {
