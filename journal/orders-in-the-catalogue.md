@@ -22,6 +22,8 @@ An order goes to the recorders first, so it is out of sight as soon as before. T
 A recorder that starts serves once control has told it the orders, or else every other recorder has. So replay waits only if it restarts while control and another recorder are both out of reach.
 Control tells nothing in its first 2 s, or while a host has a copy that it has yet to take back.
 
+With 50,000 rows a recorder first took 14 s to start, and now takes 1 s. The reader of orders limited their depth by a callback of the parser, with which that takes quadratic time. The recorders' own exchange had the same cost.
+
 ## What remains
 
 - **With no control service** the leak is open (`order-on-one-recorder`). Only the first and the fourth design close it there. The first is one condition in `RecorderServer::publish_news`, and we left it off for its price. There only the operator gives orders, and the command exits with 1.

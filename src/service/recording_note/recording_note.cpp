@@ -83,8 +83,18 @@ RecordingOrders read_one(const json& orders) {
           .cuts = read_cuts(orders.value("cuts", json::array()))};
 }
 
+// To copy a deeper value could overflow the stack. A parser's callback would take quadratic time.
 json parse_shallow(std::string_view text) {
-  return json::parse(text, [](int depth, auto /*event*/, auto& /*value*/) { return depth < 5; });
+  constexpr int kDeepest = 4;
+  json whole = json::parse(text);
+  for (std::vector<std::pair<json*, int>> left{{&whole, 0}}; !left.empty();) {
+    const auto [value, depth] = left.back();
+    left.pop_back();
+    if (!value->is_structured()) continue;
+    if (depth == kDeepest) value->clear();
+    for (json& inner : *value) left.emplace_back(&inner, depth + 1);
+  }
+  return whole;
 }
 
 // Release 0.7.0 knew these two by the dates of its open pause.
