@@ -270,12 +270,19 @@ class ForumCopyTest(CopyRig):
     def test_the_forum_is_not_given_short_while_a_keeper_that_has_more_is_paused(self):
         def sql(database, statement):
             self.run_to_end("sqlite3", "-cmd", ".timeout 9000", database, statement)
+
+        def has_students_log(relay):
+            kept = self.disk(relay).with_suffix(".catalogue")
+            with contextlib.suppress(OSError):
+                return all(each.stat().st_size == (kept / each.name).stat().st_size
+                           for each in Path(f"{self.database()}-copy").glob("students-*.log"))
         backup = self.folder / "old"
         sql(self.database(), f"VACUUM INTO '{backup}'")
         # This holds the keepers between the timetable and the students' rows.
         sql(backup, "CREATE TRIGGER fails BEFORE INSERT ON forum_topics BEGIN SELECT RAISE(FAIL, 'busy'); END")
         self.assertEqual(self.student(1, self.link).post("00000000000000a1", text="Why?")[0], STORED)
         self.book("lab", 7200, 9000)
+        until("the question at both keepers", lambda: all(map(has_students_log, self.relays)))
         self.replace_control(backup)
         until("the timetable", lambda: '"lab"' in self.call("/lectures")[1])
         for relay in self.relays.values():
