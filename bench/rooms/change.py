@@ -10,7 +10,6 @@ There is a relay for each 7 rooms, which gives it about 42 of their lectures, an
 """
 
 import collections
-import functools
 import math
 import multiprocessing
 import os
@@ -26,6 +25,7 @@ from pathlib import Path
 from typing import Any
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[2] / "tests/operations"))
+from classes import Door, attend_all  # noqa: E402
 from rig import until  # noqa: E402
 from room_rig import HIGH_HZ, LOW_HZ, SRT, RoomRig, SrtOutput, at, got_from, make_clip, send_clips  # noqa: E402
 
@@ -34,7 +34,7 @@ FAULT = os.environ.get("FAULT", "both")
 LATE = int(os.environ.get("LATE", 0))
 BEFORE_S, AFTER_S = 70, 22 if LATE else 12
 PROMISED_S = 4
-ROOMS_OF_A_SENDER = 8
+ROOMS_OF_A_PROCESS = 8
 SPAWN = multiprocessing.get_context("spawn")
 
 Room = tuple[int, list[tuple[float, bytes]], list[str]]  # its number, clip and addresses
@@ -74,13 +74,12 @@ class Change(RoomRig):  # type: ignore[misc]
     AGENTS = 2 + ROOMS // 24
     RELAYS = int(os.environ.get("RELAYS", max(3, ROOMS // 7)))
 
-    def relay_of(self, lecture: str) -> int:
-        return int(random.choice(until("its plan", lambda: self.api(f"/lectures/{lecture}").get("plan"))["relays"]))
-
-    def captioner(self, lecture: str) -> Callable[[], int]:
-        """It posts a line at one of the lecture's relays, and gives the status."""
+    def door_of(self, lecture: str) -> Door:
+        booking = until("its plan", lambda: "plan" in (told := self.api(f"/lectures/{lecture}")) and told)
+        relay, ticket = random.choice(booking["plan"]["relays"]), self.api("/tickets", {"lecture": lecture})["ticket"]
+        until("its door", lambda: self.door(ticket, relay) != "no_lecture")
         token = self.api(f"/lectures/{lecture}/keys", "")["caption_token"]
-        return functools.partial(self.caption, token, "Of the other class.", self.relay_of(lecture))
+        return Door(self.viewer_port[relay], booking["stream"], ticket, token)
 
     def test_change(self) -> None:
         with ProcessPoolExecutor(len(os.sched_getaffinity(0)), SPAWN) as pool:
@@ -90,29 +89,20 @@ class Change(RoomRig):  # type: ignore[misc]
         rooms = [(room, making[room].result(), [keys[way][0] for way in ("presenter_urls", "backup_urls")])
                  for room, keys in enumerate(callers.map(self.add_room, names))]
         hour = int(time.time()) + BEFORE_S + 2
-        count = math.ceil(ROOMS / ROOMS_OF_A_SENDER)
-        senders = self.enterContext(ProcessPoolExecutor(count, SPAWN))
-        sending = [senders.submit(send_rooms, hour, rooms[first::count]) for first in range(count)]
+        count = math.ceil(ROOMS / ROOMS_OF_A_PROCESS)
+        helpers = self.enterContext(ProcessPoolExecutor(2 * count, SPAWN))
+        sending = [helpers.submit(send_rooms, hour, rooms[first::count]) for first in range(count)]
         turns = list(callers.map(self.book_turn, names, range(ROOMS), [hour] * ROOMS))
-        captioners = list(callers.map(lambda turn: [self.captioner(each) for each in turn], turns))
-        students = list(callers.map(lambda turn, room: self.seat(turn[1], room, self.relay_of(turn[1])), turns,
-                                    range(ROOMS)))
+        doors = list(callers.map(lambda turn: [self.door_of(each) for each in turn], turns))
+        attending = [helpers.submit(attend_all, hour, AFTER_S - 2, doors[first:first + ROOMS_OF_A_PROCESS])
+                     for first in range(0, ROOMS, ROOMS_OF_A_PROCESS)]
         print(f"set up {hour - time.time():.0f} s before the hour, which is at {at(hour)}")
-        time.sleep(hour - 1.5 - time.time())
-        too_soon = [callers.submit(late) for _, late in captioners]
-        seated = sum(each.client.sequence > 0 for each in students)
-        time.sleep(max(hour - 0.2 - time.time(), 0))
+        time.sleep(hour - 0.2 - time.time())
         for name, server in (("ingest", self.ingests[1]), ("control", self.control)):
             if FAULT in (name, "both"):
                 server.kill()
-        time.sleep(max(hour - time.time(), 0))
-        too_late = [callers.submit(early) for early, _ in captioners]
-
-        live_s: dict[int, float] = {}
-        busy = busy_seconds()
-        while (now := time.time() - hour) < AFTER_S - 2:
-            live_s |= {room: now for room, each in enumerate(students) if each.client.confirmed and room not in live_s}
-            time.sleep(0.02)
+        killed_s, busy = time.time() - hour, busy_seconds()
+        seen = [each for part in attending for each in part.result()]
         cores = (busy_seconds() - busy) / (AFTER_S - 2)
         calls, behind = zip(*(each.result() for each in sending))
         time.sleep(6)
@@ -123,7 +113,7 @@ class Change(RoomRig):  # type: ignore[misc]
             reading = [[pool.submit(got_from, self.archive(1, each), self.folder / f"{each}.mp4", BEFORE_S)
                         for each in turn] for turn in turns]
         got = [[each.result() for each in turn] for turn in reading]
-        answers = collections.Counter(each.result() for each in too_soon + too_late)
+        answers = collections.Counter(answer for each in seen for answer in each.answers)
         crossed = {"pictures": 0, "sounds": 0, "captions": answers[202]}
         for room, turn in enumerate(got):
             for kind, found in crossings(room, *turn).items():
@@ -132,18 +122,20 @@ class Change(RoomRig):  # type: ignore[misc]
                     print(f"room {room}, lectures {turns[room]}, {kind}: {', '.join(found[:20])}")
         empty = sum(not each.pictures or not each.tones for turn in got for each in turn)
         ends = [max(early.pictures, default=-BEFORE_S) for early, _ in got[LATE:]]
-        times = sorted(live_s.get(room, math.inf) for room in range(LATE, ROOMS))
+        times = sorted(each.live_s for each in seen[LATE:])
         print(f"\n{ROOMS} rooms, {LATE} late, {self.RELAYS} relays, fault {FAULT}, "
               f"{cores:.1f} of {len(os.sched_getaffinity(0))} cores, "
               f"{sum(calls)} calls from senders at most {max(behind):.2f} s behind\n"
               f"crossed: {crossed}, among {sum(len(each.pictures) for turn in got for each in turn)} pictures; "
               f"{empty} lectures with no picture or sound\n"
-              f"{seated} students had seats; captions were answered {dict(answers)}\n"
+              f"{sum(each.was_seated for each in seen)} students had seats; captions were answered {dict(answers)}\n"
+              f"the kills came at {killed_s:.1f} s, and the last caption that should be too soon at "
+              f"{max(each.too_soon_s for each in seen):.1f} s\n"
               f"the early ones ended at {min(ends):.1f} to {max(ends):.1f} s\n"
               f"live after {times[0]:.2f} s at the least, {statistics.median(times):.2f} at the median, "
               f"{times[len(times) * 9 // 10]:.2f} for 90%, and {times[-1]:.2f} s at the most")
         self.assertEqual((sum(crossed.values()), empty), (0, 0))
-        self.assertEqual(set(answers), {409})
+        self.assertLessEqual(set(answers), {401, 409})  # the first once control has ended the lecture
         self.assertLess(times[-1], PROMISED_S)
 
 

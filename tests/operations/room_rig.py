@@ -6,7 +6,6 @@ when all of it was made.
 
 import array
 import cmath
-import contextlib
 import ctypes
 import itertools
 import math
@@ -22,10 +21,9 @@ from dataclasses import dataclass
 from datetime import UTC, datetime
 
 from control_rig import FIRST_PORT, READER, ControlTest, own_loopback
-from person import Person
 from pool_rig import PoolRig
 from recording_test import WithRecorders, fetch
-from rig import HOLDFAST, free_port, until
+from rig import HOLDFAST, free_port
 
 WIDTH, HEIGHT, FPS, BITS = 128, 64, 10, 16
 LOW_HZ, HIGH_HZ, SAMPLES_A_SECOND, LOUDNESS = 400, 1600, 8000, 2**14
@@ -206,23 +204,16 @@ class RoomRig(WithRecorders, ControlTest):
         self.addCleanup(sender.join)
         self.addCleanup(ended.set)
 
-    def seat(self, lecture, number, relay=1):
-        """Gives a student who waits for it."""
-        booking = self.api(f"/lectures/{lecture}")
-        ticket = self.api("/tickets", {"lecture": lecture})["ticket"]
-
-        def connect():
-            with contextlib.suppress(AssertionError):
-                return Person(self, self.viewer_port[relay], ticket, number + 1, booking["stream"])
-        until("its door", lambda: self.door(ticket, relay) != "no_lecture")
-        return until("a seat", connect)
-
-    def caption(self, token, text, relay=3):
-        return fetch(f"http://{self.place(relay)}/captions", {"Authorization": f"Bearer {token}"}, text.encode())[0]
+    def caption(self, token, text):
+        return post_caption(self.viewer_port[3], token, text)
 
     def got(self, lecture, before_s):
         """Of one that has ended."""
         return got_from(self.archive(1, lecture), self.folder / f"{lecture}.mp4", before_s)
+
+
+def post_caption(port, token, text):
+    return fetch(f"http://127.0.0.1:{port}/captions", {"Authorization": f"Bearer {token}"}, text.encode())[0]
 
 
 def got_from(archive, film, before_s):
@@ -246,6 +237,6 @@ def tones_in(sound):
 
     def is_in(part, tone):
         strengths = (abs(sum(map(operator.mul, part, waves[tone + off]))) for off in (0, -200, 200))
-        return (own := next(strengths)) > LOUDNESS / 8 and own > 2 * min(strengths)
+        return (own := next(strengths)) > LOUDNESS / 8 and own > 1.5 * max(strengths)
     return {tone for tone in (LOW_HZ, HIGH_HZ)
             if any(is_in(sound[start:start + step], tone) for start in range(0, len(sound), step))}
