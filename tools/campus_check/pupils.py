@@ -57,8 +57,7 @@ class Viewer(protocol.Client):  # type: ignore[misc]
         self.pieces.pop((frame["id"], frame["kind"]), None)
         if frame["epoch"] != self.decoded[0] or frame["id"] > self.decoded[1]:
             self.decoded = frame["epoch"], frame["id"]
-            is_older = frame["epoch"] == self.shown[0] and frame["captured"] < self.shown[1]
-            if is_older and frame["kind"] in protocol.KEY_KINDS:
+            if frame["epoch"] == self.shown[0] and frame["captured"] < self.shown[1]:
                 self.unshown.add(len(self.payloads))
             else:
                 self.shown = frame["epoch"], frame["captured"]
