@@ -4,6 +4,7 @@ from math import inf
 
 from hearing import Hearing
 from hosts import DATABASE, ROLES, role_of
+from network import CLIENTS
 from record import Entry, Record
 
 CONTROL = [DATABASE, *ROLES["control"]]
@@ -29,8 +30,13 @@ def is_done(order: Entry) -> bool:
 def shut_by(record: Record, host: str, order: Entry) -> float:
     """A host that was paused or cut off has a moment to hear of it. One that starts has none."""
     wait_s = 0 if role_of(host) == "relay" else NEWS_S
-    away = [each["at"] + NEWS_S for each in record.faults([host], order["sent"] - NEWS_S, order["at"] + wait_s)
-            if each["how"] in ("pause", "cut")]
+    span = order["sent"] - NEWS_S, order["at"] + wait_s
+    faults = record.faults([host], *span)
+    # A split is noted for one of its sides only.
+    if f"does not hear {host}," in order["output"]:
+        faults += [each for each in record.faults(ROLES["control"], *span) if host in each["peers"]
+                   and CLIENTS not in each["peers"]]
+    away = [each["at"] + NEWS_S for each in faults if each["how"] in ("pause", "cut")]
     return float(max([order["at"] + wait_s, *away]))
 
 
