@@ -227,11 +227,16 @@ void Seat::on_sound(Instant now) {
   if (!is_link_full()) send_sound(now);
 }
 
+bool Seat::may_sound_ride() const {
+  return context_.is_host_busy && carrier_ == Carrier::kWebTransport && !is_link_full() &&
+         SoundSender::suits_riding(path());
+}
+
 void Seat::send_sound(Instant now) {
   const FrameCache& cache = context_.stream.cache;
   if (sender_.is_unanswered(now)) return;
   using enum SoundSender::Batch;
-  const bool may_ride = context_.is_host_busy && carrier_ == Carrier::kWebTransport && !is_link_full();
+  const bool may_ride = may_sound_ride();
   const bool waits = may_ride || sender_.sends_batches();
   const auto batch = !waits ? kNone : sender_.last_sent_at() == now ? kLeaving : kAwaited;
   while (const auto sound =
@@ -245,7 +250,7 @@ void Seat::serve(Instant now) {
     if (is_link_full()) send_sound(now);
     notify(now, now >= sender_.pause_ends_at() && sender_.deadline() > now);
     sender_.send(now, *this);
-    if (context_.is_host_busy) send_sound(now);
+    if (may_sound_ride()) send_sound(now);
     return;
   }
   // A leaf waits no longer for the next frame.

@@ -115,6 +115,7 @@ class Seat final : private PieceSink {
   [[nodiscard]] double rate_of_frames() const;
   void pace_key(Instant now);
   void shield_frames(Instant now);
+  [[nodiscard]] bool may_sound_ride() const;
   void send_sound(Instant now);
   void on_burst(const CutFrame& frame, std::size_t bytes, bool is_repair) override;
   void send(ByteView head, ByteView body) override;

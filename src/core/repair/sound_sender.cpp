@@ -15,11 +15,10 @@ constexpr Duration kDeepQueue = 120ms;
 constexpr Duration kLongestBundle = 30ms;
 // The silence after which a viewer turns to its spare, which a bundle must leave time for.
 constexpr Duration kReserve = 120ms;
-// Sound that rides keeps time for a change of relay or for its copies, and not for both at once. Sent by
-// itself it would be half of a relay's batches. The copies need not begin if an answer comes within this.
-constexpr Duration kAnswerWait = 35ms;
-// A receiver that seldom loses any answers a batch once, at its last frame, and so tells of its sound only
-// with the next.
+// On a link with no queue that seldom loses any, sound waits for the next batch. Sent by itself it would be
+// half of a relay's batches.
+constexpr Duration kReserveForBatch = 80ms;
+// The receiver answers a batch at its last frame, and so tells of its sound only with the next.
 constexpr Duration kPatienceForBatch = 45ms;
 constexpr double kSeldomLoss = 0.03;
 constexpr double kAcceptedLoss = 1e-5;
@@ -52,6 +51,10 @@ struct Bundle {
 
 }  // namespace
 
+bool SoundSender::suits_riding(const Path& path) {
+  return path.whole_loss() < kSeldomLoss && path.queue() < kTellingQueue;
+}
+
 void SoundSender::hear(Instant now, const wire::SoundHeld& held) {
   held_ = held;
   heard_at_ = now;
@@ -61,16 +64,14 @@ void SoundSender::hear(Instant now, const wire::SoundHeld& held) {
 struct SoundSender::Terms {
   Terms(const SoundSender& sender, Instant now, const Path& path, Batch its_batch, bool may_ride)
       : batch(its_batch),
-        rides(may_ride && sender.profile_.bundles && batch != Batch::kNone),
-        waits_long(batch != Batch::kNone && (!rides || path.whole_loss() < kSeldomLoss)),
+        rides(may_ride && sender.profile_.bundles && batch != Batch::kNone && suits_riding(path)),
         repeats(!sender.profile_.reliable && now - sender.heard_at_ <= kLongestSilence),
         origin(sender.heard_at_ - sender.held_.from - path.least_round_trip()),
         queue(path.round_trip() - path.least_round_trip()),
         is_queue_deep(std::min(queue, path.queue()) > kDeepQueue),
         copies(last_call(path)),
-        reserve(path.round_trip() + (rides ? std::max(copies + kAnswerWait, kReserve) : copies + kReserve)),
-        patience(path.round_trip() + sender.profile_.patience +
-                 (rides && waits_long ? kPatienceForBatch : Duration{})) {}
+        reserve(path.round_trip() + copies + (rides ? kReserveForBatch : kReserve)),
+        patience(path.round_trip() + sender.profile_.patience + (rides ? kPatienceForBatch : Duration{})) {}
 
   // A packet that leaves any later comes too late.
   [[nodiscard]] Instant last_chance(const SoundTrack::Entry& entry) const {
@@ -79,7 +80,6 @@ struct SoundSender::Terms {
 
   Batch batch;
   bool rides;
-  bool waits_long;  // or else a radio's burst of loss could outlast the time that is left
   bool repeats;
   Instant origin;
   Duration queue;
@@ -104,7 +104,7 @@ Instant SoundSender::due_at(Instant now, const SoundTrack::Entry& entry, bool is
   if (is_new) {
     if (!profile_.bundles || terms.batch == Batch::kLeaving) return now;
     return std::min(last_chance - terms.reserve,
-                    terms.waits_long ? kNever : entry.arrived_at + kLongestBundle);
+                    terms.batch == Batch::kNone ? entry.arrived_at + kLongestBundle : kNever);
   }
   // Behind a deep queue a repeat would come too late as well, and only lengthen it.
   if (!terms.repeats || now > last_chance - (terms.is_queue_deep ? terms.queue : Duration{})) return kNever;
@@ -136,7 +136,7 @@ std::optional<wire::Writer> SoundSender::take(Instant now, std::uint32_t epoch, 
   }
   if (first_due > now) {
     // The packets that follow in order can wait longer than the newest.
-    rests_until_ = profile_.bundles && terms.waits_long && held_.from != SourceTime{}
+    rests_until_ = profile_.bundles && batch != Batch::kNone && held_.from != SourceTime{}
                        ? std::min(first_due, terms.last_chance(entries.back()) - terms.reserve)
                        : kLongAgo;
     return std::nullopt;

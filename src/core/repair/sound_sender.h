@@ -23,6 +23,9 @@ class SoundSender {
 
   explicit SoundSender(const Profile& profile) : profile_(profile) {}
 
+  // On any other link a burst of loss could outlast the time that riding leaves.
+  [[nodiscard]] static bool suits_riding(const Path& path);
+
   void hear(Instant now, const wire::SoundHeld& held);
   // The next message that is due. Take all there are whenever the track has news, and after hear().
   // Sound that may ride waits longer for a batch, which saves sends and leaves less time to repair it.

@@ -129,9 +129,7 @@ TEST_F(SoundSenderTest, WaitsTwoFramesForABatchOnlyOnALinkThatSeldomLoses) {
   may_ride_ = false;
   EXPECT_LT(packets_that_wait(151, 1), 3U);
   may_ride_ = true;
-  EXPECT_EQ(packets_that_wait(201, 5), 2U) << "a lossy link's go in threes, as on one with no batches";
-  may_ride_ = false;
-  EXPECT_EQ(packets_that_wait(251, 5), 0U);
+  EXPECT_EQ(packets_that_wait(201, 5), 0U);
 }
 
 TEST_F(SoundSenderTest, WhatRodeIsNotRepeatedBeforeTheNextBatchIsAnswered) {
