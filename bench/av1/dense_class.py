@@ -15,7 +15,7 @@ from pathlib import Path
 ROOT = Path(__file__).resolve().parents[2]
 
 
-def scenario(viewers: int, seed: int, mbps: int, least_mbps: float) -> str:
+def scenario(viewers: int, seed: int, mbps: int, least_mbps: float, threads: int) -> str:
     world = json.loads((ROOT / "scenarios/dense-gigabit.json").read_text())
     cohorts = [cohort for cohort in world["cohorts"] if not cohort["name"].startswith("late")]
     share = viewers / sum(cohort["count"] for cohort in cohorts)
@@ -24,7 +24,7 @@ def scenario(viewers: int, seed: int, mbps: int, least_mbps: float) -> str:
     cohorts[0]["count"] += viewers - sum(cohort["count"] for cohort in cohorts)
     for cohort in cohorts:
         cohort["joins"][0]["count"] = cohort["count"]
-    world["sites"][0]["egress_mbps"] = mbps
+    world["sites"][0].update(egress_mbps=mbps, threads=threads)
     checks = {"refusals": "none", "min_admitted": [{"at_s": 54, "count": viewers}]}
     return json.dumps(world | {"cohorts": cohorts, "class_size": viewers, "least_mbps": least_mbps, "seeds": [seed],
                                "checks": checks})
@@ -41,6 +41,7 @@ def main() -> None:
     parser.add_argument("--seed", type=int, required=True)
     parser.add_argument("--viewers", type=int, default=750)
     parser.add_argument("--mbps", type=int, default=1000, help="of the relay's link")
+    parser.add_argument("--threads", type=int, default=2, help="what a relay takes by default for 1 Gbit/s")
     parser.add_argument("--least-mbps", type=float, default=0.85, help="1,000 viewers need 0.6")
     parser.add_argument("--folder", type=Path, help="keeps the records and logs, and the seed's lecture for next time")
     options = parser.parse_args()
@@ -49,7 +50,8 @@ def main() -> None:
         folder.mkdir(exist_ok=True)
         records = Path(tempfile.mkdtemp(prefix="records-", dir=folder))
         clip = folder / f"lecture-{options.seed}"
-        (folder / "class.json").write_text(scenario(options.viewers, options.seed, options.mbps, options.least_mbps))
+        (folder / "class.json").write_text(
+            scenario(options.viewers, options.seed, options.mbps, options.least_mbps, options.threads))
         if not clip.with_suffix(".ts").exists():
             subprocess.run([ROOT / "bench/av1/make_lecture.py", clip, "--camera", "--seconds", "62",
                             "--seed", str(options.seed)], check=True)

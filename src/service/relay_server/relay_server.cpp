@@ -92,8 +92,8 @@ RelayServer::RelayServer(const RelaySettings& settings, ServerClock& clock, Rere
       drain_timeout_(from_seconds(settings.drain_timeout_s)),
       egress_mbps_(own_egress_mbps(settings)),
       max_viewers_(settings.max_viewers.value_or(viewers_that_host_holds())),
-      threads_(settings.threads.value_or(
-          default_threads(egress_mbps_, settings.max_viewers, measure_room().busy_threads()))),
+      threads_(settings.threads.value_or(default_threads(
+          egress_mbps_, settings.egress_mbps > 0, settings.max_viewers, measure_room().busy_threads()))),
       core_share_(core_share_of_each(threads_)),
       basics_(settings.server, clock, {NodeRole::kRelay, id_}, [this](int signal) { on_signal(signal); }),
       certificate_(settings, basics_.loop(), basics_.clock().wall(), [this] { use_new_certificate(); }),

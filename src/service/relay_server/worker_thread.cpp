@@ -11,12 +11,14 @@ namespace {
 constexpr double kMostSideMessages = 500;
 // What a slow thread carries with ease.
 constexpr double kMbpsPerThread = 2000;
+constexpr double kDenseMbpsPerThread = 800;  // about 600 seats
 constexpr double kViewersPerThread = 500;
 
 }  // namespace
 
-std::uint32_t default_threads(double egress_mbps, std::optional<std::uint32_t> max_viewers, unsigned cores) {
-  const double wanted = std::min(egress_mbps / kMbpsPerThread,
+std::uint32_t default_threads(double egress_mbps, bool is_stated, std::optional<std::uint32_t> max_viewers,
+                              unsigned cores) {
+  const double wanted = std::min(egress_mbps / (is_stated ? kDenseMbpsPerThread : kMbpsPerThread),
                                  max_viewers.value_or(WebTransportLimits().max_sessions) / kViewersPerThread);
   return std::clamp(static_cast<unsigned>(std::ceil(wanted)), 1U, std::clamp(cores * 3 / 4, 1U, 64U));
 }

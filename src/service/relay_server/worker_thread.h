@@ -10,7 +10,9 @@
 namespace holdfast::inline service {
 
 // Where `relay.threads` is not set: enough for its link and its seats, with some cores left for all else.
-std::uint32_t default_threads(double egress_mbps, std::optional<std::uint32_t> max_viewers, unsigned cores);
+// A link that is stated may carry dense lectures, which have three times the seats.
+std::uint32_t default_threads(double egress_mbps, bool is_stated, std::optional<std::uint32_t> max_viewers,
+                              unsigned cores);
 
 // A relay's further worker, on a thread of its own. Its public methods belong to the first worker's thread.
 class WorkerThread final : private WorkerDriver, private WorkerPorts::Listener {

@@ -100,16 +100,19 @@ TEST(Servers, TakeMaxViewersOnlyAsACeiling) {
 }
 
 TEST(Servers, HaveAsManyThreadsAsTheirLinksSeatsAndCoresCallFor) {
-  EXPECT_EQ(default_threads(1000, {}, 32), 1U);
-  EXPECT_EQ(default_threads(10'000, {}, 32), 5U);
-  EXPECT_EQ(default_threads(10'000, 600, 32), 2U);
-  EXPECT_EQ(default_threads(10'000, {}, 4), 3U);
-  EXPECT_EQ(default_threads(10'000, 0, 1), 1U);
+  EXPECT_EQ(default_threads(1000, false, {}, 32), 1U);
+  EXPECT_EQ(default_threads(10'000, false, {}, 32), 5U);
+  EXPECT_EQ(default_threads(10'000, false, 600, 32), 2U);
+  EXPECT_EQ(default_threads(10'000, false, {}, 4), 3U);
+  EXPECT_EQ(default_threads(10'000, false, 0, 1), 1U);
+  EXPECT_EQ(default_threads(1000, true, {}, 32), 2U) << "a slow thread cannot carry its 780 dense seats";
+  EXPECT_EQ(default_threads(1000, true, {}, 2), 1U);
+  EXPECT_EQ(default_threads(10'000, true, {}, 32), 13U);
   const Server encoder = start_encoder();
   const Server relay = start_relay(encoder, {"--egress-mbps=10000"});
   ASSERT_TRUE(eventually([&] { return !relay.logged("relay started").empty(); }));
   EXPECT_EQ(relay.logged("relay started").at(0)["threads"],
-            default_threads(10'000, {}, measure_room().busy_threads()));
+            default_threads(10'000, true, {}, measure_room().busy_threads()));
 }
 
 TEST(Servers, NameAPortThatIsTaken) {
