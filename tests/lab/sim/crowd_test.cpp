@@ -141,15 +141,9 @@ double growth_in_collapse(std::uint64_t seed) {
   return busiest(20, 42) / busiest(12, 20);
 }
 
+// On the second seed the two queues together outlast the sessions' leases. The first is near the limit.
 TEST(ACampusWhoseNetworkQueues, SendsLittleMoreThanWhenCalm) {
-  const double growth = growth_in_collapse(1);
-  const KnownIssue issue("collapse", "growth");
-  EXPECT_LT(growth, 1.3);
-}
-
-// On this seed the two queues together outlast the sessions' leases.
-TEST(ACampusWhoseNetworkQueues, SendsLittleMoreThoughAllItsViewersNeedKeys) {
-  const double growth = growth_in_collapse(2);
+  const double growth = std::max(growth_in_collapse(1), growth_in_collapse(2));
   const KnownIssue issue("collapse", "growth");
   EXPECT_LT(growth, 1.3);
 }
