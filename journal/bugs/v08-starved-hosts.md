@@ -5,7 +5,7 @@
 | find | in 0.7.0 too | verdict |
 |---|---|---|
 | A deposed leader declared a frame by 1 relay of 22. | yes, at the same microsecond of `sim` | cured |
-| An overloaded relay counted viewers whom it had not fed for 60 s. | yes: 35 to 49 of 60, for the whole run | no wrong answer, but bounded now |
+| An overloaded relay counted viewers whom it had not fed for 60 s. | yes: 35 to 49 of 60, for the whole run | no wrong answer, and open |
 | Handshakes rose to 1,300 a second. | it has the same rule, and records no dials | a cost, and open |
 | `membership.key` | | the second checker was wrong, in two ways |
 | `lecture.stays_ended` | it has the same timer | cured |
@@ -28,9 +28,8 @@ Four relays whose hosts stall for 130 to 200 ms broke check 4 on 4 seeds of 30, 
 
 **Cause.** Those who leave an overloaded relay [stay counted there](v06-k18-counter-that-sends-nothing.md), so that they come back. That had no end. They did hold every frame that was declared, but a stall of that relay cost them a key.
 
-**Fix.** They are handed over after 20 s. So a longer overload leaves them at their new relay, unless the first is much nearer.
-
-**Test.** `Overload.ARelayThatStaysStarvedStopsCountingThoseWhoHaveLeftIt`, in which all 40 had needed a key.
+**What failed.** [This patch](../starved-counter-hands-over.patch) hands them over after 20 s, and its test shows the keys that this saves. But a relay whose link was slow tries it again only after a minute, and then got none of its viewers back.
+Two saved scenarios turned red, so it was taken out. A cure must let a viewer go back to a relay that no longer counts it.
 
 ## The handshakes
 

@@ -78,21 +78,6 @@ TEST(Overload, ARelayThatLosesCpuMovesFarViewersBeforeTheirFrameRateFalls) {
   EXPECT_EQ(thin, 0);
 }
 
-// A starved relay is the likeliest to stall, and all whom it counts then need a key.
-TEST(Overload, ARelayThatStaysStarvedStopsCountingThoseWhoHaveLeftIt) {
-  Scenario scenario = small_scenario(R"({"duration_s": 40,
-    "cohorts": [{"name": "class", "link": "plain", "count": 40, "relays": [0, 0],
-                 "joins": [{"from_s": 3, "to_s": 4, "count": 40}]}],
-    "events": [{"at_s": 7, "kind": "slow", "who": {"relay_ids": [0]}, "for_s": 27, "share": 0.03},
-               {"at_s": 34, "kind": "pause", "who": {"relay_ids": [0]}, "for_s": 2}]})");
-  const SimulatedRun run(scenario);
-  run.expect_all_checks();
-  const auto keys = std::ranges::count_if(run.events(EventKind::kConfirmed), [](const StampedEvent& each) {
-    return each.at > 7s && is_key(each.event.frame_kind);
-  });
-  EXPECT_LE(keys, 35) << "about ten of the 40 are fed elsewhere";
-}
-
 TEST(Overload, AFleetThatWasSlowEverywhereRecovers) {
   Scenario scenario = load_case("slow-fleet");
   scenario.duration_s = 40;

@@ -20,8 +20,6 @@ constexpr Duration kLiveTrail = 200ms;
 // A viewer goes back to its counter once that has answered well for 1.9 s, or twice that if it has just
 // tried.
 constexpr Duration kReturnTakes = 4300ms;
-// A relay that is overloaded for longer is likely to stall too, and all whom it counts would need a key.
-constexpr Duration kLongestWaitForRoom = 20s;
 
 // The root may be counting it.
 bool is_lost_with_relay(const Attendee& viewer) {
@@ -111,10 +109,9 @@ bool Membership::is_on_another_line(const Attendee& viewer) const {
 // It has not come back, and a break between the two would leave it out while its picture goes on. Each
 // handover holds the common frame back a little, so none begins while that is old.
 bool Membership::has_moved_away(Instant now, const Attendee& viewer) const {
-  // Those who left it in an overload stay counted here for longer, so that they come back when there is room.
-  const Duration wait =
-      viewer.fed_elsewhere_since_ < shed_at_ + kReturnTakes ? kLongestWaitForRoom : kReturnTakes;
-  if (viewer.fed_elsewhere_since_ > now - wait || stream_.is_cut_off(now)) return false;
+  // Those who left it in an overload stay counted here, so that they come back when there is room.
+  if (viewer.fed_elsewhere_since_ < shed_at_ + kReturnTakes) return false;
+  if (viewer.fed_elsewhere_since_ > now - kReturnTakes || stream_.is_cut_off(now)) return false;
   return viewer.gate().report().claim == Claim::kLeaving ||
          (common_age_ < kRootLagLimit && !stream_.is_starved(now));
 }
