@@ -32,6 +32,11 @@ The player's clock shortens any gap of over 10 s to 1 s. A recorder with such a 
 | Refuse whenever a recorder is down. | Most cuts would then wait for no reason. |
 | **Note up to which date it had all that a twin had, and refuse beyond any later break.** | It errs only toward refusing, as for a pause after the twin died. `hide` works meanwhile, and `--anyway` is for a twin that never returns. |
 
+## An older picture in a growing copy
+
+The campus's check cut a span, and both recorders still served a picture of it. A split had healed, and the other leader's frames had come 3 s late. The growing copy showed them when they came, in a segment that the cut did not touch.
+Such a frame is now decoded and not shown. A finished archive is played in the order of capture, so only a growing copy had this.
+
 ## A recording with no start
 
 It was called `ready` when one recorder began late and the other lost its disk. Nothing can save those seconds, but the state was wrong.

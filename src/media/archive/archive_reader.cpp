@@ -134,6 +134,8 @@ std::optional<PlayedEntry> ArchiveReader::play(ArchiveEntry entry, std::optional
   played.at = entry.captured + played.shift;
   played.is_cut = entry.kind == EntryKind::kStandIn || is_cut(cuts_, entry.kind, entry.epoch, entry.captured);
   if (frame) {
+    played.is_behind = entry.captured < line_.pictured;
+    line_.pictured = std::max(line_.pictured, entry.captured);
     line_.frame = frame->header();
     line_.slots.store(line_.frame.kind, line_.frame.refresh_slot, frame->picture_checksum());
     played.at = frame_at_ = std::max(played.at, frame_at_ + 1us);

@@ -24,6 +24,8 @@ struct PlayedEntry {
   SourceTime captured{};
   Duration shift{};     // from that epoch's clock to the lecture's
   bool is_cut = false;  // it must not be shown or heard, but later frames may need its picture
+  // Likewise, since it came after a later capture had been played. No cut would find it at this time.
+  bool is_behind = false;
 };
 
 // Gives the date of an entry of that copy on a clock that all the copies share, or nothing to leave it out.
@@ -70,6 +72,7 @@ class ArchiveReader {
     std::uint32_t epoch = 0;
     std::optional<Duration> shift;  // from its clock to the lecture's
     SourceTime captured{};
+    SourceTime pictured{};  // the latest capture of a frame
     Slots<std::uint64_t> slots;
     FrameHeader frame;
     std::int64_t sound = -1;

@@ -20,7 +20,7 @@ void PictureChains::add(const PlayedEntry& entry) {
   const auto link =
       std::make_shared<Link>(*entry.frame, is_key(header.kind) ? nullptr : slots_[header.read_slot]);
   slots_.store(header.kind, header.refresh_slot, link);
-  if (!entry.is_cut) shown_ = link;
+  if (!entry.is_cut && !entry.is_behind) shown_ = link;
 }
 
 void PictureChains::shorten(const Frame& checkpoint) {

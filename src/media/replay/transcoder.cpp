@@ -22,7 +22,7 @@ void Transcoder::add(const PlayedEntry& entry) {
   if (former_ && at >= former_->until + kSoundDelay) add_sound_to_former();
   cut_at_border(at);
   while (video_ && cut_at_ + settings_.clip_length <= at) cut(cut_at_ + settings_.clip_length);
-  if (entry.is_cut) {
+  if (entry.is_cut || entry.is_behind) {
     if (entry.frame) decoder_.pass(*entry.frame);
   } else if (entry.kind == EntryKind::kSound) {
     sound_.add(entry.opus, at);

@@ -136,6 +136,30 @@ TEST_F(Replay, AnExportOverwritesNothingAndLeavesNothingIfItFails) {
               ThrowsMessage<std::exception>(HasSubstr("cannot write")));
 }
 
+// It would be at a time at which no cut of its capture looks for it.
+TEST_F(Replay, AGrowingCopyDoesNotShowAnOlderPictureThatComesLateFromTheOtherSideOfASplit) {
+  const FrameHeader header{.epoch = Epoch{7},
+                           .id = frame_id(Term{16}, 31),
+                           .captured = 6s,
+                           .codec = CodecId::kAv1,
+                           .kind = FrameKind::kSharedKey};
+  const Frame late = Frame::seal(
+      header, AomEncoder(kLarge).encode(flat(kLarge, 235), {.kind = header.kind}, {20, kFastestSpeed}));
+  ArchiveReader reader({archive});
+  reader.read_to_end();
+  ReplayCopy made(copy);
+  while (const std::optional<PlayedEntry> entry = reader.next()) {
+    made.add(*entry);
+    if (entry->captured != 8400ms) continue;
+    ArchiveWriter(archive, LectureId{1})
+        .write(std::vector<ArchiveEntry>{{EntryKind::kFrame, 7, 6s, ArchiveWallTime{6s},
+                                          Bytes(late.sealed().begin(), late.sealed().end())}});
+    reader.read_to_end();
+  }
+  made.finish();
+  EXPECT_THAT(flashes("copy/index.m3u8"), testing::Not(testing::Contains(DoubleNear(8.5, 1))));
+}
+
 TEST_F(Replay, EachSegmentOfTheCopyPlaysByItselfAtItsOwnTime) {
   copy_until(1h);
   EXPECT_THAT(
