@@ -48,10 +48,11 @@ A recorder that misses a whole first take, and sees the second begin, still does
 
 ## A hole in the middle
 
-An archive now shows that by itself, once it has ended. It `lacks_middle` if two neighbouring frames of one epoch and one take are over 10 s apart, beyond what was cut, and their serial numbers show that frames were made between them.
+An archive now shows that by itself, once it has ended. It `lacks_middle` if two neighbouring frames of one leader's term and one take are over 10 s apart, beyond what was cut, and their serial numbers show that frames were made between them.
 A pause changes the take, and an encoder that stood still made no frames, so neither counts. Frames with no seal count only with no control service, since a pause of 0.6.0 left no note.
+At first I compared serial numbers across terms. An independent test killed the leader in a presenter's break, and the whole recording was called `damaged`: a new leader counts the captures that have passed.
 
-That still misses a whole take, and a hole that touches a pause or an encoder's new epoch (`ready-without-a-take`). Control's list of pauses says how many takes there were, but not which had frames.
+That still misses a whole take, and a hole that touches a pause or a change of leader (`ready-without-a-take`). Control's list of pauses says how many takes there were, but not which had frames.
 The cure is for each take's frames to name the last frame of the take before, which is a new mark in the stream.
 
 ## A deletion under 0.6.0

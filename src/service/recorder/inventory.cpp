@@ -111,10 +111,11 @@ bool Inventory::has_hole(const Cuts& cuts, bool cannot_pause) const {
       const Duration overlap = std::min(cut.until, after->captured) - std::max(cut.from, before->captured);
       if (cut.epoch == before->epoch) missing -= std::max(overlap, Duration{});
     }
-    // An encoder that stood still has made no frames meanwhile.
+    // A leader makes no frames while it has no source, and a new one counts as if it had.
     const auto last = header_of(*before);
     const auto next = header_of(*after);
-    return missing > kLeastHole && last && next && next->serial > last->serial + kFramesOfAHole;
+    return missing > kLeastHole && last && next && term_of(last->id) == term_of(next->id) &&
+           next->serial > last->serial + kFramesOfAHole;
   };
   return std::ranges::adjacent_find(frames, is_hole_between) != frames.end();
 }

@@ -655,6 +655,16 @@ TEST_F(TwoRecorders, APauseOrACutIsNoHole) {
   EXPECT_FALSE(note().lacks_a_part());
 }
 
+TEST_F(TwoRecorders, NorIsABreakInWhichAnotherLeaderTookOver) {
+  ArchiveEntry heirs = frame_of(Take{7}, 20);
+  FrameHeader header = Frame::verify(heirs.body).value().header();
+  header.id = frame_id(Term{16}, 20);
+  const Frame frame = Frame::seal(header, Bytes{1});
+  heirs.body.assign(frame.sealed().begin(), frame.sealed().end());
+  record(*library, {frame_of(Take{7}, 1), heirs});
+  EXPECT_FALSE(note().lacks_a_part());
+}
+
 TEST_F(TwoRecorders, OneThatMissedAWholeTakeKnowsThat) {
   record(*library, {frame_of(Take{7}, 1), frame_of(Take{11}, 40)});  // only a lost disk had take 9
   const KnownIssue issue("ready-without-a-take", "lacks_a_part");
