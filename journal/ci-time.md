@@ -73,6 +73,6 @@ Two passes of the browser tests and two of the operator's, at a load of about 10
 | `browser.far_and_thin` | It counted frames from the next clap on, which may come before those that were on their way. | It waits the whole second that a clap can take. |
 | `trial`, lectures that come and go | It named the leader, but the standby had taken over during a stall. | It takes either. |
 | `browser.presenter_words`, in the next run | A bug of the page: just after the end a host may not know the booking, and the header lost its time. | The page keeps it. |
-| `booked_start`, a latency of 4 s | FFmpeg's call ended after 6 s, and it logged nothing. Six more runs passed. | Not traced. |
+| `booked_start`, a latency of 4 s | FFmpeg's call ended after 6 s, and it logged nothing. Six more runs passed. The kernel logged no crash, so a signal ended it. The pool's rig took any process or thread with the id of a former encoder for that encoder, ids wrap at 32,768, and a test of rooms kills them all. That fits, and is not proved. | The rig takes only a process that writes to its agent's log. |
 
 The mixer's tests also needed PulseAudio, which nothing installed. Only a new machine showed that.

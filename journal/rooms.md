@@ -56,10 +56,24 @@ The price of the first cure is that an ingest host whose clock is up to 5 s fast
 | how to share a queue | verdict |
 |---|---|
 | Every call goes by the room's longest. | Not built. One bad link would hold back the good output too. |
-| List the time of the sender's stamp 0, which holds with control down. | Not built. A sender that starts its stamps anew looks late, and RTMP's outputs have stamps of their own. |
+| List the time of the sender's stamp 0, which holds with control down. | Not enough alone, since RTMP's calls have stamps of their own. It was [added later](#a-queue-that-control-never-heard-of). |
 | Round the listed queue up, for fewer bulletins. | Dropped on paper. Each new call would add the margin again. It is listed anew only when it grows or halves. |
 
-A new call that has in truth dropped its queue makes the next lecture late by as much, for up to 10 minutes. A queue stays unknown if it grows while control is down, and the sender then calls a host that has not seen it.
+A new call that has in truth dropped its queue makes the next lecture late by as much, for up to 10 minutes.
+
+## A queue that control never heard of
+
+A sender fell 14 s behind while control was down, and then turned to its other output. The next class got 11.6 s of the last (`room_queue_test.py`).
+
+| option | verdict |
+|---|---|
+| Take every call that begins in an outage to be as late as the outage is long. | Not built. After a power cut, every room's next lecture would be dark for minutes. |
+| Ingest hosts tell each other. | Not built. They have no way to each other, and the one that knows may be dead. |
+| **The bulletin lists one stamp of each output, with its time.** | Chosen. That stays true through an outage, and changes only with a new call or after a drift of 0.5 s. The same test now shows nothing from before 4.0 s. |
+
+A first stamp counts as a queue if it is 2 s to 2 minutes late, and over 10 s past the listed one, since a sender that starts anew calls at about the same stamp as before.
+The price is that a sender whose stamps stood still between two calls begins a lecture as much later, for 10 minutes. So does about one restart in 800 of a sender that draws its first stamp.
+A queue stays unknown if it grows in an outage and the new call has new stamps, or if it begins in the call's first 10 s.
 
 ## Smaller choices
 
@@ -84,11 +98,41 @@ The encoders take three quarters of the servers' CPU, since a room has four at t
 
 ### A hundred rooms
 
-One run of `ROOMS=100` at a4281070, with both kills, on 32 vCPUs of an AMD EPYC that ran nothing else, **failed: 7 crossings, and 4 of the 200 lectures with no picture or no sound.** It took 252 s and ended at a load average of 73, so the guess was probably too low. The vCPUs also waited 945 s for their host, beside 5,160 s of CPU, over this run and two of the recorder's.
+The first runs had three relays, on 32 vCPUs of an AMD EPYC that ran nothing else. One at a4281070 starved, and counted 7 crossings; its files are lost. One at bbc2621d took 19.5 cores, counted 6 crossings of sound, and had most lectures not live within 10 s. Its files showed two faults of the benchmark.
 
-Only the end of the output was kept, and a failed case prints its logs after its figures. So the time until live is unknown, and so is whether pictures, sounds or captions crossed. The cause is untraced. Run it again with all output kept, and at 25 and 50 rooms.
+**No sound had crossed.** The judge counted the zero crossings of each 20 ms. Sound that had lost packets had holes of faint noise, which add just as many as the high tone has. The three finds that we looked at lie 52 to 59 s into films whose lecture ran for 70 s.
+Decoded one by one, no stored packet of the 100 early lectures is the high tone. Four are clicks at full scale, after a loss, from 6 to 15 s before the hour.
+The judge now measures each tone's strength, and hears 8 ms of it. Its first version took one such click for the low tone, so a tone must also be stronger than what is 200 Hz beside it. By that, none of the 200 films has the other's.
+
+**The students had no seats.** A lecture has at least three relays, so each of the three carried all 200, on its first thread. Their receive buffers overflowed from the start, which made the holes. The one that all students called had CPU for 16 seats, and logged that.
+The benchmark now has a relay for each 7 rooms, which takes 0.1 to 0.3 of a core. Control books lectures by the relays' links alone, so it had refused none.
+We had guessed at late launches of encoders, and at their pacing. All 400 had started over a minute before the hour.
+
+**Where the CPU goes,** just before the hour, in a run that got 25 cores:
+
+| | cores |
+|---|---|
+| 400 encoders | 15.6 |
+| two ingest hosts | 3.6 |
+| the recorder, and its 100 copies | 1.9 |
+| 14 relays, the agents and control | 2.3 |
+| senders and students | 1.3 |
+
+The encoders' profile is flat, and over a third of it is the kernel. One with no call takes 3% to 4% of a core, for about 650 wake-ups a second. Of those, 380 are libsrt's own polls of 10 ms.
+
+**Starved, lectures begin late.** An ingest host cannot tell its own stall from a sender's queue. If that is over 1 s at the hour, it hangs up on the next lecture's encoders, which then wait for a key. No picture or sound crossed in any of these runs.
+
+| rooms | machine | lectures with nothing after 12 s | live |
+|---|---|---|---|
+| 100 | 26 cores, shared at a load of over 200 | 19 | not kept |
+| 100 | 32 vCPUs that lost 4 to 9 to their host | 16 | most not in 10 s |
+| 70; 50 | the same, losing 14 to 15 | 34; 36 | most not in 10 s |
+
+There, 93 and 4 captions that should have been too soon were taken. The benchmark's one process had itself been 2 s late, and in the run that timed them the last left 2.5 s after the hour, when they are rightly taken. Students and captioners now have processes of their own.
 
 ## Next
 
+- Control should count a relay's lectures when it books.
+- An encoder that has had a call since it was on time knows its queue, so the ingest host need not hang up on that one.
 - A lecture that follows one of its own stream opens only at the other's end, so it needs control and waits for a key.
 - The fleet page knows that sound arrives, and not how loud it is. That needs a decoder between lectures.
