@@ -38,7 +38,8 @@ class WithTls(WithOneCourse):
             site = site.replace(theirs, str(ours))
         scratch = "".join(f"{kind}_temp_path {kind};" for kind in ("client_body", "proxy", "fastcgi", "uwsgi", "scgi"))
         (self.folder / "nginx.conf").write_text(f"""user root; daemon off; pid nginx.pid; worker_processes {workers};
-            worker_rlimit_nofile 19000; events {{ worker_connections 18000; }} http {{ {scratch}\n{site} }}""")
+            worker_rlimit_nofile 19000; events {{ worker_connections 18000; }}
+            http {{ ssl_protocols TLSv1.2 TLSv1.3; {scratch}\n{site} }}""")
         cache = self.start("/usr/sbin/nginx", "-e", "stderr", "-p", self.folder, "-c", "nginx.conf")
         self.addCleanup(cache.wait)
         self.addCleanup(cache.terminate)
