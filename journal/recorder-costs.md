@@ -1,7 +1,7 @@
 # What a recorder costs
 
-The aims are 0.20 cores for a lecture on both recorders, 5,000 students at 1.5 times the speed on three cores, and a refill of 500 MB/s. [The first figures](segments.md#figures) were 0.27, 2,500 and 391.
-All runs here are on three cores of a machine of 32, at load averages of 100 to 200, with the fleet and the load on the same three. So only runs that shared one core at one time compare well.
+The aims are 0.20 cores for a lecture on both recorders, 5,000 students at 1.5 times the speed on three cores, and a refill of 500 MB/s. [The first figures](segments.md#figures) were 0.27, 2,500 and 391. [The last](#the-figures-of-080) are at the end.
+The earlier runs here are on three cores of a machine of 32, at load averages of 100 to 200, with the fleet and the load on the same three. So only runs that shared one core at one time compare well.
 
 ## The coder
 
@@ -57,3 +57,55 @@ About a fifth of the CPU on each side is page faults in the buffers of 8 MB. Str
 | entries with no seal: vouching, dated pauses, leads between clocks | 300 | A lecture that is open through the upgrade keeps its encoders of 0.7.0, and old recordings keep their pauses. |
 | a copy that outlives its archive | 150 | It may be all that is left of a lecture. |
 | comparing and filling by entries | 350 | A live archive is still a log. Only [sealed segments](segments.md#the-design-that-was-not-built) would replace that. |
+
+## The figures of 0.8.0
+
+All are of `bench/recorder/library.py` with `make_lecture.py --seed 1`, at raised priority on a machine of 32 vCPUs whose load average was 60 to 370. Other work still took a sixth to a quarter of the recorder's three cores.
+
+### Replay
+
+5,000 students wanted 9.83 Gbit/s. Each row has the changes of those above it, and is one run of 30 s.
+
+| | Gbit/s | cores | stalls | a segment, and the slowest 1% | load average |
+|---|---|---|---|---|---|
+| before | 4.56 | 2.24 | 17,167 | 2.5 s, 23 s | 300 |
+| a piece's four records leave corked, and it is read in its turn | 9.25 | 2.47 | 8,885 | 1.0 s, 11 s | 230 |
+| one buffer a thread | 9.63 | 2.38 | 28 | 0.13 s, 2.5 s | 57 |
+| the same again | 10.07 | 2.47 | 1,480 | 0.35 s, 4.7 s | 145 |
+
+No byte was wrong. The loads differ, so the profile says more than the table:
+
+| share of the samples on those cores | before | corked | one buffer |
+|---|---|---|---|
+| waking the receiver, which loopback does in the sender's time | 18% | 7% | 9% |
+| OpenSSL's copy into its record | 15% | 12% | 2% |
+| zeroing the socket's new pages | 5% | 9% | 11% |
+| encryption, which is the work itself | | 12% | 17% |
+
+The stalls were a want of CPU that fed itself. The more downloads waited, the more of their buffers had left the cache by their turn. I expected reading in its turn to cure that, and it did not: the buffer that was read into was as cold.
+What is left is three fifths kernel. The stalls that remain are probably at the film's three segments, which are ten times the usual size and get only an equal share. Three cores with no neighbour were not measured again.
+
+With nginx in front, 1,500 students had no stall once all had joined, and the recorder read 0.1% of the bytes.
+
+### Refill
+
+| 7.5 GB | MB/s | CPU seconds of giver and taker |
+|---|---|---|
+| to the disk | 350 (305 for 5.7 GB) | 15 + 28 |
+| `dd conv=fsync` of 3.4 GB to that disk, before each | 316; 352 and 753 | |
+| the same, just after the refill's files were deleted | 1,400 | |
+| to memory | 443 | 14 + 15 |
+| to memory, with eight copies at once and not three | 536 | 14 + 17 |
+
+This virtual disk takes about 330 MB/s in blocks that it has not used lately, and a refill reaches that. But on a faster one it would stop near 440, with half of its cores idle.
+Each of three copies is fetched, read again for its checksum, and synced in turn, and a free place waits for the librarian's next half second.
+Eight at once were not kept: the same limit holds back coders, and the disk also takes live lectures. A limit of its own for fetches is the next step.
+
+### Cores
+
+0.026 + 0.231 = 0.257, and 0.285 under the heavier load. It was 0.240 on an idle machine. The coder's time is 55% x264, 18% dav1d, and 17% its own comparing and copying of pictures.
+The aim needs a fifth less. [A still picture once a second](#the-coder) gives 14% and one thread 7%, and both were refused above for what they risk.
+
+### Lines
+
+5,672, of which this release's last cures are about 110. [The parts that would have to go](#lines) still keep their promises.

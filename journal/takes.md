@@ -114,4 +114,7 @@ The first and third give up public seconds, and the second keeps private ones, s
 The argument fails for a sender that tells its time of day, as RTCP and a playlist's dates do, if that clock is right. Holdfast does not use those, and stock senders of MPEG-TS and RTMP give none.
 It also fails if the guard is dropped, and the record is simply what the class was shown while the sign was lit. Then all three close by definition, and a late sender's private seconds are kept.
 
-`restart-after-a-pause` was not impossible. The ingest host has watched the call from its start, and [now tells a new encoder](bugs/v06-verger-05-handover-after-a-pause.md) how old its backlog is.
+A second reader, a model that wrote none of this, agreed with the three arguments and the two closures. In the first row the stall must lie before the sender's socket, since 50 s would end a call by SRT.
+
+`restart-after-a-pause` is neither impossible nor closed. The ingest host [now tells a new encoder](bugs/v06-verger-05-handover-after-a-pause.md) how old its backlog is, which narrows it from 30 s after a pause to about 6.
+It can tell that only as it dials, and a dial may last 3 s. To close it takes a dated message within the call, which an encoder of 0.7.0 would read as media.
