@@ -164,6 +164,8 @@ void expect_timetable_of_080(Catalogue& catalogue) {
   EXPECT_EQ(fed[1].room, "Hörsaal 2");
   EXPECT_THAT(catalogue.calendars().coming(moot.from, "34683706992830776", {}),
               ElementsAre(testing::Key(fed[0].id), testing::Key(fed[1].id)));
+  EXPECT_THAT(catalogue.recording_orders().all(),
+              testing::AllOf(HasSubstr("cuts"), HasSubstr("hidden_at"), HasSubstr("deleted")));
   EXPECT_EQ(catalogue.revocations().in_force(0, 9).at(0).student, "s1025");
 }
 
@@ -201,6 +203,7 @@ TEST_F(StoredFormat, TheRoomsFeedsAndForumsOfRelease080OpenWhole) {
   }
   EXPECT_EQ(relays, own);
   EXPECT_EQ(own.rooms, catalogue.rooms());
+  EXPECT_NE(own.room_queues.at(room_id("Main Hall")).at(0).stamp, StampTime{});
   EXPECT_EQ(own.pauses.at(catalogue.list({.stream = "law"}).at(0).id).size(), 2U);
 }
 

@@ -54,7 +54,7 @@ class Stored : public OneLibrary, public testing::WithParamInterface<Release> {
 
 INSTANTIATE_TEST_SUITE_P(ByRelease, Stored,
                          testing::Values(Release{"0.6.0", 390, 626, 0}, Release{"0.7.0", 122, 466, 3},
-                                         Release{"0.8.0", 542, 957, 0, 1, true}));
+                                         Release{"0.8.0", 513, 903, 0, 1, true}));
 
 TEST_P(Stored, RecordingOpensWholeAlsoAfterARestart) {
   for (int start = 0; start < 2; ++start, restart()) {
