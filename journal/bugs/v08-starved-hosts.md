@@ -1,4 +1,4 @@
-# What starved hosts showed of election and membership
+# What starved hosts and fresh seeds showed of membership
 
 **Found by** [the campus on real hosts](../lecture-on-real-hosts.md) and [the independent check](../check-of-0.8.0.md). Each was repeated in `sim`, or traced in its own records.
 
@@ -54,3 +54,12 @@ It then needed 2.4 s to attach, and answered `/join` for a lecture that had ende
 **Test.** `AStartingRelay.TakesNoStallOfItsOwnForTheOthersSilence`.
 
 **What remains.** It still goes by its disk if all whom it asks stand still for 2 s, and one of them then answers about revocations before its bulletin has come.
+
+## A release that went to the wrong viewer
+
+**Found by** the fault search, on seed 9400749 of 1,900 fresh ones: `membership.no_key`. 0.7.0 leaves no releases with the fleet, and passes.
+
+**Cause.** A release names its viewer by 32 bits, which were the two halves of the id joined by xor. The lab counts its ids, so the second life of viewer 1 had the mark of viewer 2's first. It took that one's release, and counted again with no key.
+A page draws its id, so two students share a mark once in four thousand million pairs.
+
+**Fix.** The upper half is multiplied first. **Test.** `played.reloaded_viewer_takes_anothers_release`, of whose ten seeds three failed.

@@ -58,8 +58,9 @@ class ReleaseBoard {
   // One that has been away for longer needs a key for its picture anyway.
   static constexpr Duration kKept = 30s;
 
+  // The upper half is spread first. Ids that are counted, and not drawn, would otherwise share their marks.
   static std::uint32_t mark_of(ViewerId viewer) {
-    return static_cast<std::uint32_t>(raw(viewer) ^ raw(viewer) >> 32);
+    return static_cast<std::uint32_t>(raw(viewer) ^ (raw(viewer) >> 32) * 0x9e3779b9);
   }
   [[nodiscard]] std::size_t shown() const { return std::min(own_.size(), Load::kReleasesOfAReport); }
 
