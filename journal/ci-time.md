@@ -53,6 +53,8 @@ No test failed for want of CPU. The sanitized simulations ran only 13 at once, w
 - *Sets of cores.* Priorities leave no core unused when one kind of work runs out.
 - *A faster linker.* All links but the profiled relay's take 17 s of 4,900.
 - *Precompiled headers.* They would help only a cold build, which takes 165 s on 32 cores, and they would hide missing includes. We did not try them.
+- *`-O2` for the sanitized build.* Two simulations took 31.0 CPU seconds, against 30.5 at `-O1`.
+- *One thread for every simulation.* Only a few have more, and we put their waiting at 700 CPU seconds.
 - *Remembering a simulation's result.* It would save most, but a test that did not run shows nothing.
 
 **Wrong at first.** ctest reads a folder's scripts before its tests, so the browsers' bookings were lost and all started at once. And the launcher, being Python, passed on its ignoring of SIGPIPE, which made each test kinder.
@@ -74,5 +76,7 @@ Two passes of the browser tests and two of the operator's, at a load of about 10
 | `trial`, lectures that come and go | It named the leader, but the standby had taken over during a stall. | It takes either. |
 | `browser.presenter_words`, in the next run | A bug of the page: just after the end a host may not know the booking, and the header lost its time. | The page keeps it. |
 | `booked_start`, a latency of 4 s | FFmpeg's call ended after 6 s, and it logged nothing. Six more runs passed. The kernel logged no crash, so a signal ended it. The pool's rig took any process or thread with the id of a former encoder for that encoder, ids wrap at 32,768, and a test of rooms kills them all. That fits, and is not proved. | The rig takes only a process that writes to its agent's log. |
+| `rooms`, a presenter's return | [A leak of the product](rooms.md#leaks-of-the-second-version), which showed in about one sanitized run of three. | Cured. |
+| seven others | A second reader stopped processes at random for 1.5 to 2 s, and read the new tests for races. | They wait for conditions. |
 
 The mixer's tests also needed PulseAudio, which nothing installed. Only a new machine showed that.
