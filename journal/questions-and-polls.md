@@ -51,9 +51,11 @@ Except for [the large classes](#large-classes), all are from four cores of a 32-
 | the instructor's slowest look meanwhile | 0.05 s | 0.07 s |
 | the CSV of 200,000 answers | 0.84 s | 0.85 s |
 
+On 26 cores at a load of 55, with [repeats written again](catalogue-copies.md), the first row was 0.15 and 0.36 s with PostgreSQL and 0.23 and 0.53 s with SQLite. The third was 0.13 and 0.23 s, and 0.14 and 0.25 s. 100,000 at once took 4.1 and 4.8 s.
+
 With SQLite, at 10,000 answers a second, the storing thread computed or waited for a core in 62% of the samples, and was on disk in 15%. The 0.1 s that a post waits for its relay's next call is the largest single part of its time.
 
-**A class** (`bench/control/poll.py --relays 3 --threads 2`). The students are on lossy and far links, and answer within 8 s of being shown the poll. In the second poll a relay is killed after 3 s, and control from 5 to 8 s.
+**A class** (an earlier `bench/control/poll.py`, with three relays of two threads). The students are on lossy and far links, and answer within 8 s of being shown the poll. In the second poll a relay is killed after 3 s, and control from 5 to 8 s.
 
 | students | nothing fails: an answer's wait, half, 99%, last | with the kills | the last receipt, from the opening | counted once | froze |
 |---|---|---|---|---|---|
@@ -107,6 +109,18 @@ The hosts lost up to 43% of their CPU to the hypervisor over a run, and 71% in a
 - Run 4 shows the way down with 1,496 students. Their swarm was late from 26 s, never recovered, and exited at 105 s with "Too many open files".
 - A relay's return moves nobody. In run 1 it had no viewer and one handshake 10 s later.
 - With the kills, an answer waits for control, which is down for 3 s and then looks for copies for 1 s.
+
+**The rig made it worse.** It set the swarms' threads itself, which gave each 500 to 1,000 modelled students in place of the usual 250. That holds for the earlier runs on one machine and for the largest host of runs 2 to 4, and is gone since. These ran on 26 cores beside other work, with five relays, so a kill moves a fifth of the class:
+
+| `poll.py here` | 10,000, few threads | 10,000 | 5,000 |
+|---|---|---|---|
+| confirmed, and counted once | 6,881 and 5,668 | all | all |
+| nothing fails: 99% wait, of all and of those in real time | 11.75 and 1.00 s | 0.90 and 0.90 s | 0.87 and 0.96 s |
+| froze: joins, calm, poll, poll and kills, kills | most, from the joins on | 0, 0, 0, **9,957, 852** | 0, 0, 0, **1,** 0 |
+| the latest swarm | two died | 1,493 ms | 257 ms |
+
+In the first, the students in real time had threads of their own and got their receipts in time, which clears the relays. In the second the kill filled the cores: the swarms went from 9 cores to 14 and ran late, and a relay's threads were busy all the time. The class came back by itself after 30 s.
+Whether relays with cores of their own ride out the loss of a fifth of such a fleet is not shown. On real hosts a kill moved about one student in 16 or in 25.
 
 ## What went wrong
 

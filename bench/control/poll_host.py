@@ -3,6 +3,7 @@
 import ipaddress
 import json
 import os
+import signal
 import socket
 import subprocess
 import time
@@ -20,6 +21,11 @@ Process = subprocess.Popen[bytes]
 SWARM_AT_S = -8
 # Of the students of a relay that is killed, so many run on other hosts, lest one card carry all their streams.
 SCATTERED_PCT = 50
+
+
+def end_with_its_children(process: Process) -> None:
+    with suppress(ProcessLookupError):
+        os.killpg(process.pid, signal.SIGKILL)
 
 
 class Host:
@@ -44,9 +50,9 @@ class Host:
     def start(self, log: str, *words: object) -> Process:
         with open(self.records / f"{log}.log", "a") as file:
             process = subprocess.Popen(["setpriv", "--pdeathsig=KILL", *map(str, words)], stdout=file, stderr=file,
-                                       stdin=subprocess.DEVNULL)
+                                       stdin=subprocess.DEVNULL, process_group=0)
         self.running.enter_context(process)
-        self.running.callback(process.kill)
+        self.running.callback(end_with_its_children, process)
         return process
 
     def serve(self, role: str, *flags: object) -> Process:
@@ -116,7 +122,6 @@ class Host:
 
     def start_swarm(self, number: int) -> Process:
         relays = self.plan.relays
-        threads = len(os.sched_getaffinity(0)) // (len(relays) if self.is_loopback else 2)
         return self.start(
             "swarm", self.program, "swarm", self.folder / "class.json", "--ticket", (self.folder / "link").read_text(),
             "--relay", ",".join(f"https://{each}:{VIEWER_PORT}" for each in relays), "--ca-file",
@@ -124,7 +129,7 @@ class Host:
             self.records / "answers.jsonl", "--answer-within", ANSWER_WITHIN_S, "--viewer-time", "modelled", "--share",
             f"{number + 1}/{len(relays)}", "--by-home", "--scatter-pct", SCATTERED_PCT, "--scatter",
             ",".join(str(each.victim) for each in self.plan.phases if each.victim is not None),
-            "--start-at", self.start_at, "--threads", max(threads, 2))
+            "--start-at", self.start_at)
 
     def relay(self, number: int) -> None:
         relay = self.serve_relay(number)
