@@ -21,4 +21,11 @@ export default typescript.config(
   },
   // Tests run in Node, and hand functions to the browser.
   { files: ["**/*.js"], languageOptions: { globals: { ...globals.node, ...globals.browser } } },
+  {
+    files: ["tests/**/*.js"],
+    ignores: ["tests/rig/processes.js"],
+    rules: {
+      "no-restricted-properties": ["error", { property: "closeAllConnections", message: "Use closeWith()." }],
+    },
+  },
 );

@@ -4,7 +4,7 @@ import { createServer } from "node:http";
 import { launch, Tab } from "./rig/browser.js";
 import { scopedTest } from "./rig/checks.js";
 import { startFleet } from "./rig/fleet.js";
-import { until } from "./rig/processes.js";
+import { closeWith, until } from "./rig/processes.js";
 
 /** Chromium takes `publicPorts` of loopback for public addresses, and the other relays for private ones. */
 function launchAmong(scope, fleet, publicPorts) {
@@ -37,8 +37,7 @@ scopedTest("a frame that is allowed the local network fails over to a private re
     response.end(`<iframe src="${fleet.url}" allow="local-network; local-network-access"></iframe>`);
   }).listen(0, "127.0.0.1");
   await once(course, "listening");
-  scope.defer(() => course.closeAllConnections());
-  scope.defer(() => course.close());
+  closeWith(scope, course);
   const origin = `http://127.0.0.1:${course.address().port}`;
   const browser = await launchAmong(scope, fleet, [course.address().port, fleet.relays[0].viewer_port]);
   const session = await browser.target().createCDPSession();

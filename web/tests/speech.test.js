@@ -9,7 +9,7 @@ import { launch, Tab } from "./rig/browser.js";
 import { sideBySide } from "./rig/checks.js";
 import { cleanLink, startFleet } from "./rig/fleet.js";
 import { makeClapper, makeSpeech, watchSound } from "./rig/media.js";
-import { holdfast, makeFolder } from "./rig/processes.js";
+import { closeWith, holdfast, makeFolder } from "./rig/processes.js";
 import { launchWebKit } from "./rig/webkit.js";
 
 const scopedTest = sideBySide(2);
@@ -32,7 +32,7 @@ async function serveDecoder(scope) {
   const code = readFileSync(join(dirname(holdfast), "web/opus.wasm"));
   const server = createServer(({ url }, response) => response.end(url.endsWith(".wasm") ? code : "<html>"));
   await new Promise((resolve) => server.listen(0, "127.0.0.1", resolve));
-  scope.defer(() => server.close().closeAllConnections());
+  closeWith(scope, server);
   return `http://127.0.0.1:${server.address().port}/`;
 }
 

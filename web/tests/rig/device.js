@@ -6,6 +6,7 @@ import { gzipSync } from "node:zlib";
 import { launch, observe, Tab } from "./browser.js";
 import { launchWebKit } from "./webkit.js";
 import { withoutHash } from "./site.js";
+import { closeWith } from "./processes.js";
 
 // These three run in the page and in its Workers.
 export function withoutAv1() {
@@ -66,10 +67,7 @@ async function serveWithPreludes(scope, relayUrl, preludes) {
     response.end(gzipSync(Buffer.concat(body)));
   });
   await once(server.listen(0, "127.0.0.1"), "listening");
-  scope.defer(() => {
-    server.close();
-    server.closeAllConnections();
-  });
+  closeWith(scope, server);
   return { port: server.address().port, fetched };
 }
 

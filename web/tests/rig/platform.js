@@ -4,7 +4,7 @@ import { once } from "node:events";
 import { createServer } from "node:http";
 import Provider, { interactionPolicy } from "oidc-provider";
 import { observe, Tab } from "./browser.js";
-import { freePort, until } from "./processes.js";
+import { closeWith, freePort, until } from "./processes.js";
 
 const clientId = "holdfast";
 
@@ -103,7 +103,7 @@ export async function makePlatform(scope) {
         </form><script>document.forms[0].submit()</script>`);
     });
     await once(server.listen(port, "127.0.0.1"), "listening");
-    scope.defer(() => server.close().closeAllConnections());
+    closeWith(scope, server);
   }
 
   return {

@@ -52,6 +52,14 @@ export async function withScope(body) {
   }
 }
 
+/** Of an HTTP server. Debian's Node.js 18 gives nothing from close(), so the two calls cannot be chained. */
+export function closeWith(scope, server) {
+  scope.defer(() => {
+    server.close();
+    server.closeAllConnections();
+  });
+}
+
 export function makeFolder(scope) {
   const folder = mkdtempSync(`${folders}/`);
   scope.defer(() => hasFailed || rmSync(folder, { recursive: true, force: true, maxRetries: 5 }));

@@ -2,6 +2,7 @@
 import { once } from "node:events";
 import { createServer } from "node:http";
 import { Tab } from "./browser.js";
+import { closeWith } from "./processes.js";
 
 /** As "/worker.js". */
 export const withoutHash = (path) => path.replace(/^\/v\/\w+/, "");
@@ -9,10 +10,7 @@ export const withoutHash = (path) => path.replace(/^\/v\/\w+/, "");
 export async function serve(scope, answer) {
   const server = createServer(answer).listen(0, "127.0.0.1");
   await once(server, "listening");
-  scope.defer(() => {
-    server.close();
-    server.closeAllConnections();
-  });
+  closeWith(scope, server);
   return server;
 }
 
