@@ -26,7 +26,8 @@ from recording_test import WithRecorders, fetch
 from rig import HOLDFAST, free_port
 
 WIDTH, HEIGHT, FPS, BITS = 128, 64, 10, 16
-LOW_HZ, HIGH_HZ, SAMPLES_A_SECOND, LOUDNESS = 400, 1600, 8000, 2**14
+LOW_HZ, HIGH_HZ = 400, 1800  # which is no overtone of the other
+SAMPLES_A_SECOND, LOUDNESS = 8000, 2**14
 SRT = ctypes.CDLL("libsrt-gnutls.so.1.5")
 SRTO_SNDSYN, SRTO_RCVSYN, SRTO_LATENCY, SRTO_PASSPHRASE, SRTO_STREAMID, SRTS_CONNECTED = 1, 2, 23, 26, 46, 5
 

@@ -32,6 +32,10 @@ class TonesTest(unittest.TestCase):
         sound[200:207] = [2 * LOUDNESS] * 7
         self.assertEqual(tones_in(sound), {HIGH_HZ})
 
+    def test_nor_are_the_overtones_of_one_that_is_distorted(self):
+        self.assertEqual(tones_in([2 * LOUDNESS if each < -0.96 * LOUDNESS else each for each in tone(LOW_HZ, 60)]),
+                         {LOW_HZ})
+
 
 if __name__ == "__main__":
     unittest.main()
