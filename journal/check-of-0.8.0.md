@@ -55,7 +55,7 @@ A model that wrote none of the product extended `tools/campus_check`, from the p
 | | An order that is repeated under one name is done once. | `forum.poll_stored` |
 | | The class sees only approved questions, and results only once they are shared. | `forum.moderated`, `forum.results_held` |
 | | A closed poll's 5 s, shared links, revoked posters, expiry of names | not judged |
-| [pool](../docs/pool.md) | A takeover, a turn between outputs or a healed split shows no picture again, and the sound has no hole of over 500 ms. | `takeover.forward`, `page.forward`, `takeover.sound` |
+| [pool](../docs/pool.md) | A takeover, a turn between outputs or a healed split shows no picture again, and the sound has no hole of over 500 ms. | `takeover.forward`, `page.forward`, `checksums.capture_order`, `takeover.sound` |
 | | How many lectures fit, and what a standby costs | not judged |
 | [control](../docs/control.md#when-the-control-host-is-lost) | A control host with an old or empty disk takes back all that it confirmed. | With `--sqlite`: `timetable.kept`, `timetable.stays_ended`, `forum.*`, `access.revoked_*` |
 | | That the copies are sealed, and PostgreSQL's standbys | not judged |
@@ -100,12 +100,50 @@ Control's TLS handshakes run at a low priority, and in run 2 hardly any finished
 5. **One student of four seemed to hear the next lecture.** A tone was misread as its neighbour, probably across lost packets. A window now counts only if its cycles are even.
 6. **Stored questions were lost with control's disk.** Until run 10 all hosts had one name, so control took the campus for one machine, where it waits only briefly for a copy. Each now has its own, and runs 10 and 11 lost nothing. Such a loss has since been [reproduced and cured](catalogue-copies.md#machines-of-one-name). That it was run 8's is likely, and not proved.
 
+## What became of the open cases
+
+| case | who was wrong | why |
+|---|---|---|
+| three lost questions | the product, presumably | Control took a machine with its own name for its own, and did not wait for that copy. It now tells them apart. Seed 7 was played again with named hosts, as starved, and lost nothing. |
+| 44 packets of sound | the product | A recorder asked only for the last 0.62 s of sound, so what a stalled encoder or relay brought later went to far viewers alone. That was found by reading, and is cured. |
+| `lecture.stays_ended` | the product | A starting relay spent its 2 s of waiting in a stall, and opened by its old disk. Cured. |
+| `membership.key` | the checker | A kill was dated before its signal, so a relay seemed to promote viewers after its death. And a membership that no declaration counted was taken for a return. |
+| the last moments before a power cut | neither | Both runs had lectures with encoders of 0.7.0. A new recorder keeps their frames only once control has vouched for them, as the changelog says. The rule still fails there. |
+| a cut known to one recorder | the product | Cured: the script of find 01 exits 0. |
+
+## The runs before the last
+
+Other work shared the machine. "Free" had 4 to 11 cores at a high priority, where the swarm still ran late at times. The rest were starved. One more, of seed 3, was stopped, since `status` never turned green in its upgrade.
+
+| programs | seed and kind | cores | faults | broken, timing aside |
+|---|---|---|---|---|
+| bbc2621d | 7, SQLite, rooms | | 40 | older pictures; wrong guess 8 |
+| | 3, from 0.7.0 | free | 35 | `membership.key`, and 0.1 s of the recordings before a power cut, both as above |
+| | 6, SQLite, from 0.7.0 | free | 31 | none |
+| | 4, SQLite, rooms | free | 56 | older pictures |
+| | 21, rooms | | 33 | wrong guesses 7 and 8. `record.on` lacked 17 s while a recorder and both control hosts were lost, which was not traced. |
+| | 22, SQLite, rooms | | 39 | none |
+| 186a2bf0 | 31, rooms | | 40 | older pictures; wrong guess 8 |
+| | 32, SQLite, rooms | | 34 | wrong guess 8 |
+| 78eb33c5 | 41 | free | 21 | None. Its last downloads were cut short. |
+| | 42, SQLite | free | 35 | a cut picture in a growing copy, below; wrong guess 9 |
+| | 43, rooms | free | 27 | none |
+| 1c28a376 | 51, rooms | | 43 | `recording-steps-back` |
+| | 52, SQLite, rooms | | 38 | `recording-steps-back`, once live |
+
+The wrong guesses go on:
+
+7. **37 pictures seemed to be recorded after `no-record` had given 200.** The starved FFmpeg was catching up, and drew the wall clock on pictures whose stamps were a second older. No camera can do that. The marks now follow the stamps.
+8. **A lecture seemed to hear the next one's first second, another room, or what was cut.** An encoder makes up for drift by playing sound up to 0.7% faster, and the highest tones were 0.4% apart. They are now 1.3% apart. At the full stretch none is read. Guess 5 was probably the same.
+9. **A revoked student seemed to get in.** `revoke` had exited 1, and named the relays beyond a split. The rule knew of such a cut only if it was noted under the relay's own name.
+
 ## An older picture at a split
 
-A run with eight splits on free cores (seed 4, SQLite, rooms, at bbc2621d) stepped back at 15 places. They were of three kinds.
+A run with eight splits on free cores (seed 4, SQLite, rooms, at bbc2621d) stepped back at 15 places. They were of three kinds, and a later run showed a fourth.
 
 | kind | places | cause | outcome |
 |---|---|---|---|
 | the merge key | 11 | It is coded while both lines play on, and a viewer showed whatever had a higher id. A later term makes any id higher. In `sim`, 55 of the 75 viewers of `two-leaders` went back 7 to 9 captures. | The viewer decodes it and does not show it. `checksums.capture_order` in `tools/outside_check` judges that. |
 | a turn with no key | 1, of 0.68 s | A viewer reaches the other leader's line by its spine from the fork, which begins with older captures. | The same cure, for every kind of frame. |
 | the recording | 4, of one or two pictures; one was also a merge | The archive is played by capture time, and one leader's input is a little behind the other's. Only the senders' stamps could tell. | Open: `recording-steps-back`. |
+| a growing copy | 1 in seed 42, of 3 s | The other leader's frames came late, and were shown at a later time, where a cut did not find them. So a cut picture was served until the copy was made again. | [Cured](cuts-that-hold.md). |
