@@ -12,6 +12,7 @@ from pathlib import Path
 WIDTH, HEIGHT = 16, 8  # in squares. Each pair of rows has 16 bits, and the second pair of each half inverts the first.
 # An encoder plays sound up to 0.7% faster or slower, which must not make one tone of another.
 TONES, LOWEST_HZ, STEP = 128, 200, 1.013
+ROOM = TONES + 4  # the steps from one room's first tone to the next one's
 FPS, RATE, WINDOW = 30, 16000, 800
 SIGNS = bytes(byte >> 7 for byte in range(256))
 OPUS = ctypes.CDLL("libopus.so.0")
@@ -34,7 +35,7 @@ def sender(room: int, origin: int, urls: list[str]) -> list[str]:
     picture = (f"settb=1/1000,setpts='1000*{made}',format=gray,geq='{squares}',"
                "setpts=N/30/TB,scale=256:144:flags=neighbor")
     second = f"floor({made_at(f'(time(0)-{origin})', 't')})"
-    hertz = f"{LOWEST_HZ}*{STEP}^({TONES * room}+mod({second},{TONES}))"
+    hertz = f"{LOWEST_HZ}*{STEP}^({ROOM * room}+mod({second},{TONES}))"
     again = r"fifo_options=attempt_recovery=1\\:recover_any_error=1\\:recovery_wait_time=0.05\\:drop_pkts_on_overflow=1"
     return ["ffmpeg", "-v", "error", "-nostdin", "-re", "-f", "lavfi", "-i", f"color=s={WIDTH}x{HEIGHT}:r=30", "-re",
             "-f", "lavfi", "-i", f"aevalsrc='0.5*sin(2*PI*t*({hertz}))':s={RATE}:n=320", "-map", "0", "-map", "1",
@@ -66,9 +67,10 @@ def read_tones(samples: bytes, origin: int, near: float) -> list[tuple[float, To
     """Each 0.1 s of one, with its time. A tone comes again after 128 s, so its second is the one nearest to `near`."""
     signs = samples[1::2].translate(SIGNS)
     pitches = [read_pitch(signs[at:at + WINDOW]) for at in range(0, len(signs) - WINDOW, WINDOW)]
-    steady = [(place * WINDOW / RATE, *divmod(one, TONES))
+    steady = [(place * WINDOW / RATE, *divmod(one, ROOM))
               for place, (one, other) in enumerate(pairwise(pitches)) if one is not None and one == other]
-    return [(at, (room, origin + step + TONES * round((near - origin - step) / TONES))) for at, room, step in steady]
+    return [(at, (room, origin + step + TONES * round((near - origin - step) / TONES))) for at, room, step in steady
+            if step < TONES]
 
 
 def decode_opus(packets: list[bytes]) -> bytes:

@@ -71,7 +71,10 @@ def check_capture_order(run: Run, viewer: Viewer, verdict: Verdict) -> None:
     for earlier, later in pairwise(shown):
         if earlier.frame[0] == later.frame[0]:
             back = earlier.frame[2] - later.frame[2]
-            verdict.expect("checksums.capture_order", back <= 0, later.at,
+            # Two leaders may give one moment different numbers.
+            times = [run.stream.captures.get(each.frame[:3]) for each in (earlier, later)]
+            is_later = times[0] is not None and times[1] is not None and times[1] >= times[0]
+            verdict.expect("checksums.capture_order", back <= 0 or is_later, later.at,
                            lambda: f"{viewer.name} goes back {back} captures to {later.frame[1:3]}")
 
 
