@@ -40,7 +40,7 @@ All viewers then need a key, and a relay sends 1.7 times its calm rate for one s
 Standbys whose cards are idle are still elected in the squeeze. That may be right, but nothing keeps all of a host's lectures from moving at once.
 
 On seeds 1, 2, 3, 4 and 101 all are live 2.4 to 4.7 s after the squeeze. The busiest relay's second is 1.09, 2.02, 1.75, 1.26 and 1.31 times the busiest calm one, and the busiest encoders' host's 1.5 to 2.3 times.
-Those are with sound that rode at any number of seats. Without it seed 1 gives 1.55, so its 1.09 was luck, and its test keeps the mark.
+Those are with sound that rode at any number of seats. Without it seed 1 gives 1.55, so its 1.09 was luck, and the test takes the worse of seeds 1 and 2.
 
 ## A ceiling after a jam, which lost
 

@@ -76,7 +76,7 @@ So the benchmark was the cause. It now hashes one picture in fifteen, and prints
 
 ## Live
 
-**The smaller keys have not cured the refusals: two runs of three hold, as before, and the third refused 58.** These are all the runs of `bench/av1/dense_class.py --seed N` at 996fc1ee, on an idle VM with 32 vCPUs of AMD EPYC.
+**The smaller keys did not cure the refusals: two runs of three held, as before, and the third refused 58.** [The relay's one thread was the limit](#one-thread-is-too-few). These are all the runs of `bench/av1/dense_class.py --seed N` at 996fc1ee, on an idle VM with 32 vCPUs of AMD EPYC.
 The last has `--viewers 1000 --least-mbps 0.6`. The seeds were fresh, and no simulated viewer froze in any run.
 
 | seed | 9301 | 9302 | 9303 | 9304 |
@@ -94,8 +94,28 @@ The last has `--viewers 1000 --least-mbps 0.6`. The seeds were fresh, and no sim
 | worst gap in Chromium; in Firefox, ms | 100; 107 | 100; 108 | 101; 172 | not kept |
 | pictures that differ between twins, of those compared | 0 of 159 | 0 of 161 | 0 of 158 | not kept |
 
-The refusals are not traced. Seed 9303's keys were hardly larger than 9302's, and those who were refused were never admitted later. `sim` had refused nobody with keys of 330 kB, so it misses something here.
-The next run should keep the relay's reasons for refusing, which would show whether its link or its CPU set the limit.
+Seed 9303's keys were hardly larger than 9302's, and those who were refused were never admitted later. `sim` had refused nobody with keys of 330 kB, so it misses something here.
 
 Before that, a class of 30 shared four busy cores with the encoder and four browsers. Its keys were 159 to 348 kB, and no picture differed between two browsers of a kind.
 The encoder made only about 10 frames a second there, and checks 5, 7 and 8 failed, so that run says nothing of timing.
+
+## One thread is too few
+
+We suspected the line of keys, and the weights of lossy seats. The relay's log, which the benchmark now keeps, points to its CPU. **The refusals themselves did not come again,** so the cause is inferred from how near these runs came.
+All admitted everyone and held all checks. The first six are of b35cf93b on an idle VM. The last two shared their cores' siblings with other work, as a slower host would.
+
+| seed | 9303 | 9303 | 9311 | 9312 | 9303 | 9311, with 1,000 | 9303, busy host | the same, on two threads |
+|---|---|---|---|---|---|---|---|---|
+| seats by CPU at the start | 670 | 661 | 671 | 482 | 494 | 704 | 684 | 707 on the first |
+| as the last students came | 1,001 | 1,058 | 1,042 | 920 | 838 | 1,017 | **766** | 707 and 640 |
+| the thread's busy time afterwards, % | 42 | 43 | 44 | 48 | 50 | 60 | 50 | 33 and 27 |
+| freezes | 0 | 0 | 0 | 8 | 0 | 0 | 0 | 0 |
+| Firefox, frames a second | 29.8 | 29.9 | 29.7 | 29.2 | 29.0 | 29.1 | 20.5 | 17.5 |
+
+With the four browsers 754 seats are needed. The link has 860, and held 29 for lossy viewers when 455 were seated. So the CPU's margin was 2% to 40%, and went with the speed of the host.
+The run that seated 692 also had the slowest Firefoxes of its three. The eight freezes of seed 9312, whose lowest frame rate was 28.7, are not traced.
+
+The gauge goes by its gloomiest readings of the last 20 s or so. On the busy host the thread seemed a third slower for 2 s as the rush began, and its seats then rose by only 8 a second. That caution is meant, and we left it.
+
+**The fault was in the default.** `init` and `doctor` count on a relay taking the threads that a guarantee needs, but it took one for each 2 Gbit/s, as if a seat were still 4 Mbit/s. A stated link now gets one for each 800 Mbit/s,
+which is about 600 dense seats. The second sleeps until the first is half full. The benchmark follows that default. A scenario that names no `threads` still has one, and a host of two cores too, so a slow one may seat fewer than 750.

@@ -31,7 +31,7 @@ At 20 s, with 5,400 viewers, each relay's first thread was 99% busy and its five
 - **The first thread still took viewers,** so every frame of every lecture waited behind them.
 - **Each lecture had a section on each thread.** That is 500 copies of a stream and some 45,000 letters a second. A relay had 2.3 GB.
 
-The gauge now counts the trunks, and keeps twice their time free. From ten lectures on, a class of under 150 tabs stays with one worker. The price is that five in six of such a class's packets are passed on between threads, and wait for one more round.
+The gauge now counts the trunks, and keeps twice their time free. On a relay of one thread it keeps it once, since twice cost [a campus a fifth of its seats](lecture-on-real-hosts.md). From ten lectures on, a class of under 150 tabs stays with one worker. The price is that five in six of such a class's packets are passed on between threads, and wait for one more round.
 
 **With the cures the first thread has room, but the campus still fails on one machine.** This is the run at 996fc1ee:
 

@@ -68,7 +68,18 @@ These are `sim` on 8 to 12 seeds of 140 viewers, with a real lecture's sizes. Th
 | and no longer wait for a lossy link's answer | | **0.10;** 0.07; 0.01 |
 | **and a lossy link's sound waits 30 ms at most** | | 0.035; 0.05; 0.015 |
 
-A radio's bursts of loss last up to 100 ms, and only time protects against them. So weak Wi-Fi pays with one more hole an hour.
+A radio's bursts of loss last up to 100 ms, and only time protects against them. So weak Wi-Fi paid with one more hole an hour.
+
+**That was taken back, since no weak link may get worse.** Sound again rides only on links that have no queue and lose under 3%. It still rides on their paced frames, and the border still counts the whole host.
+These are `sim` for 120 s with a real lecture's sizes, on one relay with 80 viewers on weak Wi-Fi and 20 on each other link of `one-relay.json`.
+
+| holes a minute | seeds | weak Wi-Fi | far | home | weak home |
+|---|---|---|---|---|---|
+| 0.7.0 | 6; 24 | 0.021; 0.027 | 0.004; 0.002 | 0; 0 | 0; 0.001 |
+| riding on every link | 6 | 0.047 | 0.009 | 0.013 | 0 |
+| **as built** | 6; 24 | 0.030; 0.031 | 0; 0.001 | 0.004; 0.006 | 0; 0 |
+
+On weak Wi-Fi that is about 116 holes against 102, which chance can explain. Home links, which lose up to 3% and do ride, have one in 2.6 hours where they had none.
 
 **The border of 100 seats stays,** so the miss of `empty-voters` is still only avoided. It is [a race that no viewer can resolve](conflicts.md#a-relay-that-is-lost-as-it-begins-to-count-a-viewer), and any new deal of its seeds may show it.
 
@@ -106,7 +117,25 @@ Each cell has the seeds 9301, 9302 and 9303, which were fresh. In every run all 
 | the swarm's worst lateness, ms | 27; 28; 21 | 25; 25; 26 |
 
 **The lecture's relays have gained nothing:** they take 0.98, 1.04 and 1.04 of the CPU, where the aim is 0.65. The medians differ by less than 0.7.0's own range.
-The worst gap was longer on two seeds of three, and one viewer froze. That rests on one or two viewers of 3,000 in a run, so three runs cannot tell it from chance. We did not trace it.
+The worst gap was longer on two seeds of three, and one viewer froze. That rests on one or two viewers of 3,000 in a run, so three runs cannot tell it from chance.
+
+### The longer gaps were chance
+
+We looked for the change that had lengthened them, and found that none had. `sim` played `lecture.json` on 24 seeds (9411 to 9418, 9421 to 9428, 9431 to 9438), and `trial` on four more, in turn on an idle VM.
+
+| | 0.7.0 | now (`sim`: b35cf93b; `trial`: b8f86ff9) |
+|---|---|---|
+| `sim`: a run's worst raw gap, ms: median; worst | 125; 287 | 127; 212 |
+| runs with one over 150 ms; freezes | 5; 0 | 5; 0 |
+| `trial`, seeds 9501 to 9503: worst raw gap, ms | 200, 139, 177 | 146, 139, 175 |
+| freezes | 0 | 0 |
+| relay CPU for a viewer-second, µs | 1,057; 1,062; 1,108 | 1,173; 1,128; 1,146 |
+
+On seed 9504, 0.7.0 had 134 ms. The new build's run lost 606 s of CPU to the hypervisor, where the others lost 36 at most. Its swarm was 568 ms late, and it had 9,924 freezes and broke checks.
+The worst gap is one far or weak viewer's bad luck, and often the same viewer's at the same moment in both builds. 0.7.0's own earlier runs had [161 and 204 ms, with a freeze](where-the-time-goes.md#070-88df3d68).
+
+The CPU was 3% to 11% higher, before the profile was renewed. Side by side the two builds make the same sends, reads and wake-ups. The new one makes 7% more system calls, because a server that keeps records
+reads 32 files of `/proc` a second for its notes of usage. A server with no records does not.
 
 ## Not built
 
