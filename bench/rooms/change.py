@@ -79,7 +79,21 @@ class Change(RoomRig):  # type: ignore[misc]
         relay, ticket = random.choice(booking["plan"]["relays"]), self.api("/tickets", {"lecture": lecture})["ticket"]
         until("its door", lambda: self.door(ticket, relay) != "no_lecture")
         token = self.api(f"/lectures/{lecture}/keys", "")["caption_token"]
-        return Door(self.viewer_port[relay], booking["stream"], ticket, token)
+        return Door(self.place(relay), booking["stream"], ticket, token)
+
+    def choose_hour(self) -> int:
+        return int(time.time()) + BEFORE_S + 2
+
+    def victims(self) -> dict[str, Any]:
+        return {"ingest": self.ingests[1], "control": self.control}
+
+    def kill_before(self, hour: int) -> float:
+        """Gives when that was done, from the hour."""
+        time.sleep(hour - 0.2 - time.time())
+        for name, server in self.victims().items():
+            if FAULT in (name, "both"):
+                server.kill()
+        return time.time() - hour
 
     def test_change(self) -> None:
         with ProcessPoolExecutor(len(os.sched_getaffinity(0)), SPAWN) as pool:
@@ -88,7 +102,7 @@ class Change(RoomRig):  # type: ignore[misc]
         callers = self.enterContext(ThreadPoolExecutor(16))
         rooms = [(room, making[room].result(), [keys[way][0] for way in ("presenter_urls", "backup_urls")])
                  for room, keys in enumerate(callers.map(self.add_room, names))]
-        hour = int(time.time()) + BEFORE_S + 2
+        hour = self.choose_hour()
         count = math.ceil(ROOMS / ROOMS_OF_A_PROCESS)
         helpers = self.enterContext(ProcessPoolExecutor(2 * count, SPAWN))
         sending = [helpers.submit(send_rooms, hour, rooms[first::count]) for first in range(count)]
@@ -97,11 +111,7 @@ class Change(RoomRig):  # type: ignore[misc]
         attending = [helpers.submit(attend_all, hour, AFTER_S - 2, doors[first:first + ROOMS_OF_A_PROCESS])
                      for first in range(0, ROOMS, ROOMS_OF_A_PROCESS)]
         print(f"set up {hour - time.time():.0f} s before the hour, which is at {at(hour)}")
-        time.sleep(hour - 0.2 - time.time())
-        for name, server in (("ingest", self.ingests[1]), ("control", self.control)):
-            if FAULT in (name, "both"):
-                server.kill()
-        killed_s, busy = time.time() - hour, busy_seconds()
+        killed_s, busy = self.kill_before(hour), busy_seconds()
         seen = [each for part in attending for each in part.result()]
         cores = (busy_seconds() - busy) / (AFTER_S - 2)
         calls, behind = zip(*(each.result() for each in sending))

@@ -13,7 +13,7 @@ from room_rig import post_caption
 
 
 class Door(NamedTuple):
-    port: int  # of one of the lecture's relays
+    place: str  # HOST:PORT of one of the lecture's relays
     stream: str
     ticket: str
     caption_token: str
@@ -33,13 +33,14 @@ def attend(hour: int, until_s: float, early: Door, late: Door) -> Seen:
         time.sleep(max(hour + from_the_hour - time.time(), 0))
 
     def connect() -> Any:
+        host, port = late.place.split(":")
         with suppress(AssertionError):
-            return Person(owner, late.port, late.ticket, 1, late.stream)
+            return Person(owner, int(port), late.ticket, 1, late.stream, host=host)
 
     def caption(door: Door, at_s: float) -> tuple[int, float]:
         sleep_until(at_s)
         began_s = time.time() - hour
-        return post_caption(door.port, door.caption_token, "Of the other class."), began_s
+        return post_caption(door.place, door.caption_token, "Of the other class."), began_s
 
     owner = unittest.TestCase()
     student = until("a seat", connect).client

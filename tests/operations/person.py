@@ -11,9 +11,9 @@ from rig import PATIENCE_S, until
 class Person(threading.Thread):
     """Watches on a thread, which ends if the relay closes the connection."""
 
-    def __init__(self, test, port, ticket, number, stream="lecture", tab=None):
+    def __init__(self, test, port, ticket, number, stream="lecture", tab=None, host="127.0.0.1"):
         super().__init__(daemon=True)
-        self.link = test.enterContext(socket.create_connection(("127.0.0.1", port), PATIENCE_S))
+        self.link = test.enterContext(socket.create_connection((host, port), PATIENCE_S))
         self.client = Client(self.link, ticket if tab is None else f"{ticket}&tab={tab:016x}")
         test.addCleanup(self.hang_up)
         self.start()

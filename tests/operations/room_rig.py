@@ -85,7 +85,8 @@ class SrtOutput:
                               SRTO_LATENCY: struct.pack("i", self.latency_ms),
                               SRTO_PASSPHRASE: query["passphrase"].encode()}.items():
             assert SRT.srt_setsockflag(self.socket, option, value, len(value)) == 0
-        name = struct.pack("H", socket.AF_INET) + struct.pack(">H4s8x", self.url.port, socket.inet_aton("127.0.0.1"))
+        host = socket.inet_aton(self.url.hostname)
+        name = struct.pack("H", socket.AF_INET) + struct.pack(">H4s8x", self.url.port, host)
         SRT.srt_connect(self.socket, name, len(name))
 
     def send(self, message):
@@ -206,15 +207,15 @@ class RoomRig(WithRecorders, ControlTest):
         self.addCleanup(ended.set)
 
     def caption(self, token, text):
-        return post_caption(self.viewer_port[3], token, text)
+        return post_caption(self.place(3), token, text)
 
     def got(self, lecture, before_s):
         """Of one that has ended."""
         return got_from(self.archive(1, lecture), self.folder / f"{lecture}.mp4", before_s)
 
 
-def post_caption(port, token, text):
-    return fetch(f"http://127.0.0.1:{port}/captions", {"Authorization": f"Bearer {token}"}, text.encode())[0]
+def post_caption(place, token, text):
+    return fetch(f"http://{place}/captions", {"Authorization": f"Bearer {token}"}, text.encode())[0]
 
 
 def got_from(archive, film, before_s):
