@@ -103,6 +103,7 @@ The first runs had three relays, on 32 vCPUs of an AMD EPYC that ran nothing els
 **No sound had crossed.** The judge counted the zero crossings of each 20 ms. Sound that had lost packets had holes of faint noise, which add just as many as the high tone has. The three finds that we looked at lie 52 to 59 s into films whose lecture ran for 70 s.
 Decoded one by one, no stored packet of the 100 early lectures is the high tone. Four are clicks at full scale, after a loss, from 6 to 15 s before the hour.
 The judge now measures each tone's strength, and hears 8 ms of it. Its first version took one such click for the low tone, so a tone must also be stronger than what is 200 Hz beside it. By that, none of the 200 films has the other's.
+A starved run then counted two more, 22 and 14 s before the hour. After a loss the decoder had overdriven the low tone, whose fourth overtone was the high one. The high tone is now no overtone.
 
 **The students had no seats.** A lecture has at least three relays, so each of the three carried all 200, on its first thread. Their receive buffers overflowed from the start, which made the holes. The one that all students called had CPU for 16 seats, and logged that.
 The benchmark now has a relay for each 7 rooms, which takes 0.1 to 0.3 of a core. Control books lectures by the relays' links alone, so it had refused none.
@@ -130,8 +131,23 @@ The encoders' profile is flat, and over a third of it is the kernel. One with no
 
 There, 93 and 4 captions that should have been too soon were taken. The benchmark's one process had itself been 2 s late, and in the run that timed them the last left 2.5 s after the hour, when they are rightly taken. Students and captioners now have processes of their own.
 
+**With CPU enough, nothing crosses, and the slowest lecture is near the limit of 4 s.** These are all the runs at 7ead6cca, on one machine of 32 vCPUs of an AMD EPYC. No picture or caption crossed in any, nor any sound but the two false finds above.
+
+| rooms; relays | killed | cores at the hour: busy; lost to the host | live: median; 90%; last, s |
+|---|---|---|---|
+| 50; 7 | an ingest host | 20; 4 | 3.16; 3.71; 3.76 |
+| 50; 7 | control | 19; 6 | 3.19; 3.33; 3.45 |
+| 50; 7, with its sound not judged | both | 19; 0 | 3.49; 3.64; 3.85 |
+| 50; 7 | both | 20; 2 | 3.50; 3.88; **4.31** |
+| 75; 10 | both | 26; 2 | 3.51; 3.68; **4.95** |
+| 100; 14 | both | 29; 0 | **5.83; over 10** |
+| 100; 14, with the two false finds | both | 23; 5 | **most over 10,** and two had nothing |
+
+The least is 3.05 s: the run-up, the sender's 0.13 s, two SRT latencies, and the first key. Both kills together cost the median 0.3 s, which is not traced.
+
 ## Next
 
+- A recording's sound can be far too loud for a moment after lost packets. Its decoder should be told of the loss.
 - Control should count a relay's lectures when it books.
 - An encoder that has had a call since it was on time knows its queue, so the ingest host need not hang up on that one.
 - A lecture that follows one of its own stream opens only at the other's end, so it needs control and waits for a key.

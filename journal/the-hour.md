@@ -27,6 +27,10 @@ An answer may now come before its name is stored at any busy moment. So `student
 | now, PostgreSQL, busy machine | all | none | 0.06, 0.07, 0.08, 0.10 | 0.03 |
 | now, SQLite, 16 idle cores, worst of three | all | none | 0.07, 0.10, 0.14, 0.20 | 0.09 |
 | now, PostgreSQL, the same | all | none | 0.07, 0.08, 0.11, 0.20 | 0.09 |
+| 7ead6cca, SQLite, 26 cores of a busy machine | all | none | 0.07, 0.09, 0.14, 0.16 | 0.10 |
+| 7ead6cca, PostgreSQL, the same | all | none | 0.07, 0.09, 0.10, 0.14 | 0.07 |
+
+With control down for 5 s, those two runs lost none of 40,000 sign-ins, and the last waited 7.0 s. The slowest report of attendance took 0.08 s, and a change sent 541 to 718 bytes.
 
 The changes were measured only together. The busy runs had the lowest priority, at a load of over 50 on 32 cores.
 
