@@ -122,6 +122,11 @@ The hosts lost up to 43% of their CPU to the hypervisor over a run, and 71% in a
 In the first, the students in real time had threads of their own and got their receipts in time, which clears the relays. In the second the kill filled the cores: the swarms went from 9 cores to 14 and ran late, and a relay's threads were busy all the time. The class came back by itself after 30 s.
 Whether relays with cores of their own ride out the loss of a fifth of such a fleet is not shown. On real hosts a kill moved about one student in 16 or in 25.
 
+### 20,000 on the last code
+
+**The question for more machines** is whether 20,000 hold the targets once the swarms have their threads and each host has room to lose half its CPU. This was fixed before the first run: the programs of 6ba4ca33, `poll.py` as it is, seeds 101 to 103, and 48 relays and one host for control, of 8 vCPUs each, with none left out.
+No host may pass 60,000 packets or 250 Mbit a second, in and out together. All three runs are reported.
+
 ## What went wrong
 
 - **PostgreSQL first took 17 s for 100,000 answers.** The guesses were the disk and the copy, since the two databases' lines had been read the wrong way round. A profile of the server showed an index scan: for a repeated vote the stored choice was looked up by `student IN (…)`,
