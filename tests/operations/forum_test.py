@@ -145,7 +145,19 @@ class ForumTest(ForumRig):
 
 
 class PostgresqlForumTest(WithPostgresql, ForumTest):
-    pass
+    def test_an_answer_keeps_its_name_if_control_starts_before_its_database(self):
+        [ticket] = self.tickets("ada")
+        ada, poll = self.student(1, ticket), self.open_poll()
+        ada.until_shown(poll=poll)
+        self.kill(self.controls[0])
+        self.crash_database()
+        self.controls[0] = self.serve_control()
+        ada.send(poll, 2)
+        until("a wait", lambda: self.metric(1, "posts_wait_seconds") > 1)
+        self.start_database()
+        self.assertEqual(ada.post(poll, 2), (STORED, 2))
+        self.once_it_is_back()
+        self.assertEqual([(row["answer"], row["student"]) for row in self.table("answers")], [("c", "ada")])
 
 
 class ForumLimitsTest(ForumRig):

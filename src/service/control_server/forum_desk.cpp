@@ -100,6 +100,8 @@ void ForumDesk::store(std::vector<Caller>& callers) {
     }
   }
   if (posts.empty()) return;
+  // It would not know who is revoked, or whether names are kept.
+  if (bulletin->revision == 0) throw std::runtime_error("it has yet to read its catalogue");
   if (may_lack_rows()) throw std::runtime_error("it may have yet to take its catalogue back from a copy");
   std::vector<wire::ForumReceipt> receipts;
   catalogue_.transact(
