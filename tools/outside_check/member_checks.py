@@ -88,19 +88,12 @@ def is_sent_whole(run: Run, viewer: Viewer, key: Event, since: int) -> bool:
     return made is not None and sent >= made.size
 
 
-def first_counted_after(run: Run, viewer: Viewer, counts: Counts, lost: int) -> int | None:
-    """The first report of a later membership that a declaration cites. One on probation may end with none."""
-    later = [each for each in run.views.of_viewer[viewer.id] if each.start > lost]
-    reports = (counted[viewer.id] for _, counted in counts if viewer.id in counted)
-    return min((report.at for report in reports
-                if any(each.relay == report.node and each.start <= report.at for each in later)), default=None)
-
-
-def check_rejoining(run: Run, viewer: Viewer, counts: Counts, verdict: Verdict) -> None:
+def check_rejoining(run: Run, viewer: Viewer, verdict: Verdict) -> None:
     keys = [each for each in viewer.named["confirmed"] if each.kind in KEYS]
     for lost in drops(run, viewer):
-        if (back := first_counted_after(run, viewer, counts, lost)) is not None:
-            since, until = lost - run.clock_error, back + run.clock_error
+        back = next((each for each in run.views.of_viewer[viewer.id] if each.start > lost), None)
+        if back and back.start <= run.end:
+            since, until = lost - run.clock_error, back.start + run.clock_error
             is_paid = any(since <= key.at <= until and is_sent_whole(run, viewer, key, since) for key in keys)
             verdict.expect("membership.key", is_paid, until,
                            lambda: f"{viewer.name} lost its relay at {lost / SECOND:.3f} s, and counts with no key")
@@ -151,6 +144,6 @@ def check(run: Run, verdict: Verdict) -> None:
     counts = [(each.event, run.views.counted(each)) for each in run.views.declarations if each.event.at <= run.end]
     for viewer in run.viewers.values():
         check_counted(run, viewer, counts, verdict)
-        check_rejoining(run, viewer, counts, verdict)
+        check_rejoining(run, viewer, verdict)
         if viewer.is_covered:
             check_included(run, viewer, counts, verdict)
