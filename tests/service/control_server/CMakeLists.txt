@@ -1,0 +1,1 @@
+holdfast_test(holdfast_control_server)
