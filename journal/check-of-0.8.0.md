@@ -107,7 +107,7 @@ Control's TLS handshakes run at a low priority, and in run 2 hardly any finished
 | three lost questions | the product, presumably | Control took a machine with its own name for its own, and did not wait for that copy. It now tells them apart. Seed 7 was played again with named hosts, as starved, and lost nothing. |
 | 44 packets of sound | the product | A recorder asked only for the last 0.62 s of sound, so what a stalled encoder or relay brought later went to far viewers alone. That was found by reading, and is cured. |
 | `lecture.stays_ended` | the product | A starting relay spent its 2 s of waiting in a stall, and opened by its old disk. Cured. |
-| `membership.key` | the checker | A kill was dated before its signal, so a relay seemed to promote viewers after its death. And a membership that no declaration counted was taken for a return. |
+| `membership.key` | the checker | A kill was dated before its signal, so a relay seemed to promote viewers after its death. The rule was also eased for a time, and is as strict as before again. |
 | the last moments before a power cut | neither | Both runs had lectures with encoders of 0.7.0. A new recorder keeps their frames only once control has vouched for them, as the changelog says. The rule still fails there. |
 | a cut known to one recorder | the product | Cured: the script of find 01 exits 0. |
 
@@ -125,17 +125,21 @@ Other work shared the machine. "Free" had 4 to 11 cores at a high priority, wher
 | | 22, SQLite, rooms | | 39 | none |
 | 186a2bf0 | 31, rooms | | 40 | older pictures; wrong guess 8 |
 | | 32, SQLite, rooms | | 34 | wrong guess 8 |
-| 78eb33c5 | 41 | free | 21 | None. Its last downloads were cut short. |
+| 78eb33c5 | 41 | free | 21 | None. It may have been judged before its last downloads. |
 | | 42, SQLite | free | 35 | a cut picture in a growing copy, below; wrong guess 9 |
 | | 43, rooms | free | 27 | none |
 | 1c28a376 | 51, rooms | | 43 | `recording-steps-back` |
 | | 52, SQLite, rooms | | 38 | `recording-steps-back`, once live |
+| 4971ad18 | 61 | free | 34 | none |
+| | 62, SQLite | free | 24 | captions out of order across a split; wrong guesses 8 and 10 |
+| | 4, SQLite, rooms | free | 50 | `recording-steps-back` |
 
 The wrong guesses go on:
 
 7. **37 pictures seemed to be recorded after `no-record` had given 200.** The starved FFmpeg was catching up, and drew the wall clock on pictures whose stamps were a second older. No camera can do that. The marks now follow the stamps.
-8. **A lecture seemed to hear the next one's first second, another room, or what was cut.** An encoder makes up for drift by playing sound up to 0.7% faster, and the highest tones were 0.4% apart. They are now 1.3% apart. At the full stretch none is read. Guess 5 was probably the same.
+8. **A lecture seemed to hear the next one's first second, another room, or what was cut.** An encoder makes up for drift by playing sound up to 0.7% faster, and the highest tones were 0.4% apart. They are now 1.3% apart. At the full stretch none is read. One room's lowest tone was still once read as the other's highest, so four steps now part them. Guess 5 was probably the same.
 9. **A revoked student seemed to get in.** `revoke` had exited 1, and named the relays beyond a split. The rule knew of such a cut only if it was noted under the relay's own name.
+10. **Viewers seemed to go back by one capture.** Each leader numbers its own, and the lower number was the later picture. The rule now asks for the time too.
 
 ## An older picture at a split
 
@@ -145,5 +149,45 @@ A run with eight splits on free cores (seed 4, SQLite, rooms, at bbc2621d) stepp
 |---|---|---|---|
 | the merge key | 11 | It is coded while both lines play on, and a viewer showed whatever had a higher id. A later term makes any id higher. In `sim`, 55 of the 75 viewers of `two-leaders` went back 7 to 9 captures. | The viewer decodes it and does not show it. `checksums.capture_order` in `tools/outside_check` judges that. |
 | a turn with no key | 1, of 0.68 s | A viewer reaches the other leader's line by its spine from the fork, which begins with older captures. | The same cure, for every kind of frame. |
-| the recording | 4, of one or two pictures; one was also a merge | The archive is played by capture time, and one leader's input is a little behind the other's. Only the senders' stamps could tell. | Open: `recording-steps-back`. |
+| the recording | 4, of one or two pictures, and later up to five; one was also a merge | The archive is played by capture time, and one leader's input is a little behind the other's. Only the senders' stamps could tell. | Open: `recording-steps-back`. |
 | a growing copy | 1 in seed 42, of 3 s | The other leader's frames came late, and were shown at a later time, where a cut did not find them. So a cut picture was served until the copy was made again. | [Cured](cuts-that-hold.md). |
+
+## The last check
+
+It ran on 6ba4ca33, built without the relay's profile, with new seeds, each once. Up to four runs went side by side on an idle machine, each on 4 to 9 cores of its own. All six upgraded every host to a made-up next release between the faults. Only the first noted a stall, twice.
+
+**It is not clean.** One bug loses the names of confirmed answers, and recordings step back at a split. No class got another's picture, sound or forum, nothing was served that was cut, hidden or off the record, and no revoked link got in.
+Every reference, checksum, common frame, key for membership and spacing of keys held. Both upgrades from 0.7.0 went through with no reload, and every `status` that was awaited exited 0.
+
+| seed and kind | faults | cases | broken, of safety or loss | broken, of timing |
+|---|---|---|---|---|
+| 801, PostgreSQL, from 0.7.0 | 39 | 20,302,492 | a, c, d, e | f, g, h |
+| 802, SQLite, from 0.7.0 | 24 | 19,291,955 | b | none |
+| 803, PostgreSQL | 36 | 17,319,382 | none | h, i |
+| 804, SQLite, rooms | 40 | 441,351 | b, and all that was lost with three disks | none |
+| 805, SQLite, rooms | 33 | 423,095 | none | none |
+| 806, PostgreSQL, rooms | 30 | 576,663 | none | h |
+
+| | rule | what happened | known as |
+|---|---|---|---|
+| a | `forum.answer_exported` | After a power cut, control started before PostgreSQL. It stored two pending answers before it had read its first bulletin, which says that attendance is on. They are counted, and have no names for good. By reading, revocations are missed in that moment too. `ForumDesk` should wait for a bulletin. | `nameless-answers` |
+| b | `takeover.forward` | Recordings went back by 0.03 to 0.17 s, at four places, all in splits. | `recording-steps-back` |
+| c | `checksums.capture_order`, `page.forward` | At one split 22 viewers' pictures went back, by up to 36 captures, and the page's by one. That swarm and those pages had been started under 0.7.0, so they lack the cure. | the pages of 0.7.0 |
+| d | `recording.pictures` | Two pictures from just before the power cut are in neither archive. Their encoder was of 0.7.0. | the changelog's "keep control up" |
+| e | `captions.in_order` | Two captions changed places across a split. The check's captioner sends no `after`. | like `overtaken-caption` |
+| f | `membership.member`, `counted` | Viewers were no members for some seconds in that split. | `left-out` |
+| g | `join.late` | One join at the power cut took 2,974 ms, where J is 2,682. | `late-join` |
+| h | `timetable.answers` | Seven requests took over the client's 2 s while the other control host was away. Those that were looked at were removals, which wait for the one that steers, and the manual gives that 3 s. | no bug |
+| i | `recovery.gap` | A far viewer's picture stood for 653 ms. | `long-gap` |
+
+**Three disks.** In seed 804 one fault gave control an old disk, and an agent and a recorder empty ones. Some 220 confirmed bookings went, and with them three lectures' questions and answers. The seed was played again to find the cause, with a watch on the copies' folders, and lost as much:
+those two hosts were the keepers, and for 7 s no copy existed. Two copies cannot outlast that. Control logged `catalogue was behind`, but `status` was green 19 s later. The judge still counts it as a loss.
+
+**The second checker.** Each scenario ran once with its first seed, and both checkers agreed on whether it passed.
+
+| how | passed | failed |
+|---|---|---|
+| `sim` | 13 of 15 | `two-leaders` refuses one joiner (`false-full`), and `empty-voters` has three gaps of about 610 ms (`long-gap`). |
+| `trial` | 7 of 9 | `restless-class` sends one needless key (`needless-key`), and `lone-encoder` has 11 net gaps of over 500 ms as its only encoder restarts (`long-gap`). |
+
+`spoil.py` left no rule unnoticed on seed 803, and `corrupt.py` none of its 51 damages. What [the lists above](#the-promises-and-what-judges-them) call not judged still is, the first two of the six rules among it.
