@@ -156,7 +156,7 @@ A run with eight splits on free cores (seed 4, SQLite, rooms, at bbc2621d) stepp
 
 It ran on 6ba4ca33, built without the relay's profile, with new seeds, each once. Up to four runs went side by side on an idle machine, each on 4 to 9 cores of its own. All six upgraded every host to a made-up next release between the faults. Only the first noted a stall, twice.
 
-**It is not clean.** One bug loses the names of confirmed answers, and recordings step back at a split. No class got another's picture, sound or forum, nothing was served that was cut, hidden or off the record, and no revoked link got in.
+**It is not clean.** One bug lost the names of confirmed answers, and recordings step back at a split. No class got another's picture, sound or forum, nothing was served that was cut, hidden or off the record, and no revoked link got in.
 Every reference, checksum, common frame, key for membership and spacing of keys held. Both upgrades from 0.7.0 went through with no reload, and every `status` that was awaited exited 0.
 
 | seed and kind | faults | cases | broken, of safety or loss | broken, of timing |
@@ -170,7 +170,7 @@ Every reference, checksum, common frame, key for membership and spacing of keys 
 
 | | rule | what happened | known as |
 |---|---|---|---|
-| a | `forum.answer_exported` | After a power cut, control started before PostgreSQL. It stored two pending answers before it had read its first bulletin, which says that attendance is on. They are counted, and have no names for good. By reading, revocations are missed in that moment too. `ForumDesk` should wait for a bulletin. | `nameless-answers` |
+| a | `forum.answer_exported` | After a power cut, control started before PostgreSQL. It stored two pending answers before it had read its first bulletin, which says that attendance is on. They are counted, and have no names for good. By reading, revocations are missed in that moment too. | cured afterwards, in d4710701 |
 | b | `takeover.forward` | Recordings went back by 0.03 to 0.17 s, at four places, all in splits. | `recording-steps-back` |
 | c | `checksums.capture_order`, `page.forward` | At one split 22 viewers' pictures went back, by up to 36 captures, and the page's by one. That swarm and those pages had been started under 0.7.0, so they lack the cure. | the pages of 0.7.0 |
 | d | `recording.pictures` | Two pictures from just before the power cut are in neither archive. Their encoder was of 0.7.0. | the changelog's "keep control up" |
@@ -187,7 +187,7 @@ those two hosts were the keepers, and for 7 s no copy existed. Two copies cannot
 
 | how | passed | failed |
 |---|---|---|
-| `sim` | 13 of 15 | `two-leaders` refuses one joiner (`false-full`), and `empty-voters` has three gaps of about 610 ms (`long-gap`). |
+| `sim` | 13 of 15 | `two-leaders` refuses one joiner (`false-full`), and `empty-voters` has three gaps of about 610 ms (`silent-links`). |
 | `trial` | 7 of 9 | `restless-class` sends one needless key (`needless-key`), and `lone-encoder` has 11 net gaps of over 500 ms as its only encoder restarts (`long-gap`). |
 
 `spoil.py` left no rule unnoticed on seed 803, and `corrupt.py` none of its 51 damages. What [the lists above](#the-promises-and-what-judges-them) call not judged still is, the first two of the six rules among it.

@@ -5,7 +5,6 @@
 #include <filesystem>
 
 #include "control/forum_call/forum_call.h"
-#include "kits/known_kit/known_issue.h"
 
 namespace holdfast {
 namespace {
@@ -30,9 +29,7 @@ TEST(AForumDesk, StoresNoAnswerWithoutItsNameBeforeTheFirstBulletin) {
   }
   const std::vector<StoredVote> votes = tables.votes(kLecture, poll, true);
   std::filesystem::remove_all(folder);
-  // A desk that has stalled stores nothing.
-  const KnownIssue issue("nameless-answers", "no name", KnownIssue::kSometimes);
-  EXPECT_THAT(votes, testing::Each(testing::Field(&StoredVote::student, "ada"))) << "it has no name";
+  EXPECT_THAT(votes, testing::Each(testing::Field(&StoredVote::student, "ada")));
 }
 
 }  // namespace
