@@ -191,3 +191,5 @@ those two hosts were the keepers, and for 7 s no copy existed. Two copies cannot
 | `trial` | 7 of 9 | `restless-class` sends one needless key (`needless-key`), and `lone-encoder` has 11 net gaps of over 500 ms as its only encoder restarts (`long-gap`). |
 
 `spoil.py` left no rule unnoticed on seed 803, and `corrupt.py` none of its 51 damages. What [the lists above](#the-promises-and-what-judges-them) call not judged still is, the first two of the six rules among it.
+
+**After the cure of a.** One more run, on d4710701, had seed 807, PostgreSQL, rooms, and five power cuts among 83 faults. It broke no rule in 461,820 cases, 1,083 of them exported answers. No log shows that a post met the new guard, so the proof of the cure is `AForumDesk`'s test, which failed before it. Nothing else was repeated.
