@@ -55,3 +55,16 @@ Those are with sound that rode at any number of seats. Without it seed 1 gives 1
 
 The surge is keys and replays for the picture, and it meets no queue: the card's longest is then under 45 ms. So the ceiling only made students wait, and we left it out.
 The encoders' hosts stay at 1.1 to 3.1 times either way, since leaders move from one to the other.
+
+## The figures of 0.8.0
+
+This is `bench/simulated/collapse.py` at 6ba4ca33, on seeds 9500 to 9509.
+
+| | the ten seeds | the aim | seeds that meet it |
+|---|---|---|---|
+| the busiest relay's second, over the busiest calm one | 1.00 to 1.76 | 1.3 | 4 |
+| the same, of the encoders' hosts | 1.54 to 3.62 | 1.3 | 0 |
+| all are live after the squeeze, s | 2.7 to 6.4 | 5 | 7 |
+| viewers who lose a seat | 0 to 19 | 0 | 4 |
+
+The squeeze blocks nobody, so every seed fails checks of timing. None breaks a rule of safety, other than by viewers who were left out.

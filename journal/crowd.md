@@ -166,6 +166,29 @@ That last one is what lasts. [The cures](collapse.md) have a page of their own.
 The standbys' link trials are not in `sim`. By their constants each sends at least 12 Mbit/s for 5.6 s, whatever the stream needs, so a hundred offer 1.2 Gbit/s. That fits the 700 Mbit/s seen on real hosts.
 Eight at most now run at once on a host, and half of those stop after 0.8 s. That was not run on real hosts.
 
+## The figures of 0.8.0
+
+This is `bench/simulated/crowd.py` at 6ba4ca33, on seeds 9500 to 9509. A cell is the worst seed's, unless it says otherwise.
+
+| scenario | hold | gap, ms | over 250, % | freezes, mean | rejoin, s | live, s | seats a fault, % | handshakes a viewer |
+|---|---|---|---|---|---|---|---|---|
+| blink | 10 | 283 | 0.1 | 670 | | **2.6** | 8.5 | 0.03 |
+| building-hiccup | 10 | 220 | 0 | **0.2** | | | 279 | 0 |
+| building-outage | 10 | 365 | 4.0 | 429 | | 1.5 | 10.2 | 0.07 |
+| the same, of 12 s | 10 | 343 | 2.5 | 400 | | **4.9** | 149 | 5.72 |
+| building-relay | 10 | 324 | 0.2 | **0.7** | 18.2 | | 107 | 1.00 |
+| hiccup | 10 | 232 | 0 | 0.2 | | | 0.9 | 0 |
+| hub-lost | 10 | 152 | 0 | 0 | 4.4 | | 4.2 | 0.22 |
+| regions | 10 | 95 | 0 | 0 | | | 0.7 | 0.10 |
+| relay-storm | **9** | 384 | 0.3 | 0.2 | 5.5 | | 38.8 | 0.78 |
+| relay-turn | **9** | **465** | 0.7 | 6.4 | 6.0 | | 39.3 | 0.98 |
+| site-lost | 10 | 308 | 0.1 | 0.1 | 6.8 | | 44.2 | 1.17 |
+| takeover | 10 | 193 | 0 | 0.1 | | | 0.6 | 0 |
+| two-faults | 10 | 290 | 0.6 | 0.5 | 7.0 | | 29.2 | 1.44 |
+
+Bold misses its aim: all ten seeds, gaps of 400 ms, no freeze in the building, and live in 2 s or 4.5. `relay-storm` sent one needless key, and `relay-turn` left one viewer out. Neither was traced. The freezes of the outages are the outages themselves.
+At 09a00691 all 130 runs of seeds 9400 to 9409 held, with a worst gap of 398 ms, and were live in 2.4 and 4.9 s.
+
 ## What is next
 
 1. **Far viewers after a blink.** Some turn to a spare just as they return, and have two senders. Each of ten spine steps waits a round trip, which alone is 1.5 s at 140 ms. Only one frame that spans the outage can beat that: an anchor from the last common frame that they hold.

@@ -58,6 +58,10 @@ In no run of `dense-lecture` had more than one viewer a raw gap over 250 ms. The
 
 On seed 7301, `lecture`, `full-gigabit` and `rough-day` hold all checks with no freeze, as on 0.7.0. Their frame rates and delays are the same, and the worst gap of `lecture` is 103 ms against 95.
 
+At 6ba4ca33, seeds 9500 to 9504 held in 14 runs of 15, with no freeze and at least 29.6 frames a second. On seed 9500 of `dense-gigabit` one far joiner waited 3,348 ms, where 3,042 are allowed.
+The delay's p99 was at most 658 ms there, 583 in `ten-at-once` and 539 in `dense-lecture`, and `picture_share` 0.22, 0.23 and 0.69. In the last, at most 0.07% had a raw gap over 250 ms.
+At 09a00691, from seed 9400, twelve runs held, and three of `dense-lecture` were stopped unfinished.
+
 ### The fifth promise
 
 `bench/seats/fifth_promise.py 7301` fills relays of 200 or 400 Mbit/s. Every lecture turns its pages at once, and then shows film. Nobody froze in any case, and the lowest frame rate was 29.8.

@@ -280,3 +280,17 @@ At full size in `sim`, `lecture`, `rough-day`, `rough-tree` and `full-house` hol
 | `quarrybend` | 3 | one viewer is left out for 2.9 s |
 | `small-fleet` | 1, 2 | one viewer is left out, for 2.9 and 0.1 s |
 | `small-fleet` | 3 | one gap of 525 ms, which a11951b did not have |
+
+## The searches of 0.8.0
+
+These are 6ba4ca33 and 88df3d68 on the same fresh seeds, each with its own checker. No seed broke a rule of safety, other than by a viewer who was left out.
+
+| search | first seed | seeds | 0.8.0 fails | 0.7.0 fails | only 0.8.0; only 0.7.0 |
+|---|---|---|---|---|---|
+| plain | 9500000 | 1,000 | 64 | 65 | 3; 4 |
+| `--wide` | 9510000 | 400 | 37 | 41 | 2; 6 |
+| `--lectures` | 9520000 | 400 | 48 | 49 | 2; 3 |
+| `--crowd` | 9530000 | 100 | 4 | | |
+
+So the two are alike. Most failures are long gaps, late joins and needless keys. Both leave viewers stuck on seeds 9510093 and 9520268. None was traced.
+An earlier pass of 09a00691, from 9400000, failed 62, 28, 47 and 2. One of those [counted a viewer with no key](bugs/v08-starved-hosts.md#a-release-that-went-to-the-wrong-viewer), which is cured.

@@ -193,13 +193,61 @@ The questions, written before the runs:
 1. Does the campus seat everyone, now that a relay of one thread keeps its trunks' work once, and [the finds above](bugs/v08-starved-hosts.md) are cured? What fails then?
 2. On the final servers, does the lecture hold on three seeds, and the campus on two? What do the relays cost beside 0.7.0's?
 
-The hosts are laid out as last time, and the rule for those that fell behind is unchanged. Afterwards the same hosts play the fault search and the crowds in `sim`, which need about 20 hours of one core.
+The hosts are laid out as last time, and the rule for those that fell behind is unchanged. Afterwards the same hosts play the fault search and the crowds in `sim`, which are too many for one machine.
 
-## What is next
+### The campus seats everyone, and holds in no run
 
-1. On one thread, keep the trunks' work once and not twice, and see whether those admitted still hold. `trial` can show that on slowed cores.
-2. A leader whom nearly all relays have left should declare nothing until it knows that it still leads.
-3. Hand over a viewer whom an overloaded relay has not fed for long.
-4. Stop looking for a better spare when no relay is ready, and record why each connection is opened.
-5. Before any further run, decide whether a host's own median is the right measure of a flood in a lecture whose rate varies. In seed 7224, 18 of 21 calm hosts passed it too while viewers joined.
-6. The rig runs no control, so it cannot yet run the change of the hour.
+The first run was on one set of hosts, with two cores for each relay. The tunnels share those, and one such host was 93% busy as it failed, so the second set gave them three. No host was chosen, and each host's viewers had four threads.
+
+| | 09a00691, seed 7311 | 6ba4ca33, seed 7321 | seed 7322 |
+|---|---|---|---|
+| admitted; refused at some time | 10,000; 3 | 10,000; 0 | 10,000; 1 |
+| checks that fail | 4 to 8, 12 | 4 to 8, 12 | 4 to 8, 12 |
+| viewers with a raw gap over 250 ms; the worst, ms | 5.5%; 1,570 | 6.1%; 3,792 | 8.2%; 2,382 |
+| viewers whose host kept up | 92.5% | 85% | 75% |
+| of those: checks that fail | 7 | 4, 5, 6, 8, 12 | 4 to 7, 12 |
+| of those: over 250 ms; left out | 0.46%; 0 | 4.1%; 22 | 0.80%; 27 |
+| the worst gap at the killed relay, ms | 95 | 95 | 95 |
+| seats; handshakes, for each viewer | 1.7; 9.4 | 1.6; 7.9 | 1.9; 7.3 |
+| `picture_share` | 0.85 | 0.86 | 0.86 |
+| relay CPU for a viewer's second, ms | 1.96 | 1.83 | 1.87 |
+| stolen CPU: the median relay; the worst | 9%; 23% | 3%; 60% | 4%; 45% |
+| the same, of encoders' hosts | 9%; 21% | 12%; 63% | 8%; 63% |
+| the same, of viewers' hosts | 4%; 55% | 4%; 56% | 6%; 55% |
+
+Checks 1, 2, 3, 9, 10 and 11 held for everyone, check 4 failed only by viewers who were left out, and nobody was stuck or evicted.
+
+- **The refusals are all but gone.** Seed 7311's three asked for small lectures at 90 to 95 s, when the fleet was about 95% full and their few relays had no seat. All were in within 10 s. The rig has no control, which would have added a relay.
+- **In seed 7311, 40 of the 43 kept-up viewers with a long gap were at one relay,** in the run's last 2 s. It had been passing 61,000 packets a second, and its output then fell by half.
+- **In seed 7321, 248 of those 348 were on one host of viewers** that lost 55% of its CPU. The rule does not excuse it, by its packets. The most of any relay, 43, were at one that lost 54%.
+- **In seed 7322, 22 of those 60 were at a relay that lost 36%.** Three encoders' hosts lost 35% to 63%, and encoders began to lead 36 times, where one was killed. Seed 7321 had that one alone. Some viewers were left out of a declaration at 103 s, while a relay was paused, which we did not trace.
+- **The test's network is at its limit.** In their busiest seconds relays passed 75,000 packets and sent 370 Mbit/s, where the tunnels are good for 60,000 and 250.
+
+### The lecture holds for those who kept up, who were too few
+
+These are 6ba4ca33 and 88df3d68 in turn, on the second set of hosts, both with the new swarm. The viewers' hosts were the best 30 of 40 by `fitness.py` before each seed, with one thread each. 0.7.0 ran first on seed 7332.
+
+| seed | 7331: now | 0.7.0 | 7332: now | 0.7.0 | 7333: now | 0.7.0 |
+|---|---|---|---|---|---|---|
+| checks that fail | 4, 5, 6, 8 | 4, 5, 6, 8 | none | 5 | 5 | 5 |
+| viewers with a raw gap over 250 ms | 3.4% | 3.3% | 0.23% | 2.4% | 2.6% | 1.8% |
+| worst gap, ms | 1,212 | 1,587 | 443 | 637 | 517 | 817 |
+| viewers whose host kept up | 83% | 83% | 87% | 87% | 80% | 80% |
+| of those: checks that fail | none | none | none | none | none | none |
+| of those: over 250 ms | 0.04% | 0 | 0.04% | 0 | 0 | 0.08% |
+| relay CPU for a viewer's second, ms | 2.18 | 2.18 | 2.10 | 2.22 | 2.19 | 2.43 |
+| stolen CPU: the median relay; the worst | 3%; 47% | 5%; 57% | 6%; 54% | 9%; 55% | 10%; 55% | 14%; 54% |
+| the same: the encoder; the median viewers' host | 13%; 5% | 4%; 7% | 3%; 7% | 6%; 6% | 1%; 10% | 8%; 11% |
+
+- **No run meets the aim,** since under nine in ten kept up. Those who did had all twelve checks in every run, though five to ten relays fell behind in each.
+- **Relays take 1.00, 0.94 and 0.90 of 0.7.0's CPU,** where the aim is 0.5. In each pair 0.7.0's relays lost more to the hypervisor, so no gain is shown.
+
+100,000 viewers were not run, since these two do not hold.
+
+## What stands in the way
+
+1. **The hosts.** In every run some viewers' hosts lost 30% to 58% of their CPU, and not always the same ones, so no choice beforehand kept nine in ten. The next runs need dedicated cores and real cards.
+2. **The kernel,** for the CPU. It has 55% of a relay's time in [the lecture](where-the-time-goes.md#6ba4ca33-on-real-hosts), so even free code of ours would not halve it.
+3. **A relay that loses half of its CPU** still gives some of its viewers long gaps in the campus, and [goes on counting those who leave it](bugs/v08-starved-hosts.md#counted-and-not-fed).
+4. **Starved encoders' hosts still hold elections.**
+5. The rig runs no control, so it cannot add a relay to a full lecture, or run the change of the hour. `judge.py` also prints that too few kept up when all checks hold for everyone, and then exits 0.

@@ -223,3 +223,136 @@ The slowest 1% spent longest before "seated", and 61% of them were on far links.
 
 The tail is still the gate, mostly on far links. With the viewers' hosts keeping up, the last relays are now the robbed ones.
 A page turn waits 40 ms for its first piece, against 18 on one machine. That follows the encoder's stolen CPU, in 0.7.0 too: about 19 ms in the three runs in which it lost under 15%, and 37 to 54 in the four in which it lost more.
+
+## 6ba4ca33, on real hosts
+
+These are the better of [the release's runs](lecture-on-real-hosts.md#the-runs-of-the-release), with all their viewers. The lecture is seed 7332, on 71 hosts, and held all twelve checks. The campus is seed 7321, on 87, and failed six.
+
+| half; 99%, ms | the lecture | its limit | over it | the campus | its limit | over it |
+|---|---|---|---|---|---|---|
+| a small frame is held | 57; 282 | 24; 80 | 2.4; 3.5 | 56; 348 | 22; 78 | 2.5; 4.5 |
+| a page turn is held | 147; 361 | 80; 151 | 1.8; 2.4 | 116; 494 | 75; 135 | 1.5; 3.7 |
+| first picture | 450; 1,063 | 141; 511 | 3.2; 2.1 | 414; 1,204 | 99; 375 | 4.2; 3.2 |
+| a frame after a relay's death | | | | 309; 417 | 62; 217 | 5.0; 1.9 |
+
+- **The relays wait.** The middle one works for 11% of a core in the lecture, and 26% in the campus.
+- **The tail is the gate.** In the lecture it is on far links, as on one machine. In the campus a third of it is on near links, and the hosts are the likely cause: the last relays lost 21% to 54% of their CPU.
+- **The campus's encoders were kept from a core twice as long as they ran.** Their row sums 100 processes.
+- A failover's 309 ms are inside the campus's delay of 500, so nobody saw a gap over 95 ms.
+
+[What stands in the way](lecture-on-real-hosts.md#what-stands-in-the-way) is with the runs.
+
+### The lecture
+
+| 6619181 frames under 40 kB, ms | half | 90% | 99% | last | limit: half | 90% | 99% | last | phase alone: half | 99% | mean in the slowest 1% |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| made | 12 | 14 | 22 | 37 |  |  |  |  | 12 | 22 | 12 |
+| at the relay | 13 | 17 | 24 | 40 |  |  |  |  | 1 | 3 | 2 |
+| gate open | 18 | 74 | 210 | 669 | 13 | 17 | 24 | 40 | 0 | 197 | 241 |
+| first piece sent | 28 | 76 | 212 | 670 | 13 | 17 | 24 | 40 | 3 | 45 | 3 |
+| last piece sent | 32 | 88 | 222 | 677 | 13 | 17 | 24 | 40 | 0 | 82 | 12 |
+| **held** | 57 | 121 | 282 | 818 | 24 | 43 | 80 | 110 | 20 | 77 | 71 |
+| shown | 239 | 243 | 429 | 847 | 24 | 43 | 80 | 110 | 183 | 233 |  |
+| held, for 34031 more in a fault | 47 | 159 | 589 | 2034 |  |  |  |  | | | |
+
+The slowest 1% spent longest before "gate open", and 76% of them were on far links.
+
+| 15042 frames from 40 kB, ms | half | 90% | 99% | last | limit: half | 90% | 99% | last | phase alone: half | 99% | mean in the slowest 1% |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| made | 53 | 62 | 62 | 62 |  |  |  |  | 53 | 62 | 53 |
+| at the relay | 55 | 63 | 65 | 65 |  |  |  |  | 1 | 3 | 2 |
+| gate open | 55 | 66 | 165 | 410 | 55 | 63 | 65 | 65 | 0 | 107 | 82 |
+| first piece sent | 70 | 90 | 165 | 410 | 55 | 63 | 65 | 65 | 15 | 44 | 19 |
+| last piece sent | 107 | 207 | 334 | 529 | 55 | 63 | 65 | 65 | 29 | 217 | 238 |
+| **held** | 147 | 231 | 361 | 540 | 80 | 108 | 151 | 183 | 29 | 95 | 24 |
+| shown | 240 | 310 | 474 | 754 | 80 | 108 | 151 | 183 | 98 | 202 |  |
+| held, for 79 more in a fault | 148 | 554 | 868 | 868 |  |  |  |  | | | |
+
+The slowest 1% spent longest before "last piece sent", and 30% of them were on campus links.
+
+| 3000 joins, ms | half | 90% | 99% | last | limit: half | 90% | 99% | last | phase alone: half | 99% | mean in the slowest 1% |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| seated | 118 | 266 | 522 | 719 | 36 | 111 | 256 | 280 | 118 | 522 | 544 |
+| key begun | 103 | 261 | 543 | 975 | 27 | 83 | 192 | 210 | 0 | 310 | 59 |
+| key held | 403 | 637 | 947 | 1404 | 141 | 338 | 511 | 602 | 270 | 518 | 436 |
+| **first picture** | 450 | 708 | 1063 | 1550 | 141 | 338 | 511 | 602 | 41 | 156 | 137 |
+| member | 770 | 1341 | 2429 | 4030 | 153 | 356 | 564 | 671 | 313 | 1622 |  |
+
+The slowest 1% spent longest before "seated", and 75% of them were on far links.
+
+| a relay's last viewer holds a frame, ms | half | 90% | 99% | last | frames a second | faults | busy | kept from a core | stolen |
+|---|---|---|---|---|---|---|---|---|---|
+| all 40 relays | 229 | 374 | 484 | 818 | | | | | |
+| relay-20, the middle one | 240 | 367 | 462 | 595 | 1407 | 0 | 8.1% | 0.4% | 1.4% |
+| relay-36, among the last | 282 | 447 | 538 | 631 | 839 | 0 | 13.1% | 11.4% | 43.7% |
+| relay-14, among the last | 295 | 445 | 532 | 603 | 1979 | 0 | 11.9% | 1.3% | 6.3% |
+| relay-3, among the last | 287 | 437 | 610 | 818 | 2445 | 0 | 16.0% | 6.9% | 26.8% |
+
+| % of a core: median (most) | computing | in the kernel | kept from a core | on disk | its machine's stolen | wake-ups a second |
+|---|---|---|---|---|---|---|
+| encoder (1) | 7.8 (7.8) | 6.0 (6.0) | 0.4 (0.4) | 0.0 (0.0) | 2.6 (2.6) | 1201 (1201) |
+| relay (40) | 4.8 (7.5) | 5.9 (11.3) | 1.2 (21.5) | 0.0 (0.0) | 5.6 (54.6) | 291 (348) |
+| viewers (1) | 688.2 (688.2) | 370.7 (370.7) | 88.4 (88.4) | 0.0 (0.0) | 9.8 (9.8) | 22793 (22793) |
+
+### The campus
+
+| 20106752 frames under 40 kB, ms | half | 90% | 99% | last | limit: half | 90% | 99% | last | phase alone: half | 99% | mean in the slowest 1% |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| made | 9 | 12 | 20 | 62 |  |  |  |  | 9 | 20 | 10 |
+| at the relay | 11 | 14 | 21 | 65 |  |  |  |  | 2 | 3 | 2 |
+| gate open | 13 | 74 | 257 | 3008 | 11 | 14 | 21 | 65 | 0 | 245 | 347 |
+| first piece sent | 29 | 76 | 265 | 3084 | 11 | 14 | 21 | 65 | 3 | 43 | 19 |
+| last piece sent | 34 | 88 | 278 | 3090 | 11 | 14 | 21 | 65 | 0 | 83 | 22 |
+| **held** | 56 | 122 | 348 | 3187 | 22 | 41 | 78 | 143 | 19 | 85 | 86 |
+| shown | 499 | 502 | 551 | 3066 | 22 | 41 | 78 | 143 | 443 | 481 |  |
+| held, for 251684 more in a fault | 57 | 144 | 450 | 2036 |  |  |  |  | | | |
+
+The slowest 1% spent longest before "gate open", and 33% of them were on campus links.
+
+| 39296 frames from 40 kB, ms | half | 90% | 99% | last | limit: half | 90% | 99% | last | phase alone: half | 99% | mean in the slowest 1% |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| made | 53 | 60 | 62 | 63 |  |  |  |  | 53 | 62 | 53 |
+| at the relay | 55 | 63 | 65 | 66 |  |  |  |  | 2 | 3 | 2 |
+| gate open | 56 | 64 | 216 | 2422 | 55 | 63 | 65 | 66 | 0 | 160 | 309 |
+| first piece sent | 67 | 100 | 228 | 2426 | 55 | 63 | 65 | 66 | 9 | 79 | 30 |
+| last piece sent | 87 | 173 | 442 | 2486 | 55 | 63 | 65 | 66 | 17 | 247 | 302 |
+| **held** | 116 | 205 | 494 | 2648 | 75 | 95 | 135 | 156 | 23 | 100 | 91 |
+| shown | 499 | 502 | 627 | 2657 | 75 | 95 | 135 | 156 | 382 | 431 |  |
+| held, for 1225 more in a fault | 117 | 189 | 720 | 1369 |  |  |  |  | | | |
+
+The slowest 1% spent longest before "gate open", and 41% of them were on campus links.
+
+| 9942 joins, ms | half | 90% | 99% | last | limit: half | 90% | 99% | last | phase alone: half | 99% | mean in the slowest 1% |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| seated | 186 | 432 | 716 | 2403 | 37 | 110 | 253 | 278 | 186 | 716 | 808 |
+| key begun | 172 | 433 | 786 | 2321 | 28 | 83 | 190 | 209 | 0 | 371 | 149 |
+| key held | 365 | 674 | 1069 | 2845 | 99 | 216 | 375 | 461 | 167 | 359 | 337 |
+| **first picture** | 414 | 755 | 1204 | 2845 | 99 | 216 | 375 | 461 | 41 | 177 | 168 |
+| member | 718 | 1335 | 2503 | 10396 | 109 | 234 | 437 | 529 | 274 | 1493 |  |
+| first picture, for 58 more in a fault | 404 | 798 | 1376 | 1376 |  |  |  |  | | | |
+
+The slowest 1% spent longest before "seated", and 41% of them were on far links.
+
+| 130 failovers, ms | half | 90% | 99% | last | limit: half | 90% | 99% | last | phase alone: half | 99% | mean in the slowest 1% |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| another relay sends | 287 | 322 | 338 | 371 | 51 | 86 | 156 | 159 | 287 | 338 | 355 |
+| **a frame held** | 309 | 369 | 417 | 438 | 62 | 113 | 217 | 223 | 23 | 95 | 73 |
+| key begun | 2208 | 2298 | 2421 | 2460 | 51 | 86 | 156 | 159 | 1884 | 2023 |  |
+| key held | 2695 | 3404 | 3793 | 3850 | 119 | 212 | 313 | 328 | 472 | 1440 |  |
+| member again | 2777 | 3539 | 3875 | 3937 | 129 | 225 | 376 | 389 | 59 | 3207 |  |
+
+The slowest 1% spent longest before "another relay sends", and 100% of them were on far links.
+
+| a relay's last viewer holds a frame, ms | half | 90% | 99% | last | frames a second | faults | busy | kept from a core | stolen |
+|---|---|---|---|---|---|---|---|---|---|
+| all 39 relays | 141 | 386 | 707 | 3187 | | | | | |
+| relay-5, the middle one | 115 | 377 | 684 | 1261 | 5122 | 0 | 27.9% | 7.7% | 13.2% |
+| relay-3, among the last | 236 | 514 | 779 | 2268 | 3841 | 0 | 37.1% | 25.1% | 53.5% |
+| relay-16, among the last | 190 | 470 | 802 | 3080 | 4358 | 0 | 30.8% | 12.1% | 21.0% |
+| relay-34, among the last | 170 | 469 | 753 | 2472 | 1956 | 0 | 29.7% | 18.0% | 43.0% |
+
+| % of a core: median (most) | computing | in the kernel | kept from a core | on disk | its machine's stolen | wake-ups a second |
+|---|---|---|---|---|---|---|
+| encoder (2) | 157.6 (157.6) | 275.8 (275.8) | 938.9 (938.9) | 0.0 (0.0) | 40.8 (40.8) | 41159 (41159) |
+| relay (39) | 15.3 (21.2) | 10.5 (19.5) | 5.8 (27.5) | 0.0 (0.0) | 2.7 (59.4) | 503 (563) |
+| viewers (1) | 923.4 (923.4) | 566.0 (566.0) | 594.8 (594.8) | 0.0 (0.0) | 10.3 (10.3) | 60377 (60377) |

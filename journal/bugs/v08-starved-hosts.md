@@ -40,7 +40,7 @@ It was left alone, since a spare is what hides the next fault, and the campus's 
 ## `membership.key`
 
 The second checker took any promotion after a relay's loss for a return. But a viewer that is handed over by a relay which is cut off is only on probation, and no declaration counts it. It is then let go, and takes a key.
-That was 5 of 60 seeds with long stalls, kills and cuts, and `holdfast check` passed them all. The rule now judges the first later membership that a declaration counts, which it had never reached in those runs. It passes all 60, and still sees `corrupt.py`'s damage.
+That was 5 of 60 seeds with long stalls, kills and cuts, and `holdfast check` passed them all. A rule that judged the first later membership which a declaration counts passed all 60. It also gave the key a later deadline, so the stricter rule was put back, and can still raise this false alarm.
 
 The four cases of the campus's check were the tool's clock. On the starved machine two relays recorded promotions 9 and 160 ms after the noted time of their deaths. One of those memberships so never ended, and was "lost" again 150 s later.
 
