@@ -119,3 +119,13 @@ The gauge goes by its gloomiest readings of the last 20 s or so. On the busy hos
 
 **The fault was in the default.** `init` and `doctor` count on a relay taking the threads that a guarantee needs, but it took one for each 2 Gbit/s, as if a seat were still 4 Mbit/s. A stated link now gets one for each 800 Mbit/s,
 which is about 600 dense seats. The second sleeps until the first is half full. The benchmark follows that default. A scenario that names no `threads` still has one, and a host of two cores too, so a slow one may seat fewer than 750.
+
+These are all the runs of 6ba4ca33, on two threads and fresh seeds, on an idle VM of 32 vCPUs. The last has `--viewers 1000 --least-mbps 0.6`. **Each admitted everyone, held all checks and had no freeze.**
+
+| seed | 9601 | 9602 | 9603 | 9601, with 1,000 |
+|---|---|---|---|---|
+| lowest frame rate | 29.1 | 29.1 | 29.4 | 29.7 |
+| worst raw gap; delay p99, ms | 99; 662 | 98; 671 | 97; 652 | 97; 672 |
+| uneven, % | 3.3 | 3.7 | 2.3 | 1.7 |
+| the slowest of the four browsers, frames a second | 29.6 | 29.5 | 29.3 | 29.7 |
+| pictures that differ between twins, of those compared | 0 of 160 | 0 of 160 | 0 of 159 | 0 of 161 |

@@ -137,6 +137,38 @@ The worst gap is one far or weak viewer's bad luck, and often the same viewer's 
 The CPU was 3% to 11% higher, before the profile was renewed. Side by side the two builds make the same sends, reads and wake-ups. The new one makes 7% more system calls, because a server that keeps records
 reads 32 files of `/proc` a second for its notes of usage. A server with no records does not.
 
+## The figures of 0.8.0
+
+These are 88df3d68 and 6ba4ca33 in turn, each built by `./run.sh`, on a VM of 32 vCPUs of AMD EPYC that did nothing else. The slides and the empty lecture ran at once, on separate cores.
+The commands, in `bench/relay`, are `trial_figures.py scenarios/lecture.json` (seeds 9611 to 9613), `side_by_side.py --slides --viewers 800` (9621 to 9623) and `side_by_side.py --lectures 1 --seconds 55 --settled 38` (9631 to 9633).
+
+| | 0.7.0 | 0.8.0 | ratio | aim |
+|---|---|---|---|---|
+| the lecture, µs a viewer-second | 1,107; 1,159; spoilt | 1,055; 1,187; 1,070 | 0.95; 1.02 | 0.65 |
+| its worst gap, ms | 146; 154 | 139; **186;** 151 | | no longer |
+| its freezes | 0; 0 | 0; **2;** 0 | | 0 |
+| slides and sound on a full relay, µs a viewer-second | 466; 445; 560 | 361; 410; 366 | 0.77; 0.92; 0.65 | 0.60 |
+| those of its 800 that one thread refused at some time | 311; 135; 263 | 115; 324; 137 | | |
+| its holes in sound a minute | 0.004; 0.010; 0 | 0.003; 0.008; 0.031 | | |
+| an empty lecture's relay, ms a second | 12.8; 16.1; 15.5 | 10.5; 14.5; 12.2 | 0.81; 0.90; 0.79 | 0.35 |
+| its wake-ups a second | 286; 289; 295 | 100; 102; 99 | 0.35 | |
+| CPU seconds that the VM waited for its host, in each round | 3; 2; **1,091** | 1; 25; 1 | | |
+
+**Every aim for CPU is missed.** The hypervisor spoilt 0.7.0's third round, whose lecture had 25,505 freezes, so its other two ratios may flatter us. All other lectures held the twelve checks.
+Over all eight sound pairs of this page the new builds had the longer worst gap in three, and three freezes against none. Two of those were in the round that waited 25 s. `sim` shows no difference.
+
+The faults and the full link were compared in `sim`, on seeds 9641 to 9643.
+
+| | 0.7.0 | 0.8.0 |
+|---|---|---|
+| `rough-day`: worst raw gap, ms | 128; 273; 143 | 128; 248; 143 |
+| its viewers over 150 ms | 0; 1; 0 | 0; **13;** 0 |
+| its freezes | 0; 1; 0 | 0; 1; 0 |
+| its violations | one of `recovery.key_sent`, on the first seed | the same count, on the same seed |
+| `full-gigabit`: worst raw gap, ms; freezes; holes | 95; 0; 0 on each | the same |
+
+Neither the 13 viewers nor the violation is traced.
+
 ## Not built
 
 | idea | sends saved | why not |

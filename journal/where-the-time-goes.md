@@ -356,3 +356,76 @@ The slowest 1% spent longest before "another relay sends", and 100% of them were
 | encoder (2) | 157.6 (157.6) | 275.8 (275.8) | 938.9 (938.9) | 0.0 (0.0) | 40.8 (40.8) | 41159 (41159) |
 | relay (39) | 15.3 (21.2) | 10.5 (19.5) | 5.8 (27.5) | 0.0 (0.0) | 2.7 (59.4) | 503 (563) |
 | viewers (1) | 923.4 (923.4) | 566.0 (566.0) | 594.8 (594.8) | 0.0 (0.0) | 10.3 (10.3) | 60377 (60377) |
+
+## 0.8.0 (6ba4ca33), on one machine
+
+One run of `trial`, seed 9651, on an idle VM of 32 vCPUs (AMD EPYC), with 3,000 viewers and 40 relays on loopback, and records on disk. It held all twelve checks. The limits are counted as for 0.7.0.
+
+| | seed 9651 | the limit | over the limit | 0.7.0 over it, on another machine |
+|---|---|---|---|---|
+| a small frame is held, ms: half; 99% | 58; 247 | 25; 81 | 2.3; 3.0 | 2.3; 3.0 |
+| a page turn is held | 140; 238 | 86; 159 | 1.6; 1.5 | 1.5 |
+| first picture | 396; 999 | 143; 507 | 2.8; 2.0 | 2.8; 2.0 |
+| worst gap, ms; freezes | 140; 0 | 67 | 2.1 | 2.4 to 3.0 |
+| relay CPU for a viewer's second, ms | 1.04 | 0.23 | 4.5 | about 4 |
+| bytes over a loss-free chain | 1.70 | about 1.1 | 1.5 | 1.5 |
+
+| 6624511 frames under 40 kB, ms | half | 90% | 99% | last | limit: half | 90% | 99% | last | phase alone: half | 99% | mean in the slowest 1% |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| made | 12 | 14 | 22 | 39 |  |  |  |  | 12 | 22 | 12 |
+| at the relay | 13 | 17 | 24 | 42 |  |  |  |  | 1 | 3 | 2 |
+| gate open | 16 | 59 | 176 | 443 | 13 | 17 | 24 | 42 | 0 | 163 | 207 |
+| first piece sent | 31 | 64 | 178 | 443 | 13 | 17 | 24 | 42 | 5 | 49 | 1 |
+| last piece sent | 35 | 72 | 190 | 447 | 13 | 17 | 24 | 42 | 0 | 74 | 11 |
+| **held** | 58 | 101 | 247 | 519 | 25 | 43 | 81 | 113 | 17 | 72 | 67 |
+| shown | 241 | 244 | 405 | 519 | 25 | 43 | 81 | 113 | 185 | 227 |  |
+| held, for 33922 more in a fault | 54 | 136 | 597 | 2072 |  |  |  |  | | | |
+
+The slowest 1% spent longest before "gate open", and 91% of them were on far links.
+
+| 14749 frames from 40 kB, ms | half | 90% | 99% | last | limit: half | 90% | 99% | last | phase alone: half | 99% | mean in the slowest 1% |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| made | 57 | 64 | 64 | 64 |  |  |  |  | 57 | 64 | 57 |
+| at the relay | 60 | 67 | 67 | 67 |  |  |  |  | 1 | 3 | 2 |
+| gate open | 62 | 67 | 103 | 223 | 60 | 67 | 67 | 67 | 0 | 50 | 39 |
+| first piece sent | 82 | 90 | 105 | 223 | 60 | 67 | 67 | 67 | 21 | 29 | 14 |
+| last piece sent | 110 | 150 | 204 | 362 | 60 | 67 | 67 | 67 | 24 | 118 | 101 |
+| **held** | 140 | 178 | 238 | 368 | 86 | 116 | 159 | 190 | 27 | 89 | 50 |
+| shown | 241 | 253 | 409 | 466 | 86 | 116 | 159 | 190 | 103 | 183 |  |
+| held, for 77 more in a fault | 134 | 182 | 434 | 434 |  |  |  |  | | | |
+
+The slowest 1% spent longest before "last piece sent", and 51% of them were on far links.
+
+| 3000 joins, ms | half | 90% | 99% | last | limit: half | 90% | 99% | last | phase alone: half | 99% | mean in the slowest 1% |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| seated | 100 | 226 | 484 | 669 | 36 | 109 | 256 | 280 | 100 | 484 | 557 |
+| key begun | 85 | 204 | 457 | 689 | 27 | 82 | 192 | 210 | 0 | 34 | 19 |
+| key held | 361 | 574 | 867 | 1114 | 143 | 334 | 507 | 626 | 259 | 478 | 384 |
+| **first picture** | 396 | 643 | 999 | 1259 | 143 | 334 | 507 | 626 | 36 | 146 | 133 |
+| member | 692 | 1176 | 2224 | 3290 | 155 | 349 | 559 | 693 | 281 | 1335 |  |
+
+The slowest 1% spent longest before "seated", and 87% of them were on far links.
+
+| a relay's last viewer holds a frame, ms | half | 90% | 99% | last | frames a second | faults | busy | kept from a core | stolen |
+|---|---|---|---|---|---|---|---|---|---|
+| all 40 relays | 200 | 326 | 409 | 519 | | | | | |
+| relay-38, the middle one | 211 | 314 | 382 | 443 | 1354 | 0 | 5.0% | 1.5% | 0.0% |
+| relay-26, among the last | 247 | 379 | 438 | 515 | 1703 | 0 | 6.2% | 1.8% | 0.0% |
+| relay-25, among the last | 242 | 373 | 436 | 507 | 1576 | 0 | 5.6% | 1.6% | 0.0% |
+| relay-5, among the last | 237 | 372 | 451 | 517 | 2005 | 0 | 6.7% | 1.6% | 0.0% |
+
+| % of a core: median (most) | computing | in the kernel | kept from a core | on disk | its machine's stolen | wake-ups a second |
+|---|---|---|---|---|---|---|
+| encoder (1) | 6.7 (6.7) | 5.1 (5.1) | 5.8 (5.8) | 0.0 (0.0) | 0.0 (0.0) | 1040 (1040) |
+| relay (40) | 3.1 (4.6) | 2.7 (4.6) | 1.6 (1.9) | 0.0 (0.0) | 0.0 (0.0) | 272 (309) |
+| viewers (1) | 421.5 (421.5) | 162.6 (162.6) | 61.9 (61.9) | 0.0 (0.0) | 0.0 (0.0) | 20591 (20591) |
+
+### What stands in the way
+
+**The lecture is where 0.7.0 left it.** Its relays wait for 94% of the time, and the last of them are no busier than 7%.
+
+- **The tail is the gate, on far links.** The slowest 1% of small frames wait 207 ms for their viewer to confirm an earlier one. That is a round trip and a repair, and no faster relay shortens it.
+- **A typical frame's 33 ms over its limit** are mostly before its first piece leaves, as it waits for its partner in a batch. Sending it alone would double the sends, and the playout delay hides the wait.
+- **A join is mostly its key,** which takes 259 ms at the median.
+- **The relays' CPU is the number of packets and wake-ups.** A viewer's second takes [31 sends where 15 would do, and 51 reads](relay-sends.md#the-counts), 23 of them the browser's own ACKs. Half of the profile is the kernel, and no function of ours has 3%.
+  Batches on every link and longer rounds each gave about 0.8, and [each hurt weak or shared links](relay-sends.md#not-built).
