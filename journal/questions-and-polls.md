@@ -38,7 +38,7 @@ None of these was measured.
 
 ## Figures
 
-Except for [the large classes](#large-classes), all are from four cores of a 32-core machine whose load average was 100 to 400, with every process on those four.
+Except for [the large classes](#large-classes) and [the last runs](#20000-on-the-last-code), all are from four cores of a 32-core machine whose load average was 100 to 400, with every process on those four.
 
 **Control alone** (`bench/control/forum.py`). Forty callers act as relays, a tenth of the posts come twice, and every count is checked against what was sent. The waits include the callers' 0.2 s between calls.
 
@@ -85,7 +85,7 @@ Seats and ports did not run out, and nobody was refused. A student cost about 0.
 
 **The question for more machines** was whether 20,000 hold the targets while the swarms keep up, and whether a class stops watching when a killed relay returns. `poll.py` now runs on many hosts, and fails on a freeze or on a swarm that is 100 ms late.
 Each host had 8 vCPUs of an AMD EPYC, one relay, and the students whose home it is. One more had control, with SQLite, and the encoder. The picture was 320 by 180 at 15 frames a second, and 95% of the students were modelled.
-The hosts lost up to 43% of their CPU to the hypervisor over a run, and 71% in a second. The worst had been left out beforehand. These are all the runs.
+The hosts lost up to 43% of their CPU to the hypervisor over a run, and 71% in a second. The worst had been left out beforehand. These are all the runs before [the last three](#20000-on-the-last-code).
 
 | run | 1 | 2 | 3 | 4 |
 |---|---|---|---|---|
@@ -126,6 +126,41 @@ Whether relays with cores of their own ride out the loss of a fifth of such a fl
 
 **The question for more machines** is whether 20,000 hold the targets once the swarms have their threads and each host has room to lose half its CPU. This was fixed before the first run: the programs of 6ba4ca33, `poll.py` as it is, seeds 101 to 103, and 48 relays and one host for control, of 8 vCPUs each, with none left out.
 No host may pass 60,000 packets or 250 Mbit a second, in and out together. All three runs are reported.
+
+**Every count and time held in all three. "Nobody freezes" held in none,** and so none passed the script. The picture, the 95% modelled students and SQLite were as above. The hosts were virtual AMD EPYCs, whose speeds vary, and whose traffic goes through tunnels on their own cores.
+
+| seed | 101 | 102 | 103 |
+|---|---|---|---|
+| confirmed and counted exactly once, in each poll | 20,000 | 20,000 | 20,000 |
+| the last answer of each poll, from its opening | 9.44 and 9.73 s | 9.41 and 9.60 s | 9.19 and 9.34 s |
+| nothing fails: an answer's wait, half, 99%, last | 0.20, 0.92, 6.87 s | 0.19, 0.89, 6.78 s | 0.18, 0.90, 9.88 s |
+| 99% of the 1,000 in real time | 0.95 s | 0.94 s | 0.95 s |
+| with the kills | 0.43, 4.73, 13.32 s | 0.75, 4.85, 13.50 s | 0.50, 4.74, 9.93 s |
+| the last receipt, from the opening | 13.1 and 20.2 s | 11.6 and 19.0 s | 16.4 and 16.7 s |
+| froze: joins, calm, poll, poll and kills, kills | 0, 0, 0, **4,** 0 | 0, 0, 0, **82, 15** | 0, 0, 0, **2, 21** |
+| watching at the end of each phase | all | all | all |
+| swarms over 100 ms late; the worst | **4;** 208 ms | **13;** 290 ms | **8;** 194 ms |
+| CPU lost to the hypervisor: the median host, the worst | 11%, 44% | 18%, 47% | 16%, 47% |
+| the most at any host in a second: packets, Mbit, cores | 38,000, 107, 3.0 | 47,000, 129, 3.1 | 39,000, 96, 2.9 |
+
+These are all the freezes. The poll opens at 100 s. A relay is killed at 103 and 138 s, and control is down from 105 to 108 s and from 140 to 143 s. From 135 s there is no poll.
+
+| seed | the swarm's relay | froze | at | its host's CPU lost, in the worst second of the two or so around each | its swarm's worst lateness |
+|---|---|---|---|---|---|
+| 101 | 2 | 4 | 100.8 s | 68% | 208 ms |
+| 102 | 26 | 1 | 101.4 s | 69% | 190 ms |
+| 102 | 8 | 4 | 109.5 and 117.3 s | 67% and 60% | 282 ms |
+| 102 | 9 | 77 | 119 to 122 s | 60% to 62% | 290 ms |
+| 102 | 30 | 15 | 150.3 s | 76% | 188 ms |
+| 103 | 25 | 22, one of them twice | 134.7 to 165 s | 54% to 63% | 168 ms |
+
+- **Each freeze was on a starved host,** whose swarm said that it ran late in those 5 s. All who froze were modelled. The 119 swarms that stayed within 100 ms had no freeze. A host's relay starves with its swarm, so the records do not say which of the two made the gap.
+- **It happens with no poll too,** in two runs of three. Five froze before any kill, as the second poll was shown. Nobody froze in the 6 s after a relay's kill, or on a killed relay's host.
+- **Not explained:** all freezes fell after 100 s, though the hosts lost about as much CPU from 60 to 100 s, and used 2% to 9% less. Two of the times are 1.5 s after control's return. So it is not shown that the poll and the kills add nothing on a starved host.
+- **Spare cores did not keep the swarms on time,** which was the wrong guess. A host used about 1.7 of its 8, but around each freeze one vCPU was withheld for 180 to 240 ms of a quarter second, and a thread on it waits however idle the others are. They did end the collapses: every late swarm recovered.
+- The script gives each of 48 relays 851 seats, and the largest home has about 940 students. That relay was all but full, and redirected 37 to 58 times. Nobody was refused.
+
+What is left to show needs hosts that keep their CPU.
 
 ## What went wrong
 
