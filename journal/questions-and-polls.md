@@ -156,7 +156,7 @@ These are all the freezes. The poll opens at 100 s. A relay is killed at 103 and
 
 - **Each freeze was on a starved host,** whose swarm said that it ran late in those 5 s. All who froze were modelled. The 119 swarms that stayed within 100 ms had no freeze. A host's relay starves with its swarm, so the records do not say which of the two made the gap.
 - **It happens with no poll too,** in two runs of three. Five froze before any kill, as the second poll was shown. Nobody froze in the 6 s after a relay's kill, or on a killed relay's host.
-- **Not explained:** all freezes fell after 100 s, though the hosts lost about as much CPU from 60 to 100 s, and used 2% to 9% less. Two of the times are 1.5 s after control's return. So it is not shown that the poll and the kills add nothing on a starved host.
+- **Not explained:** all freezes fell after 100 s, though the hosts lost about as much CPU from 60 to 100 s, and used at most 9% less. Two of the times are 1.5 s after control's return. So it is not shown that the poll and the kills add nothing on a starved host.
 - **Spare cores did not keep the swarms on time,** which was the wrong guess. A host used about 1.7 of its 8, but around each freeze one vCPU was withheld for 180 to 240 ms of a quarter second, and a thread on it waits however idle the others are. They did end the collapses: every late swarm recovered.
 - The script gives each of 48 relays 851 seats, and the largest home has about 940 students. That relay was all but full, and redirected 37 to 58 times. Nobody was refused.
 
