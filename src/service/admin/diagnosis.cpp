@@ -320,6 +320,7 @@ bool is_ailing(const RelayVerdict& verdict) {
 
 // Viewers who leave take the evidence with them, and their freezes are still told of.
 void recall_poor_links(const FleetWatch& watch, Finding& links) {
+  if (links.level == kUnknown) return;
   for (const LectureSample& sample : watch.timeline().last(kFaultMemory / kWatchPeriod)) {
     const Census& census = sample.relays.census;
     if (sample.relays.freezes == 0 || census.frozen == 0 || census.on_poor_links * 2 < census.frozen)

@@ -15,6 +15,18 @@ TEST_F(DiagnosisTest, BlamesARelayWhoseViewersSufferOnCleanLinks) {
   EXPECT_THAT(blamed(), only("relays bad: 4 relays attached. Relay 2 (slow): Most of its viewers trail"));
 }
 
+TEST_F(DiagnosisTest, DoesNotBlameTheWiFiOfThoseWhoLeaveARelayThatIsSuspect) {
+  Census& census = relays[2].status.census;
+  census.on_poor_links = 40;
+  census.frozen = 50;
+  relays[2].status.own.freezes += 50;
+  pass(3s);
+  census.viewers = census.members = census.on_poor_links = census.frozen = 15;
+  pass(3s);
+  EXPECT_THAT(card("relays"), testing::HasSubstr("Relay 2 (suspect)"));
+  EXPECT_THAT(card("links"), testing::StartsWith("unknown"));
+}
+
 TEST_F(DiagnosisTest, BlamesTheWiFiWhenTheSameViewersLosePackets) {
   relays[2].status.census.on_poor_links = 40;
   relays[2].status.census.frozen = 50;
