@@ -87,8 +87,10 @@ class ThinLinksTest(ProcessTest):
     def test_a_relays_own_link_that_drops_packets_with_no_queue(self):
         self.watch([1, 12, 1], aftermath_s=0)
         self.addCleanup(self.run_to_end, "nft", "delete table inet policer")
+        # Viewers who turned to TCP would get round the policer, and leave the relay nothing to notice.
         self.run_to_end("nft", f"""table inet policer {{ chain in {{
             type filter hook input priority 0
+            tcp dport {self.relays[1]["viewer_port"]} drop
             udp sport {{ {self.relays[1]["viewer_port"]}, {self.relays[1]["fleet_port"]} }} \\
               limit rate over 1000 kbytes/second drop; }}; }}""")
         levels = set()
