@@ -145,8 +145,38 @@ There, 93 and 4 captions that should have been too soon were taken. The benchmar
 
 The least is 3.05 s: the run-up, the sender's 0.13 s, two SRT latencies, and the first key. Both kills together cost the median 0.3 s, which is not traced.
 
+### On sixteen hosts
+
+The question was whether 100 rooms hold once no server lacks CPU. **They do not, because of a bug that is still open.** `bench/rooms/spread.py` ran twice at 6ba4ca33, on 16 hosts of 8 vCPUs with 14 relays. The first host took 7 cores, and no other over 4.
+
+| killed | pictures | crossed | live: least; median; 90%, s |
+|---|---|---|---|
+| an ingest host | 97,849 | nothing | 3.13; 3.50; **over 10** |
+| control | 101,135 | **6 captions** | 3.25; 3.42; **over 10** |
+
+The early lecture took those six captions 6 to 14 ms after the hour, by the clock of the host that posted them. The hosts' clocks agree only within tens of milliseconds, which probably explains it; they were not measured.
+
+**An ingest host stalls after the hour.** Each copy for an encoder has a UDP port of its own, and a thread of libsrt's that polls it every 10 ms. At the hour a host closes 200. In the second run, both hosts hung up on every next lecture 2.7 to 3.8 s after the hour, as they do for a queue of over 1 s, and called again.
+A loop that only binds and closes sockets shows the stall, with libsrt 1.5.1. It begins about 1.5 s later, probably as libsrt ends those threads one by one under its global lock.
+
+| sockets closed | the longest wait of a call on another socket |
+|---|---|
+| 100, each with its own port | 0.74 s |
+| 200 | 1.49 s |
+| 200 on one port | 0.004 s |
+
+So 50 rooms stay under the second that counts as a queue, and about 67 reach it. By reasoning, any other lecture that calls that host by SRT stands still as long.
+Each next lecture then waits for a key. In the first run, just the 30 rooms with a key every 5, 7 or 10 s had their first picture after 5.5 to 11 s. **The other 70 were on time by luck:** the benchmark's clips begin 70 s before the hour, so all other intervals have a key 2 s after it. The clips should begin at different times.
+The first run of 100 rooms on three relays has the same hang-ups 3 s after the hour. We had put them down to the lack of CPU.
+
+| cure | verdict |
+|---|---|
+| Bind all of a host's copies to one port. | Not built. It would also save 800 threads. But an encoder's door knows a caller by its address, and a copy may be dialled again beside itself. |
+| Close them one at a time, about ten a second. | Not built. It is the smaller change. |
+
 ## Next
 
+- Cure [the ingest host's stall](#on-sixteen-hosts), and run `spread.py` again.
 - A recording's sound can be far too loud for a moment after lost packets. Its decoder should be told of the loss.
 - Control should count a relay's lectures when it books.
 - An encoder that has had a call since it was on time knows its queue, so the ingest host need not hang up on that one.
