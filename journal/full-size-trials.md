@@ -20,6 +20,8 @@ All are on VMs with 32 vCPUs of AMD EPYC. Where the hypervisor took much, they s
 | 996fc1ee | idle | `dense-campus`, seed 9301 | **Eight checks failed.** At most 8,101 watched. Of 12,000, 10,198 were admitted and 8,209 refused at some time. There were 126,669 freezes, and a viewer-second took 1.61 ms. |
 | | | `three-hosts`, seed 9302 | **All twelve checks held,** in this one run. None of 3,000 was refused. There were 5 freezes, a worst raw gap of 303 ms and a lowest frame rate of 28.6. A viewer-second took 0.95 ms. The threads were 21% to 33% busy at 25 s, and the four that had the class 70% to 78% at 52 s. |
 | | | `thread_scaling.py 1 8 --seed 9303` | One thread took 0.158 cores for 200 viewers. Eight took 1.477 for 1,600, each 0.161 to 0.211. Scaled to a full busiest thread that is 1,282 and 7,568 viewers, or 5.9 times. Both held all checks, with no freeze. |
+| 6ba4ca33 | 27% stolen | `dense-campus`, seed 9601 | **It did not finish.** The swarm ran late from 15 s, by up to 3.6 s, and refusals had begun by 20 s. At most 3,980 watched. It used up its 20,000 files at 60 s. |
+| | 30% stolen | `town-hall`, seed 9602 | **Nor did this.** The swarm was 2.9 s late with 6,289 present, and out of files at 22 s. |
 
 A scenario's run is `holdfast trial scenarios/NAME.json --seed=N`. At 996fc1ee a thread's load is its CPU time in `/proc` over 3 s.
 
