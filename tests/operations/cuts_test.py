@@ -15,7 +15,7 @@ from control_rig import in_seconds
 from doors_rig import Doors
 from known_issue import known_issue
 from off_the_record_test import WithOneCourse
-from rig import HOLDFAST, SecuredFleetTest, free_port, until
+from rig import HOLDFAST, PATIENCE_S, SecuredFleetTest, free_port, until
 
 # Its eight columns count the seconds in binary.
 CLOCK = ("lavfi:color=s=8x2:r=15,format=yuv420p,geq=lum='16+219*mod(floor(T/pow(2,X)),2)':cb=128:cr=128,"
@@ -236,7 +236,9 @@ class InAHall(base.WithOneRecorder, SecuredFleetTest):
         self.assertIn("Hidden on recorder-1", self.holdfast("recording", "hide", lecture, code=1))
         self.recorders[1].kill()
         self.serve_recorder(2)
-        self.assertEqual(self.recordings(2, link), [], "it was hidden")
+        for _ in range(5 * PATIENCE_S):  # it may have been killed before it had stored enough to list
+            self.assertEqual(self.recordings(2, link), [], "it was hidden")
+            time.sleep(0.2)
 
 
 if __name__ == "__main__":
