@@ -78,6 +78,7 @@ Two passes of the browser tests and two of the operator's, at a load of about 10
 | `booked_start`, a latency of 4 s | FFmpeg's call ended after 6 s, and it logged nothing. Six more runs passed. The kernel logged no crash, so a signal ended it. The pool's rig took any process or thread with the id of a former encoder for that encoder, ids wrap at 32,768, and a test of rooms kills them all. That fits, and is not proved. | The rig takes only a process that writes to its agent's log. |
 | `rooms`, a presenter's return | [A leak of the product](rooms.md#leaks-of-the-second-version), which showed in about one sanitized run of three. | Cured. |
 | `thin_links`, a policer | It policed only UDP, so viewers could turn to TCP before their relay noticed: 6 of 85 runs of 0.7.0, and none of 60 with TCP shut. Repeating it on a full machine showed a bug too, in 12 of 36 sanitized runs: `status` blamed the links of those who left a suspect relay. | TCP is shut, and `status` keeps its doubt. |
+| `cuts`, a marked leak | It did not show, since the recorder was killed before its note had a copy. Watching for longer was no cure. | The test waits for that note. |
 | seven others | A second reader stopped processes at random for 1.5 to 2 s, and read the new tests for races. | They wait for conditions. |
 
 The mixer's tests also needed PulseAudio, which nothing installed. Only a new machine showed that.

@@ -15,7 +15,7 @@ from control_rig import in_seconds
 from doors_rig import Doors
 from known_issue import known_issue
 from off_the_record_test import WithOneCourse
-from rig import HOLDFAST, PATIENCE_S, SecuredFleetTest, free_port, until
+from rig import HOLDFAST, SecuredFleetTest, free_port, until
 
 # Its eight columns count the seconds in binary.
 CLOCK = ("lavfi:color=s=8x2:r=15,format=yuv420p,geq=lum='16+219*mod(floor(T/pow(2,X)),2)':cb=128:cr=128,"
@@ -231,14 +231,14 @@ class InAHall(base.WithOneRecorder, SecuredFleetTest):
             self.serve_recorder(number)
         link = self.ticket()
         lecture = until("both to have it", lambda: self.recordings(2, link))[0]["lecture"]
+        note = self.archive(2, lecture) / "recording.json"
+        until("its copy on disk", lambda: json.loads(note.read_text())[0]["seconds"] > 0)
         self.recorders[2].kill()
         self.recorders[2].wait()
         self.assertIn("Hidden on recorder-1", self.holdfast("recording", "hide", lecture, code=1))
         self.recorders[1].kill()
         self.serve_recorder(2)
-        for _ in range(5 * PATIENCE_S):  # it may have been killed before it had stored enough to list
-            self.assertEqual(self.recordings(2, link), [], "it was hidden")
-            time.sleep(0.2)
+        self.assertEqual(self.recordings(2, link), [], "it was hidden")
 
 
 if __name__ == "__main__":
