@@ -25,6 +25,32 @@ All are on VMs with 32 vCPUs of AMD EPYC. Where the hypervisor took much, they s
 
 A scenario's run is `holdfast trial scenarios/NAME.json --seed=N`. At 996fc1ee a thread's load is its CPU time in `/proc` over 3 s.
 
+## The last runs of 0.8.0
+
+These are all of 6ba4ca33, on VMs of 32 vCPUs of AMD EPYC that did nothing else. A star marks a run on the second of two VMs. Two more, of seeds 9663 and 9673, shared a loss of 741 s of CPU to the hypervisor, and both collapsed.
+
+| `trial` | seed | checks that fail | refused | freezes | worst raw gap, ms | over 250 ms | lowest frame rate |
+|---|---|---|---|---|---|---|---|
+| `dense-lecture` | 9661 | none | 0 | 0 | 170 | 0 | 29.9 |
+| | 9662, and again* | **no verdict** | | | | | |
+| | 9663* | none | 0 | 1 | 156 | 0 | 29.8 |
+| `three-hosts` | 9671 | none | 0 | 1 | 326 | 0.1% | 29.0 |
+| | 9672 | **12** | 0 | 2 | 1,203 | 0.4% | 28.5 |
+| | 9672* | **7, 12** | 80 | 86 | 15,886 | 4.1% | 28.9 |
+| | 9673* | **7, 12** | 58 | 63 | 15,112 | 4.4% | 28.4 |
+
+- **`dense-lecture` holds on two seeds of three,** with a `picture_share` of 0.68. On seed 9662 the swarm ran out of open files at 89 s, five seconds after the second relay's loss, with all 3,000 watching at 85 s. The first such run ended as early, but its output was not kept.
+  We did not find why that seed needs so many sockets. A relay's loss may set off too many dials.
+- **`three-hosts` holds in one run of four.** The longest gaps are the killed relay's viewers', who had no picture until some seconds after its return. The likely limit is the CPU of the four threads that are left, [as before](#runs). The relays' logs were not kept.
+
+In `sim`, `dense-lecture`, `dense-gigabit` and `ten-at-once` held all checks on seeds 9681 to 9685, with no freeze and 29.6 frames a second or more. Their `picture_share` was 0.68 to 0.69, 0.22 and 0.23, and their delay p99 at most 543, 660 and 580 ms.
+
+| one run of `bench/relay/` | result | aim |
+|---|---|---|
+| `thread_scaling.py 1 8` | 0.118 cores for 200 viewers, and 1.081 for 1,600. Scaled to a full busiest thread, eight carry 6.1 times as many. | 7 |
+| `relay_cost.py --dense dense-gigabit --viewers 1700 --join-seconds 20 --seconds 50` | One thread carried all at 0.66 cores with no freeze, and offered 1,798 seats. But it refused 131 at first. | 1,700 seats; 2,400 carried, which was not run |
+| `door.py --threads 4 --max-mbps 1.6` | 3,594 of 4,000 were admitted, and 827 refused at some time. Pages took 0.40 s at most. The watchers had **294 freezes,** where an earlier run had 8, and a worst gap of 432 ms. Not traced. | 1,000 joins a second, with no freeze |
+
 ## The campus fills the first thread
 
 At 20 s, with 5,400 viewers, each relay's first thread was 99% busy and its five others about 45%, while the machine was 15% idle. Refusals had begun at 15 s. There were three causes.
