@@ -62,6 +62,8 @@ No test failed for want of CPU. The sanitized simulations ran only 13 at once, w
 **The chance failure of `thin_links`** was [a bug of the product](bugs/v06-k20-standby-called-ready.md).
 One failure is not traced. In `monitoring`, a relay that the test had stopped got SIGHUP and ran on, just as the shell that had started ctest in the background ended. We suspect the kernel's signals to an orphaned process group.
 
+**At the release** a run with warm caches took 1,152 s, against the aim of 900. Its tests used 30,700 CPU seconds, which is 960 s of 32 cores by itself, and 18,300 of those were simulations. The two runs before it each failed one test by chance.
+
 **Next.** Only cheaper simulations can gain much. A C++ test that fails still removes its own folder.
 
 ## Failures by chance, by cause
